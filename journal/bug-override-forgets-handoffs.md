@@ -20,10 +20,10 @@
 - The walk restarts after a reset. It removes a record whose body is gone from the source if the target's receipt covers it.
 
 **Cost.** Both entries and the refusal need format version 4. Before `cluster upgrade` only the sources and owners are corrected. If a reset is due, `status` asks for the upgrade, and starts and stops are refused
-(`TestOverrideAtTheFormatOfTheLastReleaseAsksForTheUpgrade`). A stop that precedes the override is not protected then.
+(`TestOverrideAtTheFormatOfTheLastReleaseAsksForTheUpgrade`).
 
 **Limits.** What a restored target had imported since the copy is lost, as the override's documentation says, and the run's account does not show that.
-If the run is stopped before the walk has removed the restored records of a range in progress, their missing bodies win over the target's copies.
+[Slots that return to the overridden set](bug-override-after-a-stop.md) needed further fixes.
 
 A model reading the first fix found that `Acquire` still adopted sealed records, after a stop that preceded the override (`TestStopBeforeAnOverrideRevivesNoVersion`).
 It then found that the refusal made the set count as silent, which delayed the reset by 7 to over 90 s. That test shows the delay only when it exceeds a minute.

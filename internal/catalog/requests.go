@@ -124,6 +124,8 @@ type GetRequest struct {
 	WithBody bool
 	// AllowsPlaceholder asks for what a placeholder has kept of its version, instead of record.ErrCorrupt.
 	AllowsPlaceholder bool
+	// AvoidedBodySet, unless zero, asks for the body of another set, if the owner or a source has one. It needs format version 4.
+	AvoidedBodySet clustermap.SetID
 }
 
 // Version is a record merged over the owner and its sources. It may be a marker.

@@ -22,4 +22,5 @@ const (
 	OpRemoveWithSequence
 	OpResetSlots
 	OpPurgeAbsent
+	OpHasLostEntries
 )

@@ -138,21 +138,20 @@ func (d *denials) isDenied(task *catalog.Task) bool {
 func (s *taskRunner) performDueTasks(ctx context.Context) (readDuration time.Duration, err error) {
 	startIndexes, taskCounts := maps.Clone(s.resumeIndexes), map[string]int{}
 	clear(s.resumeIndexes)
-	jobs := s.newExecutor(ctx)
+	jobs, keepsIntents := s.newExecutor(ctx), false
 	for resume := []byte{}; resume != nil && err == nil && ctx.Err() == nil; {
 		var due []*catalog.Task
 		now, startTime := s.config.Now().UnixNano(), time.Now()
 		resume, err = s.set.ScanTasks(resume, func(task *catalog.Task) bool {
-			// Entries that the set has lost may have committed the transition, and dropped the local body.
-			if task.Kind == record.KindIntent && len(s.set.GetKeptExtents().Unknown) > 0 {
-				return true
-			}
 			if (task.Kind == record.KindPendingDelete || task.DueTime <= now) && s.isOwnTask(task) && !s.denials.isDenied(task) {
 				due = append(due, task)
 			}
 			return len(due) < chunkRecords
 		})
 		readDuration += time.Since(startTime)
+		if keepsIntents = keepsIntents || slices.ContainsFunc(due, isIntent) && s.mayHaveLostCommits(ctx); keepsIntents {
+			due = slices.DeleteFunc(due, isIntent)
+		}
 		isLeased := s.set.ListLeasedRemoteObjects()
 		for _, task := range due {
 			if task.Kind == record.KindPendingDelete && isLeased[task.Remote.Object] {
@@ -169,6 +168,26 @@ func (s *taskRunner) performDueTasks(ctx context.Context) (readDuration time.Dur
 	return min(readDuration, maxRetryDelay/taskPollIdleRatio), errors.Join(err, jobs.waitForJobs())
 }
 
+func isIntent(task *catalog.Task) bool { return task.Kind == record.KindIntent }
+
+// mayHaveLostCommits reports whether any set has lost log entries, or does not answer. Such an entry may have committed
+// a transition and dropped the local body. A handoff or a move can have left its intent in any other set.
+func (s *Service) mayHaveLostCommits(ctx context.Context) bool {
+	return slices.ContainsFunc(s.config.View.GetMap().ListLiveSets(), func(set clustermap.SetID) bool {
+		hasLost, err := s.config.Reports.HasLostEntries(ctx, set)
+		return hasLost || err != nil
+	})
+}
+
+// endExpiredIntent abandons an intent. It survives that only if its version names its remote object, as when
+// the walk of an overridden source has delivered it after the commit.
+func (s *Service) endExpiredIntent(ctx context.Context, intent *catalog.Task) error {
+	if err := s.abandonUpload(ctx, intent); err != nil {
+		return err
+	}
+	return s.config.Objects.FinishTask(ctx, intent)
+}
+
 func (s *taskRunner) isOwnTask(task *catalog.Task) bool {
 	if task.Kind == record.KindIntent || task.IsRestoreExpiry() || !s.hasTier(task.Remote.Tier) {
 		return s.tier == ""
@@ -180,7 +199,7 @@ func (s *taskRunner) newTaskJob(task *catalog.Task) job {
 	j, perform := job{name: "expire_restored_copy", key: task.Key}, s.config.Objects.FinishTask
 	switch {
 	case task.Kind == record.KindIntent:
-		j.name, perform = "abandon_transition", s.abandonUpload
+		j.name, perform = "abandon_transition", s.endExpiredIntent
 	case task.Kind == record.KindPendingDelete:
 		j.name, j.tier, perform = "delete_remote", task.Remote.Tier, s.deleteRemoteObject
 	case task.DueTime == 0:

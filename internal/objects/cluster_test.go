@@ -41,6 +41,8 @@ type testCluster struct {
 	remote  *tiertest.Store
 	faults  fault.Registry
 	metrics *prometheus.Registry
+	// startWalker has been called for the first leader of each set.
+	startWalker func(leader *catalogtest.Node)
 }
 
 func newTestCluster(t testing.TB) *testCluster {
@@ -69,9 +71,10 @@ func newTestClusterAtFormat(t testing.TB, format clustermap.FormatVersion) *test
 	ctx, cancel := context.WithCancel(t.Context())
 	var workers sync.WaitGroup
 	t.Cleanup(func() { cancel(); workers.Wait() })
+	c.startWalker = func(leader *catalogtest.Node) { workers.Go(func() { walkers[leader.ID].RunSet(ctx, leader.Set) }) }
 	for _, set := range c.View.GetMap().Sets {
 		leader := c.WaitForLeader(set.ID)
-		workers.Go(func() { walkers[leader.ID].RunSet(ctx, leader.Set) })
+		c.startWalker(leader)
 		workers.Go(func() {
 			lifecycle.New(lifecycle.Config{
 				View: c.View, Objects: services[leader.ID], Reports: leader.Client.ReportClient, Tiers: tiers,

@@ -11,6 +11,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/checksum"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/tier"
 )
@@ -54,6 +55,8 @@ type bodyReader struct {
 	isWhole      bool
 	crc          uint64
 	failureCount int
+	// avoidedBodySet is the set whose body has failed maxReadFailures times, or zero.
+	avoidedBodySet clustermap.SetID
 	// settingsRevision is no newer than the settings of the tier from which stream was last opened.
 	settingsRevision uint64
 	endRemoteLease   context.CancelFunc // nil without a lease
@@ -177,7 +180,14 @@ func (r *bodyReader) prepareRetry(cause error) error {
 		return cause
 	}
 	previous := r.version
-	current, err := r.service.reloadVersion(r.ctx, previous)
+	// After an override and a stop, the owner can have a record whose body survives only in the copy on a source.
+	if r.failureCount+1 >= maxReadFailures && r.avoidedBodySet == 0 &&
+		r.service.view.GetMap().GetFormatVersion() >= clustermap.FormatVersion4 {
+		r.avoidedBodySet = previous.BodySet
+	}
+	request := newReloadRequest(previous)
+	request.AvoidedBodySet = r.avoidedBodySet
+	current, err := r.service.GetVersion(r.ctx, request)
 	if isVersionDeleted(err) {
 		cause = fmt.Errorf("%w: %w", ErrDeletedDuringRead, cause)
 		if moved := r.movedVersion.Load(); moved != nil {
@@ -204,10 +214,14 @@ func (r *bodyReader) prepareRetry(cause error) error {
 }
 
 func (s *Service) reloadVersion(ctx context.Context, version *catalog.Version) (*catalog.Version, error) {
-	return s.GetVersion(ctx, &catalog.GetRequest{
+	return s.GetVersion(ctx, newReloadRequest(version))
+}
+
+func newReloadRequest(version *catalog.Version) *catalog.GetRequest {
+	return &catalog.GetRequest{
 		Target:  catalog.Target{Bucket: version.Bucket, Key: version.Key},
 		Version: catalog.Selector{Sequence: version.Sequence},
-	})
+	}
 }
 
 func isVersionDeleted(lookupErr error) bool {

@@ -174,3 +174,21 @@ func TestStopBeforeAnOverrideRevivesNoVersion(t *testing.T) {
 	a.overrideFromCopy("decommission stop " + oldPool)
 	a.requireAnswers(nil, deleted)
 }
+
+func TestOverriddenTargetLosesNoVersionThatItsSourceStillHas(t *testing.T) {
+	t.Parallel()
+	target := startOverriddenArchive(t, 2)
+	source := &overriddenArchive{archive: target.archive, set: 1, directory: t.TempDir()}
+	stored := target.storeVersions("stored", 60)
+	source.copySSDs()
+	target.copySSDsAndMoveHalf()
+	target.overrideFromCopy()
+	surviving := map[string]string{}
+	for _, version := range target.listVersions("", 1000) {
+		surviving[version.getTarget()] = stored[version.getTarget()]
+	}
+	require.NotEmpty(t, surviving)
+
+	source.overrideFromCopy()
+	target.requireAnswers(surviving, nil)
+}

@@ -18,8 +18,9 @@ import (
 	"github.com/poolstore/poolstore/test/harness"
 )
 
-func TestOverrideAtTheFormatOfTheLastReleaseAsksForTheUpgrade(t *testing.T) {
-	t.Parallel()
+// overrideAtFormat3 overrides set 1 from a copy of its catalogs that precedes a second pool and move.
+// It returns once `status` asks for the upgrade.
+func overrideAtFormat3(t *testing.T, move func(*mixedCluster)) *mixedCluster {
 	newBinary, err := os.Executable()
 	require.NoError(t, err)
 	c := startMixedCluster(t, buildRelease(t, clustermap.FormatVersion3))
@@ -33,7 +34,7 @@ func TestOverrideAtTheFormatOfTheLastReleaseAsksForTheUpgrade(t *testing.T) {
 	require.NoError(t, c.StartNodes(t.Context(), restored...))
 	_, err = c.AddPool(t.Context(), harness.SmallShape)
 	require.NoError(t, err)
-	c.MustRunCLI("rebalance", "start", "--wait")
+	move(c)
 
 	require.NoError(t, devcluster.StopNodes(restored...))
 	for _, node := range restored {
@@ -45,11 +46,35 @@ func TestOverrideAtTheFormatOfTheLastReleaseAsksForTheUpgrade(t *testing.T) {
 	defer cancel()
 	require.Error(t, c.StartNodes(ctx, restored...))
 	require.Eventually(t, func() bool { return c.RunCLI("cluster", "recover", "1", "--yes").ExitCode == 0 }, time.Minute, time.Second)
-	isAdvised := func() bool { return strings.Contains(c.RunCLI("status", "--json").Stdout, "override_needs_upgrade") }
-	require.Eventually(t, isAdvised, time.Minute, 100*time.Millisecond)
-	c.requireRefusal("cluster upgrade", "decommission", "start", "pool-2")
+	require.Eventually(t, c.isUpgradeAdvised, time.Minute, 100*time.Millisecond)
+	return c
+}
 
+func (c *mixedCluster) isUpgradeAdvised() bool {
+	return strings.Contains(c.RunCLI("status", "--json").Stdout, "override_needs_upgrade")
+}
+
+func (c *mixedCluster) upgradeAsAdvised() {
 	c.MustRunCLI("cluster", "upgrade")
-	require.Eventually(t, func() bool { return !isAdvised() }, time.Minute, 100*time.Millisecond)
+	require.Eventually(c.t, func() bool { return !c.isUpgradeAdvised() }, time.Minute, 100*time.Millisecond)
+}
+
+func TestOverrideAtTheFormatOfTheLastReleaseAsksForTheUpgrade(t *testing.T) {
+	t.Parallel()
+	c := overrideAtFormat3(t, func(c *mixedCluster) { c.MustRunCLI("rebalance", "start", "--wait") })
+	c.requireRefusal("cluster upgrade", "decommission", "start", "pool-2")
+	c.upgradeAsAdvised()
 	c.MustRunCLI("decommission", "start", "pool-2", "--wait")
+}
+
+func TestSlotsThatReturnedBeforeAnOverrideAreAcquiredAfterTheUpgrade(t *testing.T) {
+	t.Parallel()
+	c := overrideAtFormat3(t, func(c *mixedCluster) {
+		c.MustRunCLI("rebalance", "start", "--wait")
+		c.MustRunCLI("migration", "pause")
+		c.MustRunCLI("decommission", "start", "pool-2")
+	})
+	c.upgradeAsAdvised()
+	c.MustRunCLI("migration", "resume")
+	c.MustRunCLI("decommission", "status", "pool-2", "--wait")
 }

@@ -98,6 +98,9 @@ func (c *ObjectClient) DeleteVersion(ctx context.Context, request *catalog.Delet
 func (c *ObjectClient) GetVersion(ctx context.Context, request *catalog.GetRequest) (*catalog.Version, error) {
 	call := keyCall{op: catalog.OpGetVersion, target: request.Target, oldestEpoch: request.Version.Sequence.Epoch}
 	call.payload = codec.AppendBool(request.Version.AppendTo(make([]byte, 0, 24)), request.WithBody)
+	if request.AvoidedBodySet != 0 {
+		call.payload = codec.AppendUvarint(call.payload, request.AvoidedBodySet)
+	}
 	reply, err := c.callKey(ctx, &call)
 	if err != nil {
 		return nil, err

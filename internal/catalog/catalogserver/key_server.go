@@ -117,6 +117,9 @@ func (q *keyRequest) admitRequest(requestBytes int) error {
 // checkSetState refuses a request that is certain or very likely to fail.
 func (q *keyRequest) checkSetState() error {
 	config := &q.set.server.config
+	if err := q.set.checkSlotCurrent(q.Header.Slot); err != nil {
+		return err
+	}
 	if err := q.set.store.CheckAdmission(&q.KeyOperation); err != nil || q.kind == statemachine.KindKeyRead {
 		return err
 	}

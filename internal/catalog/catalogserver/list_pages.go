@@ -17,6 +17,9 @@ var listMajorityQueue = queuewait.NewQueue("list_majority")
 
 // serveList scans during its barrier, which hides the deleted records that a source's scan steps over.
 func serveList(ctx context.Context, s *Set, payload []byte) (reply []byte, err error) {
+	if err := s.checkAllSlotsCurrent(); err != nil {
+		return nil, err
+	}
 	err = s.group.ReadDuringBarrier(ctx, func() (scope []byte, err error) {
 		reply, scope, err = s.store.ScanListPages(payload)
 		return scope, err
@@ -29,6 +32,9 @@ func serveList(ctx context.Context, s *Set, payload []byte) (reply []byte, err e
 func (s *Set) serveListWithMajority(ctx context.Context, payload []byte) (reply []byte, err error) {
 	if s.isAcquiringAnySlot() { // the leader waits for the handoff, and a page without the slots would restart the listing
 		return nil, fmt.Errorf("%w: set %d is acquiring slots", catalog.ErrReplicaBehind, s.ID())
+	}
+	if err := s.checkAllSlotsCurrent(); err != nil {
+		return nil, err
 	}
 	if version := s.store.GetFormatVersion(); version < clustermap.FormatVersion3 { // only a position shows that a page lacks an import
 		return nil, fmt.Errorf("%w: set %d has format version %d", catalog.ErrReplicaBehind, s.ID(), version)

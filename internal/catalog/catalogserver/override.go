@@ -106,6 +106,11 @@ func (s *Set) checkOverrideLogged() error {
 	return fmt.Errorf("%w: set %d has not logged its override yet", catalog.ErrUnavailable, s.ID())
 }
 
+// serveHasLostEntries reads the marker first, because it ends only after the kept extents are applied.
+func serveHasLostEntries(_ context.Context, s *Set, _ struct{}) (bool, error) {
+	return s.override.isPending() || len(s.GetKeptExtents().Unknown) > 0, nil
+}
+
 // watchOverride ends an override that another replica has logged, so that this one does not repeat it as a
 // later leader. The proof is that the next extent ID rises after a read barrier: a leader logs its override first.
 func (s *Set) watchOverride() {

@@ -36,6 +36,10 @@ func getHandler(op catalog.Opcode) (handlerFunc, statemachine.OperationKind) {
 		return newJSONHandler(serveListWalkFailures), statemachine.KindQuery
 	case catalog.OpOpenExtent:
 		return serveOpenExtent, statemachine.KindLeaderQuery
+	case catalog.OpAcquire:
+		return newJSONHandler(serveAcquire), statemachine.KindLeaderQuery
+	case catalog.OpHasLostEntries:
+		return newJSONHandler(serveHasLostEntries), statemachine.KindQuery
 	case catalog.OpImport:
 		return serveImport, statemachine.KindLeaderQuery
 	case catalog.OpImportCompressed:

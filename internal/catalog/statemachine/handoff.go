@@ -81,8 +81,10 @@ func applyAcquire(a *applyContext, command catalog.AcquireCommand) (struct{}, er
 			return struct{}{}, fmt.Errorf("%w: slots %v were sealed at format version %d, and set %d has version %d",
 				catalog.ErrStaleSettings, handoff.Slots, handoff.FormatVersion, a.store.set, a.formatVersion)
 		}
-		if err := a.checkAcquirable(command.Epoch, handoff); err != nil {
-			return struct{}{}, err
+		if a.formatVersion >= clustermap.FormatVersion4 {
+			if err := a.state.checkAcquirable(a.store.set, command.Epoch, handoff, a.sumSlots); err != nil {
+				return struct{}{}, err
+			}
 		}
 		// A set that gets slots back is no longer their source: what it still stores is the owner's.
 		sources := slices.DeleteFunc(handoff.Sources, func(source clustermap.Source) bool {

@@ -66,6 +66,8 @@ type keyContext struct {
 	deferredQuery *SourceQuery
 	// attachedBody is a body that the server appends to the reply of a read, if it can.
 	attachedBody catalog.Body
+	// avoidedBodySet is catalog.GetRequest.AvoidedBodySet, and zero in every write.
+	avoidedBodySet clustermap.SetID
 }
 
 // stagedWrite replaces previous with value. Either may be the zero Value.

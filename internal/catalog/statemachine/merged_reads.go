@@ -32,6 +32,9 @@ func (k *keyContext) mergeRecord(key record.Key, stored record.Value, copies []s
 		case !merged.value.HasLocation() || !merged.value.IsIntact() ||
 			merged.value.IsPlaceholder() && !value.IsPlaceholder():
 			merged.bodySet = entry.set
+		case k.avoidedBodySet != 0 && merged.bodySet == k.avoidedBodySet && value.HasLocation() &&
+			entry.value.HasLocation() && entry.value.IsIntact() && !entry.value.IsPlaceholder():
+			value, merged.bodySet = value.WithLocation(entry.value.Location()), entry.set
 		}
 		merged.value = value
 	}

@@ -54,18 +54,32 @@ func applyPurgeAbsent(a *applyContext, command catalog.PurgeAbsentCommand) (next
 	return next, nil
 }
 
+// CheckAcquirable returns ErrFenced if the locally applied state has outdated slots of command.
+func (s *Store) CheckAcquirable(command catalog.AcquireCommand) error {
+	for _, handoff := range command.Handoffs {
+		if err := catalog.ValidateSlotRange(handoff.Slots); err != nil {
+			return err
+		}
+		if err := s.state.Load().checkAcquirable(s.set, command.Epoch, handoff, s.counters.sumSlots); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // checkAcquirable refuses slots whose stored records would pass for the owner's although they are out of date. A set
 // that is no source of some slots has neither records nor the ownership of them, unless an override has brought them back.
-func (a *applyContext) checkAcquirable(epoch clustermap.Epoch, handoff catalog.Handoff) error {
-	isSource := slices.ContainsFunc(handoff.Sources, func(source clustermap.Source) bool { return source.Set == a.store.set })
-	if a.formatVersion < clustermap.FormatVersion4 || isSource {
+func (s *setState) checkAcquirable(
+	set clustermap.SetID, epoch clustermap.Epoch, handoff catalog.Handoff, sumSlots func(clustermap.SlotRange) catalog.SlotCounters,
+) error {
+	if slices.ContainsFunc(handoff.Sources, func(source clustermap.Source) bool { return source.Set == set }) {
 		return nil
 	}
-	for _, state := range a.state.Slots.GetStates(handoff.Slots) {
-		isStale := state.Status == catalog.SlotOwned || a.sumSlots(state.Slots).Records > 0
+	for _, state := range s.Slots.GetStates(handoff.Slots) {
+		isStale := state.Status == catalog.SlotOwned || sumSlots(state.Slots).Records > 0
 		if state.Epoch < epoch && isStale {
 			return fmt.Errorf("%w: set %d still has its state of slots %v from before an override", catalog.ErrFenced,
-				a.store.set, state.Slots)
+				set, state.Slots)
 		}
 	}
 	return nil

@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
 )
@@ -9,6 +10,9 @@ import (
 func evaluateGet(k *keyContext, payload []byte) ([]byte, error) {
 	r := codec.NewReader(payload)
 	selector, withBody := catalog.ReadSelector(r), r.Bool()
+	if r.Len() > 0 {
+		k.avoidedBodySet = clustermap.SetID(r.Uvarint())
+	}
 	if err := r.Finish(); err != nil {
 		return nil, err
 	}

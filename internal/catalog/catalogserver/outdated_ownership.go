@@ -1,0 +1,58 @@
+package catalogserver
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+// An override can remove handoffs from a set's log. Until the control leader has repeated them, the set owns slots at
+// an epoch below the map's. It lacks their later versions and sources, and what it stores for them may be discarded.
+
+func (s *Set) wasOverridden() bool { return s.group.GetStatus().Generation > 1 }
+
+func isOwnershipOutdated(state *catalog.SlotState, assignment clustermap.Assignment) bool {
+	return state.Status == catalog.SlotOwned && state.Epoch < assignment.Epoch
+}
+
+// checkSlotCurrent refuses a key operation on a slot whose ownership is outdated.
+func (s *Set) checkSlotCurrent(slot clustermap.Slot) error {
+	clusterMap := s.server.config.View.GetMap()
+	if clusterMap == nil || !s.wasOverridden() || !isOwnershipOutdated(s.store.GetSlotState(slot), clusterMap.GetAssignment(slot)) {
+		return nil
+	}
+	return fmt.Errorf("%w: overridden set %d has not applied the last handoff of slot %d", catalog.ErrNotOwner, s.ID(), slot)
+}
+
+// checkAllSlotsCurrent refuses a listing while the ownership of any slot is outdated.
+func (s *Set) checkAllSlotsCurrent() error {
+	clusterMap := s.server.config.View.GetMap()
+	if clusterMap == nil || !s.wasOverridden() {
+		return nil
+	}
+	table := catalog.SlotTable(s.GetSlotStates())
+	for _, assignment := range clusterMap.Assignments {
+		isOutdated := func(state catalog.SlotState) bool { return isOwnershipOutdated(&state, assignment) }
+		if slices.ContainsFunc(table.GetStates(assignment.Slots), isOutdated) {
+			return fmt.Errorf("%w: overridden set %d has not applied the last handoff of slots %v", catalog.ErrReplicaBehind,
+				s.ID(), assignment.Slots)
+		}
+	}
+	return nil
+}
+
+// serveAcquire makes the check that the log entry itself makes only from format version 4.
+func serveAcquire(ctx context.Context, s *Set, command catalog.AcquireCommand) (struct{}, error) {
+	if s.wasOverridden() {
+		if err := s.group.ReadBarrier(ctx); err != nil {
+			return struct{}{}, err
+		}
+		if err := s.store.CheckAcquirable(command); err != nil {
+			return struct{}{}, err
+		}
+	}
+	return proposeJSON[struct{}](ctx, s, catalog.OpAcquire, command)
+}
