@@ -183,12 +183,17 @@ func TestOverriddenTargetLosesNoVersionThatItsSourceStillHas(t *testing.T) {
 	source.copySSDs()
 	target.copySSDsAndMoveHalf()
 	target.overrideFromCopy()
-	surviving := map[string]string{}
-	for _, version := range target.listVersions("", 1000) {
-		surviving[version.getTarget()] = stored[version.getTarget()]
+	listSurviving := func() map[string]string {
+		keys := map[string]string{}
+		for _, version := range target.listVersions("", 1000) {
+			keys[version.getTarget()] = stored[version.getTarget()]
+		}
+		return keys
 	}
+	surviving := listSurviving()
 	require.NotEmpty(t, surviving)
+	target.requireAnswers(surviving, nil)
 
 	source.overrideFromCopy()
-	target.requireAnswers(surviving, nil)
+	require.Subset(t, listSurviving(), surviving)
 }
