@@ -41,6 +41,7 @@ type testCluster struct {
 	remote  *tiertest.Store
 	faults  fault.Registry
 	metrics *prometheus.Registry
+	walkers map[clustermap.NodeID]*migration.Service
 	// startWalker has been called for the first leader of each set.
 	startWalker func(leader *catalogtest.Node)
 }
@@ -58,11 +59,9 @@ func newTestClusterAtFormat(t testing.TB, format clustermap.FormatVersion) *test
 	c.PutBucket(c.bucket)
 	tiers, services := tier.NewRegistry(tier.Config{View: c.View, Transport: c.remote}), map[clustermap.NodeID]*objects.Service{}
 	t.Cleanup(tiers.Close)
-	walkers := map[clustermap.NodeID]*migration.Service{}
+	c.walkers = map[clustermap.NodeID]*migration.Service{}
 	for id, node := range c.Nodes {
-		pacing := throttle.New(throttle.Config{Transport: node.Transport, View: c.View})
-		t.Cleanup(pacing.Close)
-		walkers[id] = migration.New(migration.Config{Transport: node.Transport, View: c.View, Catalog: node.Client.WalkClient, Extents: node.Extents, Throttle: pacing})
+		c.addWalker(node)
 		services[id] = objects.New(objects.Config{
 			View: c.View, Catalog: node.Client.ObjectClient, Extents: node.Extents, Packer: node.Packer, Tiers: tiers,
 		})
@@ -71,7 +70,10 @@ func newTestClusterAtFormat(t testing.TB, format clustermap.FormatVersion) *test
 	ctx, cancel := context.WithCancel(t.Context())
 	var workers sync.WaitGroup
 	t.Cleanup(func() { cancel(); workers.Wait() })
-	c.startWalker = func(leader *catalogtest.Node) { workers.Go(func() { walkers[leader.ID].RunSet(ctx, leader.Set) }) }
+	c.startWalker = func(leader *catalogtest.Node) {
+		walker := c.walkers[leader.ID]
+		workers.Go(func() { walker.RunSet(ctx, leader.Set) })
+	}
 	for _, set := range c.View.GetMap().Sets {
 		leader := c.WaitForLeader(set.ID)
 		c.startWalker(leader)
@@ -83,6 +85,12 @@ func newTestClusterAtFormat(t testing.TB, format clustermap.FormatVersion) *test
 		})
 	}
 	return c
+}
+
+func (c *testCluster) addWalker(node *catalogtest.Node) {
+	pacing := throttle.New(throttle.Config{Transport: node.Transport, View: c.View})
+	c.t.Cleanup(pacing.Close)
+	c.walkers[node.ID] = migration.New(migration.Config{Transport: node.Transport, View: c.View, Catalog: node.Client.WalkClient, Extents: node.Extents, Throttle: pacing})
 }
 
 func newTarget(key string) catalog.Target { return catalog.Target{Bucket: bucketID, Key: key} }

@@ -18,7 +18,7 @@ func (c *testCluster) removeShards(version *catalog.Version) {
 	for _, member := range c.View.GetMap().GetSet(version.BodySet).Members {
 		disk := c.CrashNode(member.Node)
 		require.NoError(c.t, disk.Remove(format.GetShardPath(version.Location[0].Extent)))
-		c.StartNode(member.Node, disk)
+		c.addWalker(c.StartNode(member.Node, disk))
 	}
 	c.WaitForLeader(version.BodySet)
 }

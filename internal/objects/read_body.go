@@ -57,6 +57,8 @@ type bodyReader struct {
 	failureCount int
 	// avoidedBodySet is the set whose body has failed maxReadFailures times, or zero.
 	avoidedBodySet clustermap.SetID
+	// skipsRestoredCopy is set once the restored copy has failed maxReadFailures times.
+	skipsRestoredCopy bool
 	// settingsRevision is no newer than the settings of the tier from which stream was last opened.
 	settingsRevision uint64
 	endRemoteLease   context.CancelFunc // nil without a lease
@@ -139,7 +141,9 @@ func (r *bodyReader) advanceOffset(data []byte) error {
 	return nil
 }
 
-func (r *bodyReader) isRemote() bool { return r.version.IsTiered() && len(r.version.Location) == 0 }
+func (r *bodyReader) isRemote() bool {
+	return r.version.IsTiered() && (len(r.version.Location) == 0 || r.skipsRestoredCopy)
+}
 
 func (r *bodyReader) openStream() error {
 	version, length := r.version, r.end-r.offset
@@ -206,6 +210,9 @@ func (r *bodyReader) prepareRetry(cause error) error {
 		if r.failureCount++; errors.Is(cause, tier.ErrUnresponsive) {
 			return cause
 		}
+	}
+	if r.failureCount >= maxReadFailures && current.IsTiered() && !r.isRemote() {
+		r.skipsRestoredCopy, r.failureCount = true, 0
 	}
 	if r.failureCount >= maxReadFailures {
 		return cause

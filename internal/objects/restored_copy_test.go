@@ -1,0 +1,49 @@
+package objects_test
+
+import (
+	"bytes"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+// storeDamagedRestoredCopy returns the body of a tiered version of "key" whose restored copy has lost its shards.
+func (c *testCluster) storeDamagedRestoredCopy() []byte {
+	body := generateBody(1, 9<<20) // in an extent of its own
+	c.putObject("key", body)
+	c.applyRules(clustermap.LifecycleRule{Enabled: true, Transitions: []clustermap.LifecycleAction{{Tier: tierName}}})
+	_, err := c.Restore(c.t.Context(), &catalog.RestoreRequest{Target: newTarget("key"), Days: 30})
+	require.NoError(c.t, err)
+	time.Sleep(settleDuration)
+	c.removeShards(c.getVersion("key", catalog.Selector{}))
+	return body
+}
+
+func TestDamagedRestoredCopyIsReadFromItsTier(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		body := c.storeDamagedRestoredCopy()
+		require.True(t, bytes.Equal(body, c.readBody(c.getVersion("key", catalog.Selector{}), 0, int64(len(body)))))
+	})
+}
+
+func TestVersionMovesWithoutItsDamagedRestoredCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		body := c.storeDamagedRestoredCopy()
+		c.HandOff(catalog.GetAllSlots(), 2)
+		c.startWalker(c.WaitForLeader(1))
+		c.SetRun(1)
+		time.Sleep(time.Minute)
+		require.Zero(t, c.getTally(1))
+		require.Equal(t, clustermap.Tally{Versions: 1, Tiered: 1}, c.getTally(2))
+		moved := c.getVersion("key", catalog.Selector{})
+		require.False(t, moved.IsRestored())
+		require.True(t, bytes.Equal(body, c.readBody(moved, 0, moved.Size)))
+	})
+}
