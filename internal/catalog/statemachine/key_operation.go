@@ -45,8 +45,12 @@ func (q *KeyOperation) GetDeferredQuery() *SourceQuery { return q.deferredQuery 
 // CheckAdmission returns the error with which the locally applied state would refuse the operation.
 func (s *Store) CheckAdmission(q *KeyOperation) error {
 	operation := getOperation(q.Op)
-	_, _, err := s.state.Load().authorize(&q.Header, operation)
+	state := s.state.Load()
+	_, _, err := state.authorize(&q.Header, operation)
+	_, bucketExists := state.settings.Buckets[q.Header.Bucket]
 	switch {
+	case err == nil && !bucketExists && q.Header.AccessKey != "": // ignoresBucket is for background work
+		return catalog.ErrNoSuchBucket
 	case err != nil || operation.keyWrite == nil:
 		return err
 	case !q.Header.ID.IsValidAt(s.position.Load(), maxRequestAge):
