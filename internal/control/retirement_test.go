@@ -27,6 +27,10 @@ func loseRemoteObjects(t *testing.T, c *nodetest.Cluster) {
 	for range lostVersionCount - len(c.Objects) { // a scrub reads the versions of one key in one chunk
 		require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, "/archive/key", []byte("body")).Code)
 	}
+	transitionAndEmptyTier(t, c)
+}
+
+func transitionAndEmptyTier(t *testing.T, c *nodetest.Cluster) {
 	transitions := []clustermap.LifecycleAction{{Tier: tierName}}
 	c.RequireApplied(control.Request{Kind: control.KindTierAdd, Tier: *tiertest.NewConfig(tierName)})
 	require.NoError(t, c.GetAgent().UpdateBucket(t.Context(), nodetest.BucketName, func(bucket *clustermap.Bucket) error {

@@ -127,13 +127,10 @@ func (r *remoteScrub) scanTieredBuckets(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	buckets := slices.DeleteFunc(report.Buckets, func(usage catalog.BucketUsage) bool {
-		return !slices.ContainsFunc(usage.Tiers, func(counted catalog.TierUsage) bool { return counted.Tier != "" })
-	})
 	scanner := recordScanner{set: r.set}
 	for partition := range record.Partition(record.PartitionCount) {
-		for _, usage := range buckets {
-			prefix, after := record.AppendBucketPrefix(nil, partition, record.KindVersion, usage.Bucket), r.state.Cursor
+		for _, prefix := range listTieredPrefixes(report, partition) {
+			after := r.state.Cursor
 			if !bytes.HasPrefix(after, prefix) {
 				if bytes.Compare(after, prefix) > 0 {
 					continue
@@ -149,6 +146,19 @@ func (r *remoteScrub) scanTieredBuckets(ctx context.Context) error {
 	return nil
 }
 
+// listTieredPrefixes returns the key prefixes, in order, under which a partition may have tiered versions.
+func listTieredPrefixes(report catalog.SetUsageReport, partition record.Partition) (prefixes [][]byte) {
+	if report.HasSources { // The usage omits the set's revisions of versions that are still on a source.
+		return [][]byte{{byte(partition), byte(record.KindVersion)}}
+	}
+	for _, usage := range report.Buckets {
+		if slices.ContainsFunc(usage.Tiers, func(counted catalog.TierUsage) bool { return counted.Tier != "" }) {
+			prefixes = append(prefixes, record.AppendBucketPrefix(nil, partition, record.KindVersion, usage.Bucket))
+		}
+	}
+	return prefixes
+}
+
 // checkSetIfDue interrupts the scrub while the node has older settings than its set, and so may read a tier's old URL.
 // It reports moves without waiting for the scrub's end, by when the pool may be powered off.
 func (r *remoteScrub) checkSetIfDue(ctx context.Context) error {
@@ -161,7 +171,7 @@ func (r *remoteScrub) checkSetIfDue(ctx context.Context) error {
 		r.config.View.RequestRefresh()
 		return catalog.ErrSettingsChanged
 	}
-	if summary.Stored.Versions == 0 {
+	if r.set.CountRecords(catalog.GetAllSlots()) == 0 {
 		return errSetEmpty
 	}
 	r.moves.requestRepeatsEarly(ctx, summary)
