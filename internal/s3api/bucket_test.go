@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
 func wrapLifecycleRule(content string) string {
@@ -18,7 +20,7 @@ const corsExample = "<CORSConfiguration><CORSRule><AllowedOrigin>https://*.examp
 
 // configurationExamples are in the form in which they are returned. Object Lock needs versioning first.
 var configurationExamples = []struct{ subresource, document string }{
-	{"versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"},
+	{"versioning", "<VersioningConfiguration><Status>Enabled</Status><MfaDelete>Disabled</MfaDelete></VersioningConfiguration>"},
 	{"object-lock", "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled>" +
 		"<Rule><DefaultRetention><Mode>COMPLIANCE</Mode><Years>7</Years></DefaultRetention></Rule></ObjectLockConfiguration>"},
 	{"tagging", "<Tagging><TagSet><Tag><Key>a&lt;b</Key><Value></Value></Tag></TagSet></Tagging>"},
@@ -129,4 +131,14 @@ func TestCORS(t *testing.T) {
 	}
 	response := gateway.sendAsAdmin(http.MethodGet, "/videos?location", "", "Origin", "https://app.example.com")
 	require.Equal(t, "ETag", response.Header().Get("Access-Control-Expose-Headers"))
+}
+
+// mc omits days that are zero, also from the rules that it sends back unchanged.
+func TestTransitionWithoutATimeHasZeroDays(t *testing.T) {
+	converter := ruleConverter{tiers: map[string]*clustermap.Tier{"COLD": {}}}
+	for _, isNoncurrent := range []bool{false, true} {
+		actions := converter.convertTransitions([]lifecycleActionXML{{StorageClass: "COLD"}}, isNoncurrent)
+		require.NoError(t, converter.err)
+		require.Equal(t, []clustermap.LifecycleAction{{Tier: "COLD"}}, actions)
+	}
 }

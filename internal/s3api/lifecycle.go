@@ -268,6 +268,12 @@ func (c *ruleConverter) convertExpiration(element lifecycleActionXML, noncurrent
 
 func (c *ruleConverter) convertTransitions(elements []lifecycleActionXML, noncurrent bool) (actions []clustermap.LifecycleAction) {
 	for _, element := range elements {
+		// mc omits days that are zero.
+		if noncurrent {
+			element.NoncurrentDays = cmp.Or(element.NoncurrentDays, new(0))
+		} else if element.Date == "" {
+			element.Days = cmp.Or(element.Days, new(0))
+		}
 		actions = append(actions, c.convertAction(element, noncurrent))
 		c.require(c.tiers[element.StorageClass] != nil, errInvalidStorageClass, "there is no tier %q; see 'poolstore tier list'", element.StorageClass)
 	}

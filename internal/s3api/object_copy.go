@@ -180,12 +180,11 @@ func (h *Handler) attemptCopy(r *request) error {
 // copyStoredHeaders returns the source's headers with the request's redirect location, which needs no REPLACE directive.
 func copyStoredHeaders(source, requested []clustermap.Pair) []clustermap.Pair {
 	isRedirect := func(pair clustermap.Pair) bool { return pair.Name == "x-amz-website-redirect-location" }
-	index := slices.IndexFunc(requested, isRedirect)
-	if index < 0 {
-		return source
+	headers := slices.DeleteFunc(slices.Clone(source), isRedirect) // S3 never copies it.
+	if index := slices.IndexFunc(requested, isRedirect); index >= 0 {
+		headers = append(headers, requested[index])
+		slices.SortFunc(headers, comparePairNames)
 	}
-	headers := append(slices.DeleteFunc(slices.Clone(source), isRedirect), requested[index])
-	slices.SortFunc(headers, comparePairNames)
 	return headers
 }
 

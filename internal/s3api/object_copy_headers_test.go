@@ -30,6 +30,8 @@ func TestCopyTakesItsRedirectLocationFromTheRequest(t *testing.T) {
 		const name = "X-Amz-Website-Redirect-Location"
 		gateway, _ := newStorageGateway(t, Config{})
 		gateway.requireSuccess(t, http.MethodPut, "/videos/source", "body", name, "/old", "Content-Type", "text/plain")
+		gateway.requireSuccess(t, http.MethodPut, "/videos/copy", "", "X-Amz-Copy-Source", "videos/source")
+		require.Empty(t, gateway.requireSuccess(t, http.MethodHead, "/videos/copy", "").Header().Get(name))
 		for _, test := range []struct{ path, location string }{{"/videos/copy", "/new"}, {"/videos/source", "/new"}} {
 			gateway.requireSuccess(t, http.MethodPut, test.path, "", "X-Amz-Copy-Source", "videos/source", name, test.location)
 			header := gateway.requireSuccess(t, http.MethodHead, test.path, "").Header()
