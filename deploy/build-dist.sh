@@ -1,11 +1,12 @@
 #!/usr/bin/env bash
-# Builds static archives and Debian packages in dist/. Needs Go, tar and dpkg-deb.
+# Builds static archives and Debian packages in dist/. Needs Go, tar, dpkg-deb, and git unless VERSION is set.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 umask 022
 export CGO_ENABLED=0
 
-version=${VERSION:-0.1.0}
+# The commit's time tells the builds apart in `poolstore node list`, and orders their packages.
+version=${VERSION:-0.1.0+$(TZ=UTC git log -1 --format=%cd --date=format-local:%Y%m%d%H%M%S)}
 rm -rf dist
 mkdir dist
 staging=$(mktemp -d)
