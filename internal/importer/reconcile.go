@@ -12,6 +12,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/importer/source"
+	"github.com/poolstore/poolstore/internal/objects"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/wait"
 )
@@ -81,6 +82,13 @@ type keyReconciler struct {
 // reconcileKey repeats its attempt until the cluster has accepted every change. Its error ends the step.
 func (w *worker) reconcileKey(ctx context.Context, job *keyJob, deletions *deletionBudget) (outcome, error) {
 	var earlier clustermap.ImportCounts // changes that a later attempt cannot see
+	holdsFullRetry := false
+	defer func() {
+		if holdsFullRetry {
+			w.isFull.Store(false)
+			w.fullRetry.Release(1)
+		}
+	}()
 	for backoff := (wait.Backoff{Min: minKeyRetryDelay, Max: maxKeyRetryDelay}); ; {
 		k := &keyReconciler{
 			worker: w, ctx: ctx, target: catalog.Target{Bucket: w.id.Bucket, Key: job.Key}, deletions: deletions,
@@ -102,6 +110,15 @@ func (w *worker) reconcileKey(ctx context.Context, job *keyJob, deletions *delet
 		earlier.DeletedVersions += k.result.Counts.DeletedVersions
 		job.isStored = true
 		w.lastRefusal.Store(&refusal{time.Now(), err})
+		if objects.IsFull(err) && holdsFullRetry {
+			w.isFull.Store(true)
+		} else if objects.IsFull(err) {
+			if err := w.fullRetry.Acquire(ctx, 1); err != nil {
+				return outcome{}, err
+			}
+			holdsFullRetry = true
+			continue
+		}
 		if err := backoff.Sleep(ctx); err != nil {
 			return outcome{}, err
 		}

@@ -29,6 +29,9 @@ type worker struct {
 	idleTimer     *time.Timer
 	receivedBytes atomic.Int64 // since the last activity report
 	lastRefusal   atomic.Pointer[refusal]
+	// fullRetry admits one of the keys that a full set has refused, because each attempt downloads its bodies.
+	fullRetry *semaphore.Weighted
+	isFull    atomic.Bool // the key that holds fullRetry was refused again
 }
 
 // refusal is an error of this cluster after which a key is tried again.
@@ -119,6 +122,7 @@ func (s *Service) newWorker(bucket *clustermap.Bucket) (*worker, error) {
 	w := &worker{
 		keyReader: newKeyReader(s.config.Objects, bucket.ID, client, options.Unlisted),
 		service:   s, id: id, bucket: bucket, close: cancel, copyBytes: semaphore.NewWeighted(maxCopyBytes),
+		fullRetry: semaphore.NewWeighted(1),
 	}
 	// The throttle divides its rate among source sets. Each worker counts as one, under an ID that no set has.
 	throttleID := clustermap.SetID(1<<31 | uint32(id.Bucket)<<16 ^ uint32(s.config.Transport.GetNodeID()))
@@ -137,8 +141,12 @@ func (s *Service) handleGetActivity(_ context.Context, _ clustermap.NodeID, id p
 		return activity{}, nil
 	}
 	reported := activity{ReceivedBytes: w.receivedBytes.Swap(0), Problem: w.source.DescribeProblem()}
+	isFull := w.isFull.Load()
+	if isFull {
+		reported.ReceivedBytes = 0 // Bytes that cannot be stored are no progress.
+	}
 	// A refusal takes up to the catalog client's own retries to come again.
-	if last := w.lastRefusal.Load(); reported.Problem == "" && last != nil && time.Since(last.time) < 2*stallTimeout {
+	if last := w.lastRefusal.Load(); reported.Problem == "" && last != nil && (isFull || time.Since(last.time) < 2*stallTimeout) {
 		reported.Problem = fmt.Sprintf("this cluster refuses its writes: %v", last.err)
 	}
 	return reported, nil

@@ -23,10 +23,14 @@ func (s *Service) retryOnFullSet(target catalog.Target, store func() error) erro
 	}
 }
 
+// IsFull reports whether a write has failed with err because its set has no space.
+func IsFull(err error) bool {
+	return errors.Is(err, catalog.ErrFull) || errors.Is(err, extent.ErrNoSpace)
+}
+
 // hasLeftFullSet reports whether err says that owner is full, and the key now has another owner.
 func (s *Service) hasLeftFullSet(target catalog.Target, owner clustermap.SetID, err error) bool {
-	isFull := errors.Is(err, catalog.ErrFull) || errors.Is(err, extent.ErrNoSpace)
-	if !isFull || s.divertFullSets == nil || s.divertFullSets(owner) != nil {
+	if !IsFull(err) || s.divertFullSets == nil || s.divertFullSets(owner) != nil {
 		return false
 	}
 	_, currentOwner := s.GetOwner(target.Bucket, target.Key)
