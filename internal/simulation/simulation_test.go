@@ -76,8 +76,6 @@ func runSeed(t *testing.T, seed uint64, logger *slog.Logger) {
 	overwriters := o.createOverwriters()
 	if seed%3 == 1 {
 		o.losePowerAfterWrites(overwriters)
-	}
-	if seed%9 == 4 {
 		o.uploadWithoutParity()
 	}
 
