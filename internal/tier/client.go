@@ -2,6 +2,7 @@
 package tier
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -85,11 +86,16 @@ func (c *Client) Open(ctx context.Context, object string, offset, length int64) 
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var output *s3.GetObjectOutput
+	var body *bufio.Reader
 	err := c.health.awaitResponse(ctx, cancel, func() (err error) {
 		output, err = c.s3.GetObject(ctx, &s3.GetObjectInput{
 			Bucket: &c.config.Bucket, Key: c.formatKey(object),
 			Range: aws.String(fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)),
 		})
+		if err == nil {
+			body = bufio.NewReader(output.Body)
+			_, _ = body.Peek(1) // Headers alone are no response. The caller's first read repeats an error.
+		}
 		return err
 	})
 	if err == nil && output.ContentLength != nil && *output.ContentLength != length {
@@ -97,7 +103,7 @@ func (c *Client) Open(ctx context.Context, object string, offset, length int64) 
 			ErrObjectLost, *output.ContentLength, length, offset)
 	}
 	if err == nil {
-		return responseBody{output.Body, cancel}, nil
+		return responseBody{body, output.Body, cancel}, nil
 	}
 	cancel()
 	if output != nil {
@@ -108,13 +114,14 @@ func (c *Client) Open(ctx context.Context, object string, offset, length int64) 
 
 // responseBody releases the context of its request when it is closed.
 type responseBody struct {
-	io.ReadCloser
+	io.Reader
+	closer io.Closer
 	cancel context.CancelFunc
 }
 
 func (b responseBody) Close() error {
 	defer b.cancel()
-	return b.ReadCloser.Close()
+	return b.closer.Close()
 }
 
 // CheckObject returns nil if an object of size bytes can be read. It fetches the last byte, because the answer

@@ -1,6 +1,7 @@
 package tier
 
 import (
+	"context"
 	"encoding/pem"
 	"io"
 	"net/http"
@@ -139,4 +140,20 @@ func TestPrivateCAStorageClassAndSignedHeaders(t *testing.T) {
 
 	config.CACertificates = string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}))
 	require.NoError(t, Check(t.Context(), config, nil))
+}
+
+// stalledBodyTransport sends a response's headers, and no byte of its body.
+type stalledBodyTransport struct{}
+
+func (stalledBodyTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	body, writer := io.Pipe()
+	context.AfterFunc(request.Context(), func() { writer.CloseWithError(request.Context().Err()) })
+	return &http.Response{StatusCode: http.StatusPartialContent, Header: http.Header{}, Body: body}, nil
+}
+
+func TestReadTimesOutIfItsTierStallsAfterTheHeaders(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, err := newClient(*tiertest.NewConfig("COLD"), stalledBodyTransport{}).Open(t.Context(), "object", 0, 1)
+		require.ErrorIs(t, err, ErrUnresponsive)
+	})
 }
