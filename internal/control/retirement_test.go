@@ -24,13 +24,18 @@ const lostVersionCount = 300
 
 // loseRemoteObjects transitions lostVersionCount versions, and empties their tier.
 func loseRemoteObjects(t *testing.T, c *nodetest.Cluster) {
+	putVersions(t, c)
+	transitionVersions(t, c)
+	c.Tier.SetObjects(map[string][]byte{})
+}
+
+func putVersions(t *testing.T, c *nodetest.Cluster) {
 	for range lostVersionCount - len(c.Objects) { // a scrub reads the versions of one key in one chunk
 		require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, "/archive/key", []byte("body")).Code)
 	}
-	transitionAndEmptyTier(t, c)
 }
 
-func transitionAndEmptyTier(t *testing.T, c *nodetest.Cluster) {
+func transitionVersions(t *testing.T, c *nodetest.Cluster) {
 	transitions := []clustermap.LifecycleAction{{Tier: tierName}}
 	c.RequireApplied(control.Request{Kind: control.KindTierAdd, Tier: *tiertest.NewConfig(tierName)})
 	require.NoError(t, c.GetAgent().UpdateBucket(t.Context(), nodetest.BucketName, func(bucket *clustermap.Bucket) error {
@@ -39,7 +44,6 @@ func transitionAndEmptyTier(t *testing.T, c *nodetest.Cluster) {
 	}))
 	c.WaitUntil("every version is uploaded", func() bool { return len(c.Tier.ListKeys()) == lostVersionCount })
 	time.Sleep(time.Minute)
-	c.Tier.SetObjects(map[string][]byte{})
 }
 
 func startScrub(t *testing.T, c *nodetest.Cluster) {

@@ -109,9 +109,11 @@ func (r *remoteScrub) advance(ctx context.Context) error {
 	if r.state.SkippedCount > 0 {
 		r.state.DueTime = r.state.EndTime.Add(incompleteScrubInterval)
 	}
-	// A request that arrived meanwhile is covered, as it is for the scrub of the drives.
-	if err := loadProperty(r.set, scrubRequestProperty, &r.state.RequestID); err != nil {
+	if err := loadProperty(r.set, scrubRequestProperty, &requestID); err != nil {
 		return err
+	}
+	if requestID != r.state.RequestID { // This scrub checked some objects before that request, so no end is shown.
+		r.state = scrubState{RemoteScrubProgress: RemoteScrubProgress{StartTime: r.config.Now()}, RequestID: requestID}
 	}
 	return r.storeCheckpoint(ctx)
 }

@@ -38,6 +38,8 @@ type Store struct {
 	DeniesListing atomic.Bool
 	// DeniedKeys holds the keys, with the tier's prefix, whose requests fail as with IsDown.
 	DeniedKeys sync.Map
+	// ReadCount counts the reads of existing objects.
+	ReadCount atomic.Int64
 
 	mutex   sync.Mutex
 	objects map[string][]byte
@@ -122,6 +124,7 @@ func (s *Store) serveRequest(writer http.ResponseWriter, request *http.Request, 
 	case !exists:
 		return http.StatusNotFound, formatError("NoSuchKey", key)
 	default:
+		s.ReadCount.Add(1)
 		http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(object))
 		return 0, ""
 	}
