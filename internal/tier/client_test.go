@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"strconv"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -102,4 +103,26 @@ func TestDeleteRemovesTheVersionsBelowAnUnreportedMarker(t *testing.T) {
 	bucket := suspendedBucket{"version-1": true}
 	require.NoError(t, newClient(*tiertest.NewConfig("COLD"), bucket).Delete(t.Context(), "object"))
 	require.Empty(t, bucket)
+}
+
+// headFailingStore answers each HEAD with status.
+type headFailingStore struct {
+	*tiertest.Store
+	status int
+}
+
+func (s headFailingStore) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.Method == http.MethodHead {
+		return &http.Response{StatusCode: s.status, Header: http.Header{}, Body: http.NoBody}, nil
+	}
+	return s.Store.RoundTrip(request)
+}
+
+func TestDeleteIsRepeatedOnlyAfterATransientFailureOfItsHead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for status, isTransient := range map[int]bool{403: false, 405: false, 501: false, 408: true, 429: true, 500: true, 503: true} {
+			err := newClient(*tiertest.NewConfig("COLD"), headFailingStore{tiertest.NewStore(), status}).Delete(t.Context(), "object")
+			require.Equal(t, isTransient, err != nil, "status %d: %v", status, err)
+		}
+	})
 }

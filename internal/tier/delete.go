@@ -31,12 +31,14 @@ func (c *Client) Delete(ctx context.Context, object string) error {
 	return c.wrapError("delete", object, ignoreCode(err, "NoSuchKey"))
 }
 
-// hasDeleteMarker accepts status 403, which S3 returns for a missing key without s3:ListBucket.
+// hasDeleteMarker fails only if another attempt may succeed, so that a store which refuses HEAD stays usable.
 func (c *Client) hasDeleteMarker(ctx context.Context, key *string) (bool, error) {
 	_, err := c.s3.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &c.config.Bucket, Key: key})
 	if failure, ok := errors.AsType[*smithyhttp.ResponseError](err); ok {
 		hasMarker := failure.Response.Header.Get("X-Amz-Delete-Marker") == "true"
-		if hasMarker || hasStatus(err, http.StatusNotFound) || hasStatus(err, http.StatusForbidden) {
+		status := failure.HTTPStatusCode()
+		isFinal := status/100 == 4 && status != http.StatusRequestTimeout && status != http.StatusTooManyRequests
+		if hasMarker || isFinal || status == http.StatusNotImplemented {
 			return hasMarker, nil
 		}
 	}
