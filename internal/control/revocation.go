@@ -89,8 +89,7 @@ func (a *Agent) syncWithAnyQuorum(ctx context.Context, timeout time.Duration) er
 		leaderErr, a.config.Name)
 }
 
-// listCurrentSets returns the sets that still receive every change of the settings, however old the view is.
-// A retired set does not, but a pool begins to drain only with a map that every node has stored.
+// listCurrentSets leaves out the sets of draining pools, which may have been retired and then receive no settings.
 func (v *viewState) listCurrentSets() []clustermap.SetID {
 	return slices.DeleteFunc(v.active.value.ListLiveSets(), func(set clustermap.SetID) bool {
 		return slices.ContainsFunc([]*clustermap.Map{v.active.value, v.pending.value}, func(m *clustermap.Map) bool {
@@ -99,7 +98,13 @@ func (v *viewState) listCurrentSets() []clustermap.SetID {
 	})
 }
 
-// syncWithSet reports whether the node's settings have reached those of set. It takes newer ones from the set's members.
+// coversSummary reports whether the view's map and settings are at least as new as those of summary.
+func (v *viewState) coversSummary(summary clustermap.SetSummary) bool {
+	return v.active.value.Epoch >= summary.Epoch && v.settings.value.Revision >= summary.SettingsRevision
+}
+
+// syncWithSet reports whether the node's view has reached that of set id, and still lists it as current. It takes a newer view
+// from the set's members: a retired node can miss a whole decommission, but the drained set has applied that epoch.
 func (a *Agent) syncWithSet(ctx context.Context, id clustermap.SetID) bool {
 	summary, err := a.services.Catalog.GetSummary(ctx, id)
 	if err != nil {
@@ -113,9 +118,10 @@ func (a *Agent) syncWithSet(ctx context.Context, id clustermap.SetID) bool {
 		}
 	}
 	for _, nodeID := range nodes {
-		if node := m.GetNode(nodeID); node != nil && ctx.Err() == nil && a.GetSettings().Revision < summary.SettingsRevision {
+		if node := m.GetNode(nodeID); node != nil && ctx.Err() == nil && !a.view.Load().coversSummary(summary) {
 			a.recoverer.fetchViewFromNode(ctx, *node)
 		}
 	}
-	return a.GetSettings().Revision >= summary.SettingsRevision
+	view := a.view.Load()
+	return view.coversSummary(summary) && slices.Contains(view.listCurrentSets(), id)
 }

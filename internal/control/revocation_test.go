@@ -282,3 +282,21 @@ func TestReleaseThatFollowsARevocationInTheLogIsRefused(t *testing.T) {
 		require.False(t, hasKeptExtents())
 	})
 }
+
+func TestRetiredSetConfirmsNoKeyForANodeThatMissedItsDecommission(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.RequireApplied(newKeyRequest("second"))
+		c.RequireApplied(startDecommission)
+		c.RequireRunCompletes()
+		stale := c.Servers[0]
+		c.CrashServers(stale)
+		c.RequireApplied(control.Request{Kind: control.KindDecommissionStart, Name: "pool-2"})
+		c.RequireRunCompletes()
+		c.Partition(nodetest.ListAddresses(c.Servers[:6]), nodetest.ListAddresses(c.Servers[6:]))
+		revokeKey(t, c.Servers[6], "second")
+		c.StartServers(stale)
+		for request, status := range readWithKey(stale, "second") {
+			assert.Equal(t, http.StatusServiceUnavailable, status, request)
+		}
+	})
+}
