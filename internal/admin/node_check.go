@@ -9,6 +9,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/fault"
 )
 
 // NodeQuery names nodes, singly or by rack.
@@ -59,6 +60,10 @@ func (h *Handler) checkNodes(ctx context.Context, query NodeQuery) (NodeCheck, e
 		if !isStopped[node.ID] {
 			isStopped[node.ID], check.Nodes = true, append(check.Nodes, node.Name)
 		}
+	}
+	if slices.ContainsFunc(status.ProblemDetails, func(problem control.Problem) bool { return problem.Kind == fault.ControlRolledBack }) {
+		check.Reasons = append(check.Reasons,
+			"the control group was rolled back, so its map may lack sets and votes; `poolstore status` has the remedy")
 	}
 	check.Reasons = append(check.Reasons, h.listStopRefusals(ctx, m, status, isStopped)...)
 	check.Safe = len(check.Reasons) == 0

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/control"
@@ -122,5 +123,28 @@ func TestRollbackOfTheMapAloneIsDetected(t *testing.T) {
 		c.StartServers(c.Servers[:3]...)
 		c.WaitUntilHealthy()
 		c.RequireObjectsReadable()
+	})
+}
+
+func TestNodeCheckFailsWhileTheControlGroupIsRolledBack(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		checkNode := func(name string) string {
+			return c.GetGateway().SendS3Request(http.MethodPost, adminRoutePrefix+"check-nodes", []byte(`{"nodes":["`+name+`"]}`)).Body.String()
+		}
+		require.NoError(t, c.GetGateway().GetServices().Repair.CloseSharedExtents(t.Context(), 1)) // the copy gets every body
+		swapDrives := copyDrives(c)
+		c.CrashServers(c.Servers[5:]...) // set 2 misses the key, so only set 1 is ahead of the copy
+		require.Equal(t, control.OperationApplied, c.ExecuteCommand(newKeyRequest("second")).State)
+		time.Sleep(time.Minute)
+		swapDrives()
+		c.WaitForProblem(fault.ControlRolledBack)
+		time.Sleep(time.Minute)
+		for _, s := range c.Servers {
+			assert.Regexp(t, `"safe":false.*rolled back`, checkNode(s.Name))
+		}
+		swapDrives()
+		c.WaitUntilHealthy()
+		time.Sleep(time.Minute)
+		require.Contains(t, checkNode("node-8"), `"safe":true`)
 	})
 }
