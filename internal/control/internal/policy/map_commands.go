@@ -154,6 +154,30 @@ func (c *mapCommand) evictNodes() error {
 			"their sets' redundancy. To take them out of service, use `poolstore node replace` or decommission "+
 			"their pool; to evict them regardless, add --force", phrase.FormatList(workingNodes))
 	}
+	return c.checkVoterChangeSurvives()
+}
+
+// checkVoterChangeSurvives refuses to evict a present or assigned control voter unless every membership between these
+// keeps a quorum. The group adds a successor before it removes a voter, and only assigned voters are certain to stay.
+func (c *mapCommand) checkVoterChangeSurvives() error {
+	s, survives := c.Health, c.Health.NewSurvivalCheck()
+	assigned := clusterhealth.ListVoterNodes(s.Map)
+	isLeaving := func(id clustermap.NodeID) bool { return !slices.Contains(assigned, id) }
+	isLost := func(id clustermap.NodeID) bool {
+		return s.Map.IsMember(id) && !c.change.Map.IsMember(id) && s.GetNodeState(id) == clusterhealth.HealthUp
+	}
+	if !slices.ContainsFunc(s.ControlVoters, isLeaving) || !slices.ContainsFunc(slices.Concat(s.ControlVoters, assigned), isLost) {
+		return nil
+	}
+	survivorCount := 0
+	for _, voter := range s.Map.ControlVoters {
+		if slices.Contains(s.ControlVoters, voter.Node) && survives(voter) && !isLost(voter.Node) {
+			survivorCount++
+		}
+	}
+	if survivorCount <= max(len(s.ControlVoters), len(assigned)+1)/2 {
+		return errors.New("the control group is changing its voters, and may still need these nodes; try again in a few seconds")
+	}
 	return nil
 }
 
@@ -178,7 +202,7 @@ func (c *mapCommand) replaceNode() error {
 		return c.explainRefusal(err, c.Name)
 	}
 	markFounders(c.Health, c.change.Map)
-	return cmp.Or(c.checkReplacementSizes(), c.checkRedundancyKept())
+	return cmp.Or(c.checkReplacementSizes(), c.checkRedundancyKept(), c.checkVoterChangeSurvives())
 }
 
 // checkReplacementSizes refuses, without Force, a new drive that is smaller than both the old one and its shards.
