@@ -10,10 +10,11 @@ The control group had no quorum, and the set's cold start waited for it, until `
 | Option | Why not |
 |---|---|
 | The pool retires only once the group is complete | A run would no longer complete without a node that fails meanwhile, which is the more common fault. |
+| The run completes, but the pool is not called safe to power off | Its nodes have deleted their replicas, so keeping them on adds no vote. |
 | A retired node keeps its vote | The operator switches it off, and the group is as short. |
 | The absent node becomes a voter without a log | It counts as lost in a cold start, and must. |
 | Two of four voters recover by themselves | They do hold every committed entry. But it needs a change of the membership without a quorum, which so far only an override makes. Not attempted. |
 
-The group completes itself within seconds once the node returns or is replaced. Until then `status` shows that node as down.
+The group completes itself within seconds once the node returns or is replaced. Until then `status` names that node under `control_at_risk`, with the number of voters. That is a warning, and no fix.
 
-**Test.** `TestKnownIssueRetirementLeavesTooFewControlVoters` in `internal/control` is expected to fail.
+**Test.** `TestKnownIssueRetirementLeavesTooFewControlVoters` in `internal/control` is expected to fail. `TestStatusNamesTheNodeThatTheControlGroupLacks` checks the warning.

@@ -40,6 +40,21 @@ func (m *Map) ChooseControlVoters(isHealthy, isVoting func(Member) bool) []Membe
 	return choice.voters
 }
 
+// FindControlVacancy returns how many voters the control group should have and, if it has fewer, the nodes that could complete it.
+func (m *Map) FindControlVacancy() (expectedCount int, candidates []NodeID) {
+	choice := newVoterChoice(m, nil, nil)
+	if len(m.ControlVoters) < choice.voterCount {
+		for _, voter := range m.ControlVoters {
+			choice.addVoter(voter)
+		}
+		for _, candidate := range choice.candidates {
+			candidates = append(candidates, candidate.Node)
+		}
+	}
+	slices.Sort(candidates)
+	return choice.voterCount, slices.Compact(candidates)
+}
+
 func (m *Map) isControlVoter(member Member) bool { return slices.Contains(m.ControlVoters, member) }
 
 // voterChoice is the state of one ChooseControlVoters.

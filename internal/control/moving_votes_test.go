@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
@@ -59,5 +60,21 @@ func TestKnownIssueRetirementLeavesTooFewControlVoters(t *testing.T) {
 		c.StartServers(target...)
 		time.Sleep(time.Minute)
 		knownissue.ExpectFailure(t, "bug-retirement-leaves-few-control-voters.md", target[2].GetAgent().Sync(t.Context()))
+	})
+}
+
+func TestStatusNamesTheNodeThatTheControlGroupLacks(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{5, 5}, func(t *testing.T, c *nodetest.Cluster) {
+		absent := c.Servers[9]
+		blockControlReplicas(absent)
+		c.RequireApplied(startDecommission)
+		c.CrashServers(absent)
+		c.RequireRunCompletes()
+		problem := c.WaitForProblem(control.ProblemControlAtRisk)
+		require.Equal(t, []string{absent.Name}, problem.Nodes)
+		require.Contains(t, problem.Cause, "4 of 5 voters")
+		absent.Drives[0].SetFaultHook(nil)
+		c.StartServers(absent)
+		c.WaitUntilHealthy()
 	})
 }

@@ -40,8 +40,8 @@ func (s *Snapshot) listProblems(sets []*SetHealth) []Problem {
 	for _, set := range sets {
 		findings = append(append(findings, s.findSetProblems(set)...), s.findMemberProblems(set)...)
 	}
-	findings = slices.Concat(findings, s.findNodeFaults(sets), s.findControlProblems(), s.findRunProblems(sets),
-		s.findRackProblems())
+	findings = slices.Concat(findings, s.findNodeFaults(sets), s.findControlProblems(), s.findMissingControlVoters(),
+		s.findRunProblems(sets), s.findRackProblems())
 	var classes []findingClass
 	groups := map[findingClass][]finding{}
 	for _, found := range findings {
@@ -389,6 +389,20 @@ func (s *Snapshot) findControlProblems() (findings []finding) {
 				kind: ProblemControlAtRisk, title: "one more failure would stop commands and `status`; " +
 					"control voters down",
 				remedy: "start them; after 30 seconds their votes move to any working nodes that have none"}})
+		}
+	}
+	return findings
+}
+
+func (s *Snapshot) findMissingControlVoters() (findings []finding) {
+	expectedCount, candidates := s.Map.FindControlVacancy()
+	for _, id := range candidates {
+		if name := s.Map.GetNode(id).Name; s.GetNodeState(id) == HealthDown {
+			findings = append(findings, finding{subject: name, node: name, findingClass: findingClass{
+				kind: ProblemControlAtRisk,
+				title: fmt.Sprintf("the control group has only %d of %d voters and survives fewer failures; nodes down that could vote",
+					len(s.Map.ControlVoters), expectedCount),
+				remedy: "start them, or use `poolstore node replace`, before you stop another node"}})
 		}
 	}
 	return findings
