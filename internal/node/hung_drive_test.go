@@ -12,6 +12,7 @@ import (
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
 
@@ -102,19 +103,35 @@ func TestLeaderKeepsItsReplicaThroughAHang(t *testing.T) {
 	})
 }
 
+// replaceHungDrive freezes the drive of node-1, and replaces it with a spare of that node.
+func replaceHungDrive(c *nodetest.Cluster) (thaw func()) {
+	s := c.Servers[0]
+	c.CrashServers(s)
+	s.Drives = append(s.Drives, drivetest.NewFS())
+	c.StartServers(s)
+	c.WaitUntilHealthy()
+	thaw = freezeDrive(s.Drives[0])
+	c.WaitForProblem(fault.DriveHung)
+	time.Sleep(time.Minute)
+	c.RequireApplied(control.Request{Kind: control.KindDriveReplace, Name: "node-1:/d1"})
+	time.Sleep(time.Minute)
+	return thaw
+}
+
+func TestKnownIssueSpareOfAHungDriveTakesNoControlVote(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		defer replaceHungDrive(c)()
+		c.CrashServers(c.Servers[1])
+		time.Sleep(time.Minute)
+		knownissue.ExpectFailure(t, "bug-spare-of-a-hung-drive.md", c.Servers[2].GetAgent().Sync(t.Context()))
+	})
+}
+
 func TestSpareReplacesAHungDriveOfItsNodeAfterARestart(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
 		s := c.Servers[0]
-		c.CrashServers(s)
-		s.Drives = append(s.Drives, drivetest.NewFS())
-		c.StartServers(s)
-		c.WaitUntilHealthy()
-		thaw := freezeDrive(s.Drives[0])
+		thaw := replaceHungDrive(c)
 		defer thaw()
-		c.WaitForProblem(fault.DriveHung)
-		time.Sleep(time.Minute)
-		c.RequireApplied(control.Request{Kind: control.KindDriveReplace, Name: "node-1:/d1"})
-		time.Sleep(time.Minute)
 		require.Contains(t, c.WaitForProblem(fault.DriveHung).Remedy, "restart the node")
 		require.NotEqual(t, control.Healthy, c.GetStatus().Health)
 
