@@ -79,6 +79,32 @@ func TestReadKeepsItsExtentWhileItsGatewayIsSilent(t *testing.T) {
 	}
 }
 
+func TestEveryVoterHasTheLeaseBeforeTheFirstByte(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		leader, gateway := c.WaitForLeader(1).ID, rpctest.GetAddress(c.Gateway.ID)
+		voters := catalog.GetVoters(c.View.GetMap(), 1)
+		slowVoter := voters[(slices.Index(voters, leader)+1)%len(voters)]
+		c.Network.SetLinkConditions(gateway, rpctest.GetAddress(slowVoter), rpctest.Conditions{Delay: 200 * time.Millisecond})
+		c.startStalledRead()
+		c.Network.Pause(gateway)
+		time.Sleep(time.Minute)
+		for _, voter := range voters { // any of them can be the next leader
+			require.Equal(t, []clustermap.NodeID{c.Gateway.ID}, c.Nodes[voter].Set.ListLeaseHolders(), "voter %d", voter)
+		}
+	})
+}
+
+func TestSilentVoterDelaysALeaseBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		c.Network.Pause(rpctest.GetAddress(c.WaitForLeader(1).ID))
+		startTime := time.Now()
+		c.SendReadLease(1, catalog.ReadLease{ID: 1})(t.Context())
+		require.Less(t, time.Since(startTime), catalog.PinInterval/2)
+	})
+}
+
 func TestKnownIssueReadLosesItsExtentAfterALongPauseOfItsGateway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t)

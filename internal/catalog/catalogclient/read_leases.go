@@ -10,8 +10,12 @@ import (
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
-// SendReadLease sends lease to every voter of set. The result waits until most of them have replied or failed,
-// for at most catalog.PinInterval. A failure is not reported: if it matters, the read reports it.
+// minorityLeaseTimeout is the wait for the other voters after a majority. It covers one TCP retransmission,
+// and is what a silent voter adds to a leased read.
+const minorityLeaseTimeout = 250 * time.Millisecond
+
+// SendReadLease sends lease to every voter of set. The result waits for at most catalog.PinInterval until all have replied
+// or failed, because a new leader knows only its own leases. A failure is not reported: if it matters, the read reports it.
 func (c *ObjectClient) SendReadLease(set clustermap.SetID, lease catalog.ReadLease) (awaitReplies func(context.Context)) {
 	payload, _ := json.Marshal(lease) // it has only integers and a flag
 	voters := catalog.GetVoters(c.view.GetMap(), set)
@@ -21,8 +25,13 @@ func (c *ObjectClient) SendReadLease(set clustermap.SetID, lease catalog.ReadLea
 			catalog.AppendRequestHeader(nil, catalog.OpLeaseExtents, set), payload)
 	}
 	return func(ctx context.Context) {
-		timeout := time.After(catalog.PinInterval)
-		for range min(len(voters)/2+1, len(voters)) {
+		ctx, cancel := context.WithTimeout(ctx, catalog.PinInterval)
+		defer cancel()
+		var timeout <-chan time.Time
+		for replyCount := range voters {
+			if replyCount == len(voters)/2+1 {
+				timeout = time.After(minorityLeaseTimeout)
+			}
 			select {
 			case <-replies:
 			case <-timeout:
