@@ -10,6 +10,7 @@
 and the usual receipt then covers the source's record. No format changes.
 
 **Limit.** A revision that the owner has made since the seal wins, and still claims the copy. That version stays on its source, readable, until the copy expires.
-Accepting a receipt without the body would leave a version that no set counts.
+Accepting a receipt without the body would leave a version that no set counts. The walk would have to end the copy in the owner's revision, with a write that no import can express. That was not tried.
 
 **Tests.** `TestDamagedRestoredCopyIsReadFromItsTier`, `TestVersionMovesWithoutItsDamagedRestoredCopy`.
+`TestKnownIssueRevisedVersionWithADamagedRestoredCopyStaysOnItsSource` shows the limit, and is expected to fail.

@@ -2,6 +2,7 @@ package objects_test
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/knownissue"
 )
 
 // storeDamagedRestoredCopy returns the body of a tiered version of "key" whose restored copy has lost its shards.
@@ -21,6 +23,7 @@ func (c *testCluster) storeDamagedRestoredCopy() []byte {
 	require.NoError(c.t, err)
 	time.Sleep(settleDuration)
 	c.removeShards(c.getVersion("key", catalog.Selector{}))
+	time.Sleep(time.Minute) // leadership moves once more after the restarts, and a walker does not follow it
 	return body
 }
 
@@ -45,5 +48,27 @@ func TestVersionMovesWithoutItsDamagedRestoredCopy(t *testing.T) {
 		moved := c.getVersion("key", catalog.Selector{})
 		require.False(t, moved.IsRestored())
 		require.True(t, bytes.Equal(body, c.readBody(moved, 0, moved.Size)))
+	})
+}
+
+func TestKnownIssueRevisedVersionWithADamagedRestoredCopyStaysOnItsSource(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		body := c.storeDamagedRestoredCopy()
+		c.HandOff(catalog.GetAllSlots(), 2)
+		_, err := c.UpdateVersion(t.Context(), &catalog.UpdateRequest{Target: newTarget("key"), Tags: &coldTags})
+		require.NoError(t, err)
+		c.startWalker(c.WaitForLeader(1))
+		c.SetRun(1)
+		time.Sleep(time.Minute)
+		version := c.getVersion("key", catalog.Selector{})
+		require.Equal(t, coldTags, version.Tags)
+		require.True(t, bytes.Equal(body, c.readBody(version, 0, version.Size)))
+		require.True(t, c.WaitForLeader(1).Set.GetWalkReport().Finished)
+		var violation error
+		if c.getTally(1).Versions > 0 {
+			violation = errors.New("a version whose remote object is intact stays on its source")
+		}
+		knownissue.ExpectFailure(t, "bug-damaged-restored-copy.md", violation)
 	})
 }
