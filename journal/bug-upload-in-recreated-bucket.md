@@ -9,6 +9,7 @@ A preflight asked nobody.
 
 **Fix.** The leader refuses a request that has an access key if its bucket does not exist. A preflight fetches the settings first.
 
-**Cost.** A preflight waits for the control leader, for at most a second. A node that cannot reach it still answers from its copy, so that browsers work while the control group is down.
+**Cost.** A preflight waits for the control leader, for at most a second. It then confirms the settings with any set, so that browsers work while the control group is down, and gets 503 if none answers within 5 s.
+The first fix answered from the node's copy instead, which a partition left stale.
 
-**Tests.** `TestOnlyTheCleanupReachesTheUploadsOfADeletedBucket`, `TestPreflightIgnoresRulesThatOnlyAStaleNodeHas`.
+**Tests.** `TestOnlyTheCleanupReachesTheUploadsOfADeletedBucket`, `TestPreflightIgnoresRulesThatOnlyAStaleNodeHas`, `TestPreflightWithoutTheControlGroupNeedsASet`.

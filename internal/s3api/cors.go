@@ -86,7 +86,9 @@ func (h *Handler) answerPreflight(r *request) error {
 	if r.getHeader("Origin") == "" || method == "" {
 		return errInvalidRequest.withMessage("A preflight request needs the Origin and Access-Control-Request-Method headers.")
 	}
-	_ = h.syncSettings(r, optionalSyncTimeout) // Without the control group, browsers go on under the cached rules.
+	if err := h.confirmSettings(r, ""); err != nil {
+		return errServiceUnavailable.withMessage("This node reaches no quorum that can confirm the bucket's CORS rules.")
+	}
 	if !setCORSHeaders(r, r.settings.Buckets[r.bucketName], method, splitList(r.Header["Access-Control-Request-Headers"]...)) {
 		return errCORSForbidden
 	}

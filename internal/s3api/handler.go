@@ -211,10 +211,8 @@ func (h *Handler) authorizeRequest(r *request) (err error) {
 	if r.route.consistency != checkedBySets {
 		if r.route.consistency != currentIfAvailable {
 			err = h.syncSettings(r, syncTimeout)
-		} else if h.syncSettings(r, optionalSyncTimeout) != nil {
-			// While the control group is down, any set can confirm the key and the buckets.
-			err = h.cluster.ConfirmKey(r.Context(), r.identity.Key.ID, syncTimeout)
-			r.settings = h.cluster.GetSettings()
+		} else {
+			err = h.confirmSettings(r, r.identity.Key.ID)
 		}
 		if err != nil {
 			return err
@@ -262,4 +260,14 @@ func (h *Handler) syncSettings(r *request, timeout time.Duration) error {
 	}
 	r.settings, r.settingsAreCurrent = h.cluster.GetSettings(), true
 	return nil
+}
+
+// confirmSettings also works while the control group is down: any set can confirm the key and the buckets.
+// keyID is empty for a request without credentials.
+func (h *Handler) confirmSettings(r *request, keyID string) (err error) {
+	if h.syncSettings(r, optionalSyncTimeout) != nil {
+		err = h.cluster.ConfirmKey(r.Context(), keyID, syncTimeout)
+		r.settings = h.cluster.GetSettings()
+	}
+	return err
 }
