@@ -43,6 +43,7 @@ type Failure struct {
 	Bucket     string                 `json:"bucket"`
 	Key        string                 `json:"key"`
 	VersionID  string                 `json:"version_id"`
+	UploadID   string                 `json:"upload_id,omitempty"` // as in clustermap.WalkFailure
 	Kind       clustermap.FailureKind `json:"kind"`
 	Cause      string                 `json:"cause"`
 	SourcePool string                 `json:"source_pool"`
@@ -98,7 +99,7 @@ func (h *Handler) ListFailures(ctx context.Context, cursor FailureCursor) (Failu
 		}
 		for _, failure := range failures {
 			page.Failures = append(page.Failures, Failure{Bucket: cmp.Or(bucketNames[failure.Bucket], "(deleted)"),
-				Key: failure.Key, VersionID: failure.VersionID,
+				Key: failure.Key, VersionID: failure.VersionID, UploadID: failure.UploadID,
 				Kind: failure.Kind, Cause: failure.Cause, SourcePool: m.GetSetPool(set).Name, SourceSet: set, TargetSet: failure.Target})
 		}
 		if position != "" {

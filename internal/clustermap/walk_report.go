@@ -82,6 +82,7 @@ type WalkFailure struct {
 	Bucket    BucketID
 	Key       string
 	VersionID string
+	UploadID  string // replaces VersionID for an open upload or one of its parts
 	Kind      FailureKind
 	Cause     string
 }

@@ -12,7 +12,8 @@ import (
 
 // FailureAdvice accompanies a list of failed versions.
 const FailureAdvice = "These versions stay on their source. Examine one with `poolstore object inspect BUCKET/KEY`; " +
-	"an active run keeps retrying those that only wait, and starting again retries the others."
+	"an active run keeps retrying those that only wait, and starting again retries the others. " +
+	"A row with `upload ID` belongs to an open multipart upload: if it is damaged, abort that upload."
 
 // FormatRunTitle names a run.
 func FormatRunTitle(run control.RunStatus) string {
@@ -151,7 +152,11 @@ func TabulateFailures(failures []admin.Failure) Table {
 	table := newTable(Column{"Bucket", ColumnName}, Column{"Key", ColumnText}, Column{"Version ID", ColumnName},
 		Column{"Stays on", ColumnName}, Column{"Cause", ColumnText})
 	for _, failure := range failures {
-		table.addRow(failure.Bucket, failure.Key, failure.VersionID,
+		id := failure.VersionID
+		if failure.UploadID != "" {
+			id = "upload " + failure.UploadID
+		}
+		table.addRow(failure.Bucket, failure.Key, id,
 			fmt.Sprintf("%s set %d", failure.SourcePool, failure.SourceSet), failure.Cause)
 	}
 	return table

@@ -92,16 +92,28 @@ func (l *failureLister) addSpan(spanKey []byte, span *catalog.FailedSpan) bool {
 		switch {
 		case !span.Slots.Contains(value.Slot()) || l.isInOtherSpan(span, key):
 		case len(l.page.Failures) < l.limit:
-			l.page.Failures = append(l.page.Failures, clustermap.WalkFailure{
-				Source: l.view.store.set, Target: span.Target, Bucket: key.Bucket(), Key: key.ObjectKey(),
-				VersionID: value.FormatVersionID(key.Sequence()), Kind: span.Kind, Cause: span.Cause,
-			})
+			l.addFailure(span, key, value)
 		default:
 			l.page.NextCursor = hex.EncodeToString(append(codec.AppendBytes(nil, spanKey), key...))
 		}
 		return l.page.NextCursor == ""
 	})
 	return l.page.NextCursor == ""
+}
+
+func (l *failureLister) addFailure(span *catalog.FailedSpan, key record.Key, value record.Value) {
+	failure := clustermap.WalkFailure{
+		Source: l.view.store.set, Target: span.Target, Bucket: key.Bucket(), Key: key.ObjectKey(), Kind: span.Kind, Cause: span.Cause,
+	}
+	switch key.Kind() {
+	case record.KindUpload:
+		failure.UploadID = key.Sequence().FormatID()
+	case record.KindPart:
+		failure.UploadID = key.DecodeIdentity(value.Slot()).Upload.FormatID()
+	default:
+		failure.VersionID = value.FormatVersionID(key.Sequence())
+	}
+	l.page.Failures = append(l.page.Failures, failure)
 }
 
 // isInOtherSpan reports whether a stored span, with a more exact cause than a waiting span, covers key.
