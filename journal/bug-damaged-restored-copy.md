@@ -6,11 +6,11 @@
 
 **Cause.** Reads and the walk took any local body for the only one.
 
-**Fix.** A read that has failed twice at the copy continues from the tier. The walk imports such a version without its copy, at the revision of the seal epoch and position 0,
-and the usual receipt then covers the source's record. No format changes.
+**Fix.** A read that has failed twice at the copy continues from the tier.
 
-**Limit.** A revision that the owner has made since the seal wins, and still claims the copy. That version stays on its source, readable, until the copy expires.
-Accepting a receipt without the body would leave a version that no set counts. The walk would have to end the copy in the owner's revision, with a write that no import can express. That was not tried.
+**Open.** The version stays on its source until the copy expires. A first fix imported it without the copy, at the revision of the seal's epoch. A model trying to break it showed a loss:
+after a stop and a second start, that revision outranked locks, tags and transitions that the other set had made. It was undone.
+The successor of the source's own revision passed those scripts, but by reading it can still replace a newer revision after an override of the source.
 
-**Tests.** `TestDamagedRestoredCopyIsReadFromItsTier`, `TestVersionMovesWithoutItsDamagedRestoredCopy`.
-`TestKnownIssueRevisedVersionWithADamagedRestoredCopyStaysOnItsSource` shows the limit, and is expected to fail.
+**Tests.** `TestDamagedRestoredCopyIsReadFromItsTier`, `TestWalkKeepsALaterRevisionOfAVersionWithADamagedRestoredCopy`.
+`TestKnownIssueVersionWithADamagedRestoredCopyStaysOnItsSource` is expected to fail.

@@ -190,9 +190,6 @@ func (m *mover) commitSpan(ctx context.Context, start, end int) error {
 			m.moveFailures[i] = newMoveFailure(clustermap.FailureUnverified, receipts[i-start].CheckCovers(&m.entries[i]))
 		}
 	}
-	if err := m.importWithoutRestoredCopies(ctx, start, end); err != nil {
-		return fmt.Errorf("import records without their restored copies: %w", err)
-	}
 	if err := m.acceptDeletedFailures(ctx, start, receipts); err != nil {
 		return err
 	}
@@ -244,32 +241,6 @@ func (m *mover) relocateEntries(start, end int) []catalog.WalkEntry {
 		relocated = append(relocated, entry)
 	}
 	return relocated
-}
-
-// importWithoutRestoredCopies imports each tiered version in [start, end) whose restored copy is unreadable, as if
-// that had expired. Its revision follows all of the source's, and precedes all that the owner has made since the seal.
-func (m *mover) importWithoutRestoredCopies(ctx context.Context, start, end int) error {
-	var expired []catalog.WalkEntry
-	for i := start; i < end; i++ {
-		entry := m.entries[i]
-		if m.moveFailures[i].Kind != clustermap.FailureUnreadable || !catalog.IsTieredVersion(entry.Key, entry.Value) ||
-			entry.Value.IsPlaceholder() {
-			continue
-		}
-		mutable, err := entry.Value.DecodeMutable()
-		if err != nil {
-			return err
-		}
-		mutable.Revision, mutable.RestoreExpiry = record.Sequence{Epoch: m.fence.Source.SealEpoch}, 0
-		entry.Value = entry.Value.WithMutable(&mutable).WithoutLocation()
-		expired = append(expired, entry)
-		m.config.Logger.Warn("discarding an unreadable restored copy", "source", m.fence.Source.Set, "key", entry.Key.ObjectKey())
-	}
-	if len(expired) == 0 {
-		return nil
-	}
-	_, err := m.config.Catalog.Import(ctx, m.fence, expired)
-	return err
 }
 
 // acceptDeletedFailures clears the failure of each entry that a client has deleted,
