@@ -141,11 +141,7 @@ type versioningXML struct {
 var versioningNames = []string{clustermap.VersioningEnabled: "Enabled", clustermap.VersioningSuspended: "Suspended"}
 
 func (h *Handler) getBucketVersioning(r *request) error {
-	document := versioningXML{Status: versioningNames[r.bucket.Versioning]}
-	if document.Status != "" {
-		document.MfaDelete = "Disabled" // Terraform plans a change unless it reads back what it has sent.
-	}
-	return r.writeXML("VersioningConfiguration", document)
+	return r.writeXML("VersioningConfiguration", versioningXML{Status: versioningNames[r.bucket.Versioning]})
 }
 
 func (h *Handler) putBucketVersioning(r *request) error {

@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"encoding/xml"
+	"errors"
 	"net/http"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/knownissue"
 )
 
 func wrapLifecycleRule(content string) string {
@@ -20,7 +22,7 @@ const corsExample = "<CORSConfiguration><CORSRule><AllowedOrigin>https://*.examp
 
 // configurationExamples are in the form in which they are returned. Object Lock needs versioning first.
 var configurationExamples = []struct{ subresource, document string }{
-	{"versioning", "<VersioningConfiguration><Status>Enabled</Status><MfaDelete>Disabled</MfaDelete></VersioningConfiguration>"},
+	{"versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"},
 	{"object-lock", "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled>" +
 		"<Rule><DefaultRetention><Mode>COMPLIANCE</Mode><Years>7</Years></DefaultRetention></Rule></ObjectLockConfiguration>"},
 	{"tagging", "<Tagging><TagSet><Tag><Key>a&lt;b</Key><Value></Value></Tag></TagSet></Tagging>"},
@@ -141,4 +143,16 @@ func TestTransitionWithoutATimeHasZeroDays(t *testing.T) {
 		require.NoError(t, converter.err)
 		require.Equal(t, []clustermap.LifecycleAction{{Tier: "COLD"}}, actions)
 	}
+}
+
+func TestKnownIssueDisabledMFADeleteIsNotReturned(t *testing.T) {
+	const element = "<MfaDelete>Disabled</MfaDelete>"
+	gateway := newTestGateway(Config{})
+	gateway.requireSuccess(t, http.MethodPut, "/videos?versioning",
+		"<VersioningConfiguration><Status>Enabled</Status>"+element+"</VersioningConfiguration>")
+	var violation error
+	if !strings.Contains(gateway.requireSuccess(t, http.MethodGet, "/videos?versioning", "").Body.String(), element) {
+		violation = errors.New("GetBucketVersioning omits " + element)
+	}
+	knownissue.ExpectFailure(t, "bug-small-client-incompatibilities.md", violation)
 }
