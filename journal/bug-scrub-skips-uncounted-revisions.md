@@ -6,7 +6,7 @@
 
 **Cause.** The scrub chose its buckets, and took a set for empty, by counters that omit an owner's revisions of a source's versions.
 
-**Fix.** A set that has sources scans all its versions, and is empty only without records.
+**Fix.** A set that has sources or sealed slots scans all its versions, and is empty only without records. A model testing the fix found that it first missed the sealed slots.
 
 **Cost.** Such a set also reads the records of buckets without tiered versions.
 

@@ -9,6 +9,6 @@
 **Fix.** A read of more than 64 KiB leases the remote object at the voters of the key's owner, as a local read [leases its extents](bug-get-cut-after-pause.md). The leader skips the deletes of leased objects,
 and the reader repeats its request although the version is gone.
 
-**Cost.** One round trip before such a read. A remote delete waits for the last reader, or 75 s for a lost one. A new owner learns of the lease within a second.
+**Cost.** One round trip before such a read. A remote delete waits for the last reader, or 75 s for a lost one. A model testing the fix cut GETs short with a handoff and a rolling restart, so deletes also wait 12 s for the leases to reach a new leader, and 2 s in a new epoch.
 
-**Test.** `TestRemoteDeleteWaitsForAReadOfTheDeletedVersion`.
+**Test.** `TestRemoteDeleteWaitsForAReadOfTheDeletedVersion`, `TestNewLeaderWaitsForLeasesBeforeItDeletesRemoteObjects`.

@@ -13,16 +13,21 @@ import (
 
 // The sources count these versions as local, and their owners do not count them.
 func TestScrubChecksVersionsThatTransitionedBeforeTheirMove(t *testing.T) {
-	nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
-		putVersions(t, c)
-		c.RequireApplied(pauseMigration)
-		require.Equal(t, control.OperationApplied, c.ExecuteCommand(startDecommission).State)
-		transitionVersions(t, c)
-		c.Tier.SetObjects(map[string][]byte{})
-		startScrub(t, c)
-		time.Sleep(time.Minute)
-		require.Equal(t, lostVersionCount, countLostVersions(t, c))
-	})
+	for _, isStopped := range []bool{false, true} {
+		nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+			putVersions(t, c)
+			c.RequireApplied(pauseMigration)
+			require.Equal(t, control.OperationApplied, c.ExecuteCommand(startDecommission).State)
+			transitionVersions(t, c)
+			if isStopped {
+				c.RequireApplied(control.Request{Kind: control.KindDecommissionStop, Name: "pool-1"})
+			}
+			c.Tier.SetObjects(map[string][]byte{})
+			startScrub(t, c)
+			time.Sleep(time.Minute)
+			require.Equal(t, lostVersionCount, countLostVersions(t, c))
+		})
+	}
 }
 
 func TestScrubRequestDuringAScrubChecksEveryVersionAgain(t *testing.T) {

@@ -119,20 +119,22 @@ type setService interface {
 	RunSet(context.Context, *catalogserver.Set)
 }
 
-// runOnLeaders runs a service on the leader of each set until the test ends.
-func (c *testCluster) runOnLeaders(getService func(leader *catalogtest.Node) setService) {
+// runOnLeaders runs a service on the leader of each set until stop is called or the test ends.
+func (c *testCluster) runOnLeaders(getService func(leader *catalogtest.Node) setService) (stop func()) {
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var workers sync.WaitGroup
-	c.t.Cleanup(func() { cancel(); workers.Wait() })
+	stop = func() { cancel(); workers.Wait() }
+	c.t.Cleanup(stop)
 	for _, set := range c.View.GetMap().Sets {
 		leader := c.WaitForLeader(set.ID)
 		service := getService(leader)
 		workers.Go(func() { service.RunSet(ctx, leader.Set) })
 	}
+	return stop
 }
 
-func (c *testCluster) startLifecycle() {
-	c.runOnLeaders(func(leader *catalogtest.Node) setService {
+func (c *testCluster) startLifecycle() (stop func()) {
+	return c.runOnLeaders(func(leader *catalogtest.Node) setService {
 		return New(Config{
 			View: c.view, Objects: c.newObjectService(leader), Reports: leader.Client.ReportClient, Tiers: c.tiers,
 			DayLength: testDayLength,

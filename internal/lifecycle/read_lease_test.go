@@ -56,3 +56,18 @@ func TestRemoteDeleteWaitsForAReadOfTheDeletedVersion(t *testing.T) {
 		require.Empty(t, c.stores[oldHost].ListKeys())
 	})
 }
+
+// A voter that has restarted learns of a read only from the next renewal of its lease.
+func TestNewLeaderWaitsForLeasesBeforeItDeletesRemoteObjects(t *testing.T) {
+	runAtEachFormat(t, func(t *testing.T, c *testCluster) {
+		stopLifecycle := c.startLifecycle()
+		sequence := c.putTieredObject("key")
+		stopLifecycle()
+		c.deleteVersion("key", sequence)
+		c.startLifecycle()
+		time.Sleep(catalog.ReadLeaseInterval + catalog.PinInterval)
+		require.Len(t, c.stores[oldHost].ListKeys(), 1)
+		time.Sleep(catalog.ReadLeaseInterval)
+		require.Empty(t, c.stores[oldHost].ListKeys())
+	})
+}

@@ -129,9 +129,15 @@ func (r *remoteScrub) scanTieredBuckets(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// The usage omits the set's revisions of a source's versions, also after the set has handed their slots off.
+	mayOmitRevisions := report.HasSources || catalog.SlotTable(r.set.GetSlotStates()).ComputeShare(catalog.SlotSealed) > 0
 	scanner := recordScanner{set: r.set}
 	for partition := range record.Partition(record.PartitionCount) {
-		for _, prefix := range listTieredPrefixes(report, partition) {
+		prefixes := [][]byte{{byte(partition), byte(record.KindVersion)}}
+		if !mayOmitRevisions {
+			prefixes = listTieredPrefixes(report, partition)
+		}
+		for _, prefix := range prefixes {
 			after := r.state.Cursor
 			if !bytes.HasPrefix(after, prefix) {
 				if bytes.Compare(after, prefix) > 0 {
@@ -148,11 +154,8 @@ func (r *remoteScrub) scanTieredBuckets(ctx context.Context) error {
 	return nil
 }
 
-// listTieredPrefixes returns the key prefixes, in order, under which a partition may have tiered versions.
+// listTieredPrefixes returns a partition's key prefixes of the buckets for which report counts tiered versions.
 func listTieredPrefixes(report catalog.SetUsageReport, partition record.Partition) (prefixes [][]byte) {
-	if report.HasSources { // The usage omits the set's revisions of versions that are still on a source.
-		return [][]byte{{byte(partition), byte(record.KindVersion)}}
-	}
 	for _, usage := range report.Buckets {
 		if slices.ContainsFunc(usage.Tiers, func(counted catalog.TierUsage) bool { return counted.Tier != "" }) {
 			prefixes = append(prefixes, record.AppendBucketPrefix(nil, partition, record.KindVersion, usage.Bucket))

@@ -31,6 +31,9 @@ type taskRunner struct {
 	// maxTierFailures. The next pass starts there, so tasks that always fail cannot starve those behind them.
 	resumeIndexes map[string]int
 	denials       denials
+	// Before leaseArrivalTime, a read's lease may not have reached this replica as the new leader, or as the owner in epoch.
+	leaseArrivalTime time.Time
+	epoch            clustermap.Epoch
 }
 
 // denials holds the remote deletes that their tier has denied, until the settings change or deniedRetryDelay has passed.
@@ -89,6 +92,7 @@ func (s *Service) runTasks(ctx context.Context, set *catalogserver.Set) {
 // pollTasks performs the set's due tasks for tierName, which is as in taskRunner, while hasTier is true.
 func (s *Service) pollTasks(ctx context.Context, set *catalogserver.Set, tierName string) {
 	runner := taskRunner{Service: s, set: set, tier: tierName, resumeIndexes: map[string]int{}}
+	runner.leaseArrivalTime = time.Now().Add(catalog.ReadLeaseInterval + catalogserver.DropGracePeriod)
 	backoff := wait.Backoff{Min: minRetryDelay, Max: maxTaskRetryDelay}
 	failures := s.newFailureReporter(set.ID(), strings.TrimSpace(tierName+" tiering tasks"))
 	defer failures.recordResult(nil)
@@ -152,9 +156,12 @@ func (s *taskRunner) performDueTasks(ctx context.Context) (readDuration time.Dur
 		if keepsIntents = keepsIntents || slices.ContainsFunc(due, isIntent) && s.mayHaveLostCommits(ctx); keepsIntents {
 			due = slices.DeleteFunc(due, isIntent)
 		}
-		isLeased := s.set.ListLeasedRemoteObjects()
+		if epoch := s.set.GetSummary().Epoch; epoch != s.epoch {
+			s.epoch, s.leaseArrivalTime = epoch, time.Now().Add(max(time.Until(s.leaseArrivalTime), catalogserver.DropGracePeriod))
+		}
+		awaitsLeases, isLeased := time.Now().Before(s.leaseArrivalTime), s.set.ListLeasedRemoteObjects()
 		for _, task := range due {
-			if task.Kind == record.KindPendingDelete && isLeased[task.Remote.Object] {
+			if task.Kind == record.KindPendingDelete && (awaitsLeases || isLeased[task.Remote.Object]) {
 				continue
 			}
 			j := s.newTaskJob(task)
