@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -98,6 +99,30 @@ func (a *rolledBackArchive) hashShardFiles() map[string][md5.Size]byte {
 	return hashes
 }
 
+// omitUndecodableKnownShards removes from shards each file that is the only shard of an extent in the old catalog.
+// A writer leaves one if it closes an extent while the other nodes stop. Repair replaces it by the journals' version.
+func (a *rolledBackArchive) omitUndecodableKnownShards(shards map[string][md5.Size]byte) {
+	var logs []byte
+	for _, node := range a.Nodes {
+		content, err := os.ReadFile(node.LogPath)
+		require.NoError(a.t, err)
+		logs = append(logs, content...)
+	}
+	_, warning, _ := strings.Cut(string(logs), " next_id=")
+	var nextID int
+	_, err := fmt.Sscan(warning, &nextID)
+	require.NoError(a.t, err, "no node has logged the old catalog's next_id")
+	pathsByID := map[string][]string{}
+	for path := range shards {
+		pathsByID[filepath.Base(path)] = append(pathsByID[filepath.Base(path)], path)
+	}
+	for id := range nextID {
+		if paths := pathsByID[strconv.Itoa(id)]; len(paths) == 1 {
+			delete(shards, paths[0])
+		}
+	}
+}
+
 func (a *rolledBackArchive) requireBodies(groups ...map[string]string) {
 	for _, bodies := range groups {
 		for target, body := range bodies {
@@ -160,6 +185,7 @@ func TestRollbackThatNoMarkCoversReusesNoExtentID(t *testing.T) {
 	a.MustRunCLI("staging", "drain")
 	a.waitUntilStoppable(a.Nodes[0])
 	a.requireBodies(a.earlyBodies, bodies)
+	a.omitUndecodableKnownShards(shards)
 	require.Subset(t, a.hashShardFiles(), shards)
 	a.waitForStatusText("extents kept")
 
