@@ -134,10 +134,24 @@ func (s *store) appendPageListing(
 		// A damaged file is listed as empty, so that it is rebuilt or deleted.
 		if !errors.Is(err, fs.ErrNotExist) {
 			prefix := decodePrefix(id, table[min(getSlotOffset(id), int64(len(table))):])
+			if size < prefix.fileBytes {
+				s.reportTruncation(id)
+			}
 			reply = codec.AppendUvarint(codec.AppendUvarint(reply, id), s.confirmPrefix(id, prefix, size).length)
 		}
 	}
 	return reply, nil
+}
+
+// reportTruncation records that a file is shorter than its synced prefix, because the next leader may list it
+// without sizes. A fenced shard is exempt: the fence has compared its size, and may have truncated the file itself.
+func (s *store) reportTruncation(id record.ExtentID) {
+	s.mutex.Lock()
+	isFenced := s.repairs[id] != nil
+	s.mutex.Unlock()
+	if !isFenced {
+		s.reportDamage(id)
+	}
 }
 
 // removeDirectory removes the directory of an extent and its table, unless the directory has a file.

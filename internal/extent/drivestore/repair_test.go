@@ -61,3 +61,30 @@ func TestOnlyACompleteRepairClearsAnAbsenceThatAReadFoundMeanwhile(t *testing.T)
 	require.NoError(t, commitEmptyShard(1))
 	require.Empty(t, s.absent)
 }
+
+// A new leader lists a drive without sizes if its predecessor has compared them.
+func TestTruncatedShardIsListedAsEmptyAlsoInLaterListingsWithoutSizes(t *testing.T) {
+	const set, id = 1, 1
+	disk, server := drivetest.NewFS(), NewServer(ServerConfig{Transport: rpctest.NewCluster(t, 1).RestartNode(1)})
+	require.NoError(t, server.AttachDrive(set, disk))
+	defer server.Close()
+	s := server.stores[set]
+	write := protocol.WriteRequest{Extent: id, Length: 1, Flags: protocol.WriteSync}
+	_, err := s.handleWrite(t.Context(), append(make([]byte, format.FrameBytes), write.EncodeSuffix()...))
+	require.NoError(t, err)
+	requireListedLength := func(firstSized, expectedLength int64) {
+		t.Helper()
+		reply, err := s.handleListShards(t.Context(), protocol.EncodeIntegers(id, id, firstSized, 0))
+		require.NoError(t, err)
+		require.Equal(t, protocol.EncodeIntegers(id, expectedLength), reply)
+	}
+	requireListedLength(id, 1)
+	requireListedLength(id+1, 1)
+
+	file, err := disk.Open(format.GetShardPath(id), 0)
+	require.NoError(t, err)
+	require.NoError(t, file.Truncate(0))
+	require.NoError(t, file.Close())
+	requireListedLength(id, 0)
+	requireListedLength(id+1, 0)
+}
