@@ -10,7 +10,7 @@ had been staged on the SSDs got 500, and so did a PUT that was acknowledged in b
 **Fix.** Before a leader opens or repairs an extent, it compares the catalog's map epoch and settings revision with its node's view. If the view is behind, it asks the control group,
 and does nothing while the view stays behind. The original drives or an override of the control group end that.
 
-**Cost.** After a cold start, a leader whose node has missed the last change takes no bodies until the control group answers. Any other leader with a stale view waits for at most 2 s.
+**Cost.** After a cold start, a leader whose node has missed the last change takes no bodies until the control group, or a node that has the change, answers. Any other leader with a stale view waits for at most 2 s.
 
 **Open.** If neither the map nor the settings changed after the copy, nothing shows the restore, and the sets write to the copies. The drives' commit marks are old then, but so are those of
 a node that was down, and a set that waited would need a new override for its drives. That was not built. A second leader also proceeds if the control group is still down.

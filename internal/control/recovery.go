@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -45,7 +46,7 @@ func (r *groupRecoverer) fetchViewFromNode(ctx context.Context, node clustermap.
 	if err == nil && p != nil {
 		err = r.agent.adoptPublication(p)
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, context.Canceled) {
 		r.config.Logger.Warn("cannot fetch a node's cluster map", "peer", node.Name, "error", err)
 	}
 }

@@ -77,6 +77,20 @@ func (a *Agent) Sync(ctx context.Context) error {
 	}
 }
 
+// SyncWithLeaderOrPeers is Sync, and also adopts the newest view of any node that answers before ctx ends.
+func (a *Agent) SyncWithLeaderOrPeers(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var fetch sync.WaitGroup
+	defer fetch.Wait()
+	fetch.Go(func() { a.recoverer.fetchNewestView(ctx) })
+	err := a.Sync(ctx)
+	if err == nil {
+		cancel()
+	}
+	return err
+}
+
 // runRefreshLoop fetches on request. The leader pushes every change, so the loop
 // asks by itself only at start-up, while a map is undecided, and after a long silence.
 func (r *refresher) runRefreshLoop() {

@@ -53,3 +53,22 @@ func TestKnownIssueUndetectedRestoreOfAllDrivesTakesTheStagedBodies(t *testing.T
 		knownissue.ExpectFailure(t, "bug-bodies-written-to-restored-drives.md", violation)
 	})
 }
+
+func TestIntactSetWhoseLeaderHasAStaleViewWritesWithoutTheControlGroup(t *testing.T) {
+	for staleIndex := range 3 { // one of them is the preferred leader
+		nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
+			c.RequireApplied(startRebalance)
+			c.RequireRunCompletes()
+			pool, path := c.Servers[5:], listPathsOwnedBy(c, 2, 1)[0]
+			c.CrashServers(pool[staleIndex])
+			time.Sleep(20 * time.Second)
+			require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, "/later", nil).Code)
+			time.Sleep(20 * time.Second)
+			gateway := c.GetGateway()
+			c.CrashServers(c.Servers...)
+			c.StartServers(pool...)
+			time.Sleep(30 * time.Second)
+			require.Equal(t, http.StatusOK, gateway.SendS3Request(http.MethodPut, path, make([]byte, 100_000)).Code)
+		})
+	}
+}
