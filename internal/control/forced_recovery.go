@@ -64,6 +64,9 @@ func (a *Agent) ForceRecovery(ctx context.Context, set clustermap.SetID, actor s
 			return err
 		}
 	}
+	if set == 0 {
+		group.members = slices.Concat(group.members, a.recoverer.listFormerControlVoters(ctx))
+	}
 	if err := group.checkRecoverable(a.recoverer.pollReplicas(ctx, group)); err != nil {
 		return err
 	}
@@ -188,6 +191,20 @@ func (r *groupRecoverer) pollReplicas(ctx context.Context, group recoveryGroup) 
 		}
 	}
 	return replicas
+}
+
+// listFormerControlVoters returns the nodes that run a control replica but have no vote in the map.
+// The group's membership lags behind the map, so they may hold its only logs.
+func (r *groupRecoverer) listFormerControlVoters(ctx context.Context) []clustermap.Member {
+	m := r.agent.GetMap()
+	members, _ := mapConcurrently(m.ListMemberNodes(), func(node clustermap.Node) ([]clustermap.Member, error) {
+		group := recoveryGroup{members: []clustermap.Member{{Node: node.ID}}}
+		if slices.Contains(clusterhealth.ListVoterNodes(m), node.ID) || len(r.pollReplicas(ctx, group)) == 0 {
+			return nil, nil
+		}
+		return group.members, nil
+	})
+	return slices.Concat(members...)
 }
 
 // checkReleases refuses to override a set on the previous release, whose leader would delete the lost writes' bodies.

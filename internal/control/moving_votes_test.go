@@ -78,3 +78,20 @@ func TestStatusNamesTheNodeThatTheControlGroupLacks(t *testing.T) {
 		c.WaitUntilHealthy()
 	})
 }
+
+func TestOverrideContinuesFromTheFormerControlVoters(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{5, 5}, func(t *testing.T, c *nodetest.Cluster) {
+		blockControlReplicas(c.Servers[5:]...)
+		c.RequireApplied(startDecommission)
+		time.Sleep(time.Second)
+		c.CrashServers(c.Servers[:3]...)
+		time.Sleep(10 * time.Second)
+		for _, s := range c.Servers[5:] {
+			s.Drives[0].SetFaultHook(nil)
+		}
+		time.Sleep(time.Minute)
+		require.ErrorContains(t, c.GetAgent().ForceRecovery(t.Context(), 0, nodetest.AccessKey), "--fence")
+		require.NoError(t, c.GetAgent().ForceRecovery(t.Context(), 0, nodetest.AccessKey, "node-1", "node-2", "node-3"))
+		require.NoError(t, c.GetAgent().Sync(t.Context()))
+	})
+}
