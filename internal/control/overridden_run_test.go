@@ -15,7 +15,8 @@ import (
 )
 
 // drainOntoOverriddenSet completes a decommission whose target loses some moved versions in an override.
-func drainOntoOverriddenSet(t *testing.T, c *nodetest.Cluster) control.RunStatus {
+// It applies laterRequests after that override.
+func drainOntoOverriddenSet(t *testing.T, c *nodetest.Cluster, laterRequests ...control.Request) control.RunStatus {
 	c.PutObjects(40, 100_000)
 	time.Sleep(time.Minute)
 	target, backups := c.Servers[3:], map[*nodetest.Server]*drivetest.FS{}
@@ -35,6 +36,10 @@ func drainOntoOverriddenSet(t *testing.T, c *nodetest.Cluster) control.RunStatus
 	time.Sleep(time.Minute)
 	require.NoError(t, c.GetAgent().ForceRecovery(t.Context(), 2, nodetest.AccessKey))
 	time.Sleep(time.Minute) // the other voters rejoin
+	for _, request := range laterRequests {
+		require.Equal(t, control.OperationApplied, c.ExecuteCommand(request).State)
+		time.Sleep(10 * time.Second)
+	}
 	c.SetThrottle(0)
 	c.RequireApplied(resumeMigration)
 	c.WaitUntil("the run completes", func() bool { return c.GetStatus().Run.State == control.RunCompleted })
@@ -44,6 +49,13 @@ func drainOntoOverriddenSet(t *testing.T, c *nodetest.Cluster) control.RunStatus
 func TestReportNamesASetThatWasOverriddenDuringTheRun(t *testing.T) {
 	nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
 		require.Contains(t, drainOntoOverriddenSet(t, c).Message, "override of set 2")
+	})
+}
+
+func TestReportNamesASetThatWasOverriddenDuringAnEarlierRunOfThePool(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		stopDecommission := control.Request{Kind: control.KindDecommissionStop, Name: "pool-1"}
+		require.Contains(t, drainOntoOverriddenSet(t, c, stopDecommission, startDecommission).Message, "override of set 2")
 	})
 }
 

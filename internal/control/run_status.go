@@ -87,9 +87,13 @@ func (r *runSupervisor) describeRun(m *clustermap.Map, run *controlstate.RunReco
 		status.ExtensionCount = m.Run.CorrectionCount
 	}
 	if !run.State.IsActive() {
-		if sets := listOverriddenSets(r.getState(), run); len(sets) > 0 {
-			status.Message = strings.TrimPrefix(fmt.Sprintf("%s; an override of %s during this run may have lost moved versions, or "+
-				"their count, so the account does not prove that they exist", status.Message, phrase.FormatList(sets)), "; ")
+		s, startTime, period := r.getState(), run.StartTime, "during this run"
+		if drain := controlstate.DescribeDrain(s.Runs, run, run.State); drain != nil {
+			startTime, period = drain.Runs[0].StartTime, "since this pool's first decommission started"
+		}
+		if sets := listOverriddenSets(s, startTime, run.EndTime); len(sets) > 0 {
+			status.Message = strings.TrimPrefix(fmt.Sprintf("%s; an override of %s %s may have lost moved versions, or "+
+				"their count, so the account does not prove that they exist", status.Message, phrase.FormatList(sets), period), "; ")
 		}
 		status.ETASeconds, status.ElapsedSeconds = new(float64), max(run.EndTime.Sub(run.StartTime).Seconds(), 0)
 		if seconds := status.ElapsedSeconds; seconds > 0 {
@@ -103,11 +107,11 @@ func (r *runSupervisor) describeRun(m *clustermap.Map, run *controlstate.RunReco
 	return status
 }
 
-// listOverriddenSets returns the subjects of the history's overrides of sets during an ended run.
-func listOverriddenSets(s *controlstate.State, run *controlstate.RunRecord) (sets []string) {
+// listOverriddenSets returns the subjects of the history's overrides of sets between startTime and endTime.
+func listOverriddenSets(s *controlstate.State, startTime, endTime time.Time) (sets []string) {
 	for _, operation := range s.Operations {
 		if operation.Kind == controlstate.KindForcedRecovery && strings.HasPrefix(operation.Subject, "set ") &&
-			operation.Time.After(run.StartTime) && operation.Time.Before(run.EndTime) {
+			operation.Time.After(startTime) && operation.Time.Before(endTime) {
 			sets = clusterhealth.AppendNew(sets, operation.Subject)
 		}
 	}
