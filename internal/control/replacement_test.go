@@ -176,3 +176,12 @@ func TestReplacementThatCannotHoldTheShardsNeedsForce(t *testing.T) {
 		})
 	}
 }
+
+func TestReplacementNeedsRoomForTheDriveReserve(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(_ *testing.T, c *nodetest.Cluster) {
+		c.PutObjects(10, 4<<20) // 20 MiB on each drive
+		c.AddServers(1)[0].Drives[0].SetCapacity(24 << 20)
+		time.Sleep(time.Minute)
+		c.RequireRefused(control.Request{Kind: control.KindNodeReplace, Name: "node-1"}, "reserve of 6.0 MiB")
+	})
+}

@@ -16,6 +16,7 @@ import (
 	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/control/internal/phrase"
+	"github.com/poolstore/poolstore/internal/extent/format"
 )
 
 // CommandInput is what a map command needs from the cluster. Gathering it can take many
@@ -212,10 +213,11 @@ func (c *mapCommand) checkReplacementSizes() error {
 		shardBytes := set.Statistics.Stored.Bytes / int64(set.Pool.DataShards)
 		for index, member := range set.Members {
 			old, added := c.Health.Map.GetDrive(member.Drive), m.GetDrive(m.GetSet(set.ID).Members[index].Drive)
-			if !c.Force && added.TotalBytes < min(old.TotalBytes, shardBytes+shardBytes/20) {
+			reservedBytes := format.GetReservedBytes(added.TotalBytes)
+			if !c.Force && added.TotalBytes < min(old.TotalBytes, shardBytes+shardBytes/20+reservedBytes) {
 				return fmt.Errorf("drive %s has %s, and each drive of set %d holds at least %s, so its rebuild could not end; "+
-					"use a drive with room for that plus 5%%, or add --force", formatDriveName(m, added.Node, added.Path),
-					humanize.IBytes(uint64(added.TotalBytes)), set.ID, humanize.IBytes(uint64(shardBytes)))
+					"use a drive with room for that plus 5%% and its reserve of %s, or add --force", formatDriveName(m, added.Node, added.Path),
+					humanize.IBytes(uint64(added.TotalBytes)), set.ID, humanize.IBytes(uint64(shardBytes)), humanize.IBytes(uint64(reservedBytes)))
 			}
 		}
 	}
