@@ -52,7 +52,7 @@ func (d *SettingsDecider) DecideChange(
 		err = d.modifySettings(s, next, request, scan, &operation)
 	}
 	if err == nil {
-		err = checkSettingsSize(s.Settings, next, request)
+		err = checkSettingsSize(s, next, request)
 	}
 	switch {
 	case err == nil:
@@ -72,9 +72,12 @@ func checkActor(settings *clustermap.Settings, request controlstate.Request) err
 	return err
 }
 
-// checkSettingsSize refuses a request that makes next larger than both current and the limit for its kind.
-func checkSettingsSize(current, next *clustermap.Settings, request controlstate.LeaderRequest) error {
-	limitBytes := MaxSettingsBytes + operatorReserveBytes
+// checkSettingsSize refuses a request that makes next larger than both s.Settings and the limit for its kind.
+func checkSettingsSize(s *controlstate.State, next *clustermap.Settings, request controlstate.LeaderRequest) error {
+	limitBytes := MaxSettingsBytes
+	if s.GetFormatVersion() >= clustermap.FormatVersion4 { // above MaxSettingsBytes, an earlier release refuses even a revocation
+		limitBytes += operatorReserveBytes
+	}
 	switch request.Kind {
 	case controlstate.KindBucketCreate, controlstate.KindBucketUpdate:
 		// Only the admin API changes an import.
@@ -89,7 +92,7 @@ func checkSettingsSize(current, next *clustermap.Settings, request controlstate.
 	if err != nil || len(encoded) < limitBytes {
 		return err
 	}
-	unchanged, err := json.Marshal(current.Derive())
+	unchanged, err := json.Marshal(s.Settings.Derive())
 	if err == nil && len(encoded) > len(unchanged) {
 		return fmt.Errorf("%w: those of all buckets, keys and tiers together are limited to %d MiB",
 			ErrSettingsTooLarge, limitBytes>>20)
