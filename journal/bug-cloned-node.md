@@ -19,4 +19,9 @@ The question is an empty publication, which the previous release answers alike.
 A new replica ID after every change of address would cover a group that has a leader. It was not built: each such restart would become a membership change,
 and a cluster whose addresses have all changed has no leader to make one.
 
-**Expected failure:** `TestKnownIssueCloneThatCannotReachItsOriginalVotesBesideIt`.
+A model testing the fix on real processes found two more clones that start, although the original answers. A copy from before a change of the node's address asks the old address,
+and the original then exits. A cloned machine that resolves the original's host name to itself has the map's address, so it asks nobody. Stopping the extra process and at once
+losing a drive made 6 of its 8 acknowledged PUTs unreadable. Both need the control leader to compare incarnations, a change of the protocol that was not attempted.
+
+**Expected failures:** `TestKnownIssueCloneThatCannotReachItsOriginalVotesBesideIt`, `TestKnownIssueCloneWithAnOutdatedAddressDisplacesItsOriginal`.
+The shared host name has no test, because the in-memory network has one host for each address.

@@ -14,5 +14,8 @@ The set then waits as after any detected rollback.
 **Open.** The set answers from the copy until the control group is up, and goes unnoticed if it has by then logged as many entries as it lost. It cannot tell the copy from a
 power loss at the time of the copy. So the only complete fix is that no set starts without a control quorum, which would stop every request after an ordinary power loss until that returns.
 
+The comparison is pending only in memory. A model that restarted two of three replicas before the control group returned still got 404 for 10 and 17 of 40 versions afterwards.
+Running it after every warm recovery was not tried: it would add a way to stop a replica to every ordinary restart.
+
 **Tests.** `TestRestoredPoolStopsWhenTheControlGroupReturns` and `TestIntactPoolContinuesWhenTheControlGroupReturns` in `internal/control`.
-`TestKnownIssueRestoredPoolAnswersWithoutTheControlGroup` is expected to fail.
+`TestKnownIssueRestoredPoolAnswersWithoutTheControlGroup` and `TestKnownIssueRestoredPoolThatRestartsIgnoresTheControlGroup` are expected to fail.

@@ -115,3 +115,22 @@ func TestKnownIssueCloneThatCannotReachItsOriginalVotesBesideIt(t *testing.T) {
 		knownissue.ExpectFailure(t, "bug-cloned-node.md", violation)
 	})
 }
+
+func TestKnownIssueCloneWithAnOutdatedAddressDisplacesItsOriginal(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		original := c.Servers[2]
+		c.CrashServers(original)
+		clone := addClone(c, original)
+		original.Address = "moved:9001"
+		c.StartServers(original)
+		c.WaitUntil("the map has the new address", func() bool { return c.GetStatus().Nodes[2].Address == original.Address })
+		c.WaitUntilHealthy()
+		err := c.StartServer(clone)
+		time.Sleep(2 * time.Minute)
+		var violation error
+		if err == nil && len(clone.Failed()) == 0 {
+			violation = fmt.Errorf("the clone runs although its original answered at %s", original.Address)
+		}
+		knownissue.ExpectFailure(t, "bug-cloned-node.md", violation)
+	})
+}
