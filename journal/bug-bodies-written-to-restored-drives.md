@@ -13,6 +13,6 @@ and does nothing while the view stays behind. The original drives or an override
 **Cost.** After a cold start, a leader whose node has missed the last change takes no bodies until the control group, or a node that has the change, answers. Any other leader with a stale view waits for at most 2 s.
 
 **Open.** If neither the map nor the settings changed after the copy, nothing shows the restore, and the sets write to the copies. The drives' commit marks are old then, but so are those of
-a node that was down, and a set that waited would need a new override for its drives. That was not built. A second leader also proceeds if the control group is still down.
+a node that was down, and a set that waited would need a new override for its drives. That was not built.
 
 **Tests.** `TestSetWritesNoBodyToRestoredDrivesWhileTheControlGroupIsRolledBack`. `TestKnownIssueUndetectedRestoreOfAllDrivesTakesTheStagedBodies` is expected to fail.

@@ -72,3 +72,23 @@ func TestIntactSetWhoseLeaderHasAStaleViewWritesWithoutTheControlGroup(t *testin
 		})
 	}
 }
+
+func TestSetThatHasSeenTheRestoreWritesNoBodyAfterTheControlGroupStops(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.RequireApplied(startRebalance)
+		c.RequireRunCompletes()
+		path, swapDrives := listPathsOwnedBy(c, 2, 1)[0], copyDrives(c)
+		require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, "/later", nil).Code)
+		swapDrives()
+		c.WaitForProblem(fault.ControlRolledBack)
+		for _, s := range c.Servers[5:] { // afterwards, no running replica of set 2 has had a cold start
+			c.CrashServers(s)
+			c.StartServers(s)
+			time.Sleep(time.Minute)
+		}
+		require.Equal(t, http.StatusServiceUnavailable, c.GetGateway().SendS3Request(http.MethodPut, path, make([]byte, 50_000)).Code)
+		c.CrashServers(c.Servers[:5]...)
+		time.Sleep(20 * time.Second)
+		require.Equal(t, http.StatusServiceUnavailable, c.GetGateway().SendS3Request(http.MethodPut, path, make([]byte, 50_000)).Code)
+	})
+}

@@ -14,8 +14,7 @@ const viewSyncTimeout = 2 * time.Second
 // checkDrivesNotRestored fails if the catalog has applied a map or settings that the control group has lost. The drives,
 // which hold the control log, are then copies, and a body written to them is lost when the originals return.
 //
-// A view may also be merely stale, which only the control group can tell. Without its answer the
-// set proceeds, except in the first term after a cold start, which follows every restore.
+// A view may also be merely stale. The control leader or any other node then has a newer one.
 func (s *Set) checkDrivesNotRestored(ctx context.Context) error {
 	config, applied := &s.server.config, s.store.SummarizeState()
 	isViewBehind := func() bool {
@@ -26,7 +25,8 @@ func (s *Set) checkDrivesNotRestored(ctx context.Context) error {
 	}
 	syncContext, cancel := context.WithTimeout(ctx, viewSyncTimeout)
 	defer cancel()
-	if config.SyncView(syncContext) != nil && !s.isFirstTermAfterColdStart() || !isViewBehind() {
+	_ = config.SyncView(syncContext) // a peer may have supplied the view although the control leader is silent
+	if !isViewBehind() {
 		return ctx.Err()
 	}
 	return fmt.Errorf("%w: set %d has map epoch %d and settings revision %d, which the control group has not confirmed",

@@ -54,6 +54,7 @@ type ServerConfig struct {
 	Bodies    BodyReader
 	Drives    Drives
 	// SyncView, if set, returns once View has every change that the control group had committed.
+	// If it fails, View is at least as new as that of every node that answered.
 	SyncView func(context.Context) error
 	// IsSlotUndecided, if set, reports whether the node holds an undecided map, past its
 	// acknowledgement deadline, that takes slot from set. It must not block.
