@@ -37,8 +37,8 @@ func newCoordinator(ctx context.Context, a *Agent, v *voter) *coordinator {
 		setObservations: map[clustermap.SetID]clusterhealth.SetObservation{}, setChecks: map[clustermap.SetID]clusterhealth.SetCheck{}}
 	c := &coordinator{leaderTerm: term, monitor: monitor}
 	c.publisher = &nodePublisher{leaderTerm: term, monitor: monitor}
-	c.updater = &setUpdater{leaderTerm: term, monitor: monitor}
 	c.maps = &mapChanger{leaderTerm: term, monitor: monitor, mapLock: newChannelLock()}
+	c.updater = &setUpdater{leaderTerm: term, monitor: monitor, maps: c.maps}
 	c.settings = &settingsChanger{leaderTerm: term, monitor: monitor, settingsLock: newChannelLock(),
 		decider: policy.NewSettingsDecider()}
 	c.diverter = &slotDiverter{leaderTerm: term, monitor: monitor, maps: c.maps}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
@@ -16,6 +17,7 @@ import (
 type setUpdater struct {
 	*leaderTerm
 	monitor   *healthMonitor
+	maps      *mapChanger
 	setWakeup broadcaster
 }
 
@@ -53,7 +55,7 @@ func (u *setUpdater) contactSet(s *controlstate.State, set clustermap.SetID, ste
 	case policy.StepApplySettings:
 		err = u.catalogs.ApplySettings(ctx, set, s.Settings)
 	case policy.StepAdvanceHandoffs:
-		err = u.advanceHandoffs(ctx, step.Handoffs)
+		err = u.advanceHandoffs(ctx, s, set, step.Handoffs)
 	case policy.StepApplyEpoch:
 		err = u.catalogs.ApplyEpoch(ctx, set, policy.BuildEpochCommand(s, set))
 	}
@@ -70,11 +72,35 @@ func (u *setUpdater) contactSet(s *controlstate.State, set clustermap.SetID, ste
 
 // advanceHandoffs takes the next step of each handoff at once. Writes to a slot
 // wait between its seal and its acquisition, so no step queues behind another.
-func (u *setUpdater) advanceHandoffs(ctx context.Context, handoffs []controlstate.Handoff) error {
+func (u *setUpdater) advanceHandoffs(ctx context.Context, s *controlstate.State, set clustermap.SetID, handoffs []controlstate.Handoff) error {
+	sealErr := u.checkSealable(ctx, s, set)
+	if sealErr != nil {
+		handoffs = s.ListAcquirable(set)
+	}
 	_, errs := mapConcurrently(handoffs, func(h controlstate.Handoff) (struct{}, error) {
 		return struct{}{}, u.advanceHandoff(ctx, h)
 	})
-	return cmp.Or(errs...)
+	return cmp.Or(sealErr, cmp.Or(errs...))
+}
+
+// checkSealable withholds the seals of an overridden set that alignOverriddenSets has yet to correct. A seal would give its
+// outdated source lists the highest epoch. Every error is ErrFenced, because any other suspends the alignment.
+func (u *setUpdater) checkSealable(ctx context.Context, s *controlstate.State, set clustermap.SetID) error {
+	unsealed := s.ListUnsealed(set)
+	if len(unsealed) == 0 || u.monitor.getSetObservation(set).Summary.Generation <= 1 {
+		return nil
+	}
+	tables, holders, err := u.maps.fetchSlotHolders(ctx, s.Map.ListLiveSets())
+	if err != nil {
+		return fmt.Errorf("%w: overridden set %d seals no slots until every set answers: %w", catalog.ErrFenced, set, err)
+	}
+	for _, handoff := range unsealed {
+		if tables.isUnsealable(handoff) || tables.hasOutdatedOwnership(handoff, holders) {
+			return fmt.Errorf("%w: overridden set %d has lost earlier handoffs of the slots to seal at epoch %d",
+				catalog.ErrFenced, set, handoff.ID.Epoch)
+		}
+	}
+	return nil
 }
 
 func (u *setUpdater) advanceHandoff(ctx context.Context, h controlstate.Handoff) error {

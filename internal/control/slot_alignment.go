@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -60,14 +61,12 @@ func (c *mapChanger) alignOverriddenSets() error {
 	ctx, cancel := context.WithTimeout(c.ctx, clusterhealth.SetCallTimeout)
 	defer cancel()
 	sets := s.Map.ListLiveSets()
-	states, err := c.fetchSlotTables(ctx, sets)
+	tables, holders, err := c.fetchSlotHolders(ctx, sets)
 	if err != nil {
 		return err
 	}
-	tables, holders := slotTables{}, findSlotHolders(sets, states)
-	for index, set := range sets {
-		tables[set] = states[index]
-		if slices.ContainsFunc(states[index], func(state catalog.SlotState) bool { return state.Epoch > s.Map.Epoch }) {
+	for _, set := range sets {
+		if slices.ContainsFunc(tables[set], func(state catalog.SlotState) bool { return state.Epoch > s.Map.Epoch }) {
 			return fmt.Errorf("set %d has slots of an epoch above the map's %d", set, s.Map.Epoch)
 		}
 	}
@@ -85,6 +84,19 @@ func (c *mapChanger) alignOverriddenSets() error {
 	return cmp.Or(errs...)
 }
 
+// fetchSlotHolders returns the slot tables of sets, and the holder of each slot.
+func (c *mapChanger) fetchSlotHolders(ctx context.Context, sets []clustermap.SetID) (slotTables, []slotHolder, error) {
+	states, err := c.fetchSlotTables(ctx, sets)
+	if err != nil {
+		return nil, nil, err
+	}
+	tables := slotTables{}
+	for index, set := range sets {
+		tables[set] = states[index]
+	}
+	return tables, findSlotHolders(sets, states), nil
+}
+
 // setUpgradeNeeded keeps commands from giving slots back to a set that would adopt its outdated records. The caller holds mapLock.
 func (c *mapChanger) setUpgradeNeeded(isNeeded bool) {
 	if c.isUpgradeNeeded = isNeeded; isNeeded {
@@ -100,15 +112,7 @@ func (c *mapChanger) setUpgradeNeeded(isNeeded bool) {
 func (c *mapChanger) planAlignment(
 	tables slotTables, holders []slotHolder, generations map[clustermap.SetID]uint64,
 ) (steps []func(context.Context) error, hasResets bool) {
-	for first, end := 0, 0; first < len(holders); first = end {
-		holder := holders[first]
-		for end = first; end < len(holders) && holders[end] == holder; {
-			end++
-		}
-		if holder.state == nil {
-			continue
-		}
-		slots := clustermap.SlotRange{First: clustermap.Slot(first), Last: clustermap.Slot(end - 1)}
+	for slots, holder := range splitByHolder(catalog.GetAllSlots(), holders) {
 		for _, set := range slices.Sorted(maps.Keys(generations)) {
 			for _, command := range tables.listResets(set, holder, slots) {
 				steps = append(steps, func(ctx context.Context) error { return c.catalogs.ResetSlots(ctx, set, command) })
@@ -120,6 +124,21 @@ func (c *mapChanger) planAlignment(
 		}
 	}
 	return steps, hasResets
+}
+
+// splitByHolder yields the ranges within slots that have one holder each. It skips slots without a holder.
+func splitByHolder(slots clustermap.SlotRange, holders []slotHolder) iter.Seq2[clustermap.SlotRange, slotHolder] {
+	return func(yield func(clustermap.SlotRange, slotHolder) bool) {
+		for first, end := int(slots.First), 0; first <= int(slots.Last); first = end {
+			holder := holders[first]
+			for end = first; end <= int(slots.Last) && holders[end] == holder; {
+				end++
+			}
+			if holder.state != nil && !yield(clustermap.SlotRange{First: clustermap.Slot(first), Last: clustermap.Slot(end - 1)}, holder) {
+				return
+			}
+		}
+	}
 }
 
 // listResets returns the commands that bring an overridden set up to date with the holder of slots.
@@ -159,17 +178,33 @@ func (t slotTables) listReleasedSources(holder slotHolder, slots clustermap.Slot
 	return fences
 }
 
-// needsNewHandoffs reports whether a logged handoff cannot be sealed or, with none left, a set lacks slots of the map.
-func (t slotTables) needsNewHandoffs(s *controlstate.State, holders []slotHolder) bool {
-	for _, handoff := range s.Handoffs {
-		isUnsealable := func(state catalog.SlotState) bool {
-			return state.Status != catalog.SlotOwned && state.Epoch < handoff.ID.Epoch
-		}
-		for _, slots := range handoff.Slots {
-			if handoff.Output == nil && slices.ContainsFunc(t[handoff.ID.Source].GetStates(slots), isUnsealable) {
+// hasOutdatedOwnership reports whether the source of handoff, an overridden set, owns slots of it that are due for a reset.
+func (t slotTables) hasOutdatedOwnership(handoff controlstate.Handoff, holders []slotHolder) bool {
+	isOwned := func(reset catalog.ResetSlotsCommand) bool { return reset.Stale.Status == catalog.SlotOwned }
+	for _, handoffSlots := range handoff.Slots {
+		for slots, holder := range splitByHolder(handoffSlots, holders) {
+			if slices.ContainsFunc(t.listResets(handoff.ID.Source, holder, slots), isOwned) {
 				return true
 			}
 		}
+	}
+	return false
+}
+
+// isUnsealable reports whether handoff waits for the seal of slots that its source does not own.
+func (t slotTables) isUnsealable(handoff controlstate.Handoff) bool {
+	isRefused := func(state catalog.SlotState) bool {
+		return state.Status != catalog.SlotOwned && state.Epoch < handoff.ID.Epoch
+	}
+	return handoff.Output == nil && slices.ContainsFunc(handoff.Slots, func(slots clustermap.SlotRange) bool {
+		return slices.ContainsFunc(t[handoff.ID.Source].GetStates(slots), isRefused)
+	})
+}
+
+// needsNewHandoffs reports whether a logged handoff cannot be sealed or, with none left, a set lacks slots of the map.
+func (t slotTables) needsNewHandoffs(s *controlstate.State, holders []slotHolder) bool {
+	if slices.ContainsFunc(s.Handoffs, t.isUnsealable) {
+		return true
 	}
 	return len(s.Handoffs) == 0 && slices.ContainsFunc(s.Map.Assignments, func(assignment clustermap.Assignment) bool {
 		return slices.ContainsFunc(holders[assignment.Slots.First:int(assignment.Slots.Last)+1], func(holder slotHolder) bool {

@@ -197,3 +197,20 @@ func TestOverriddenTargetLosesNoVersionThatItsSourceStillHas(t *testing.T) {
 	source.overrideFromCopy()
 	require.Subset(t, listSurviving(), surviving)
 }
+
+// The stop's seal waits for the override, after which set 1 owns the slots at an old epoch, without set 2 as their source.
+func TestStopBeforeAnOverrideSealsNoOutdatedOwnership(t *testing.T) {
+	t.Parallel()
+	a := startOverriddenArchive(t, 1)
+	stored := a.storeVersions("stored", 30)
+	a.copySSDs()
+	a.MustRunCLI("rebalance", "start", "--wait")
+	a.MustRunCLI("migration", "pause")
+	a.MustRunCLI("decommission", "start", "pool-2")
+
+	a.overrideFromCopy("decommission stop pool-2")
+	a.requireAnswers(stored, nil)
+	a.MustRunCLI("migration", "resume")
+	a.MustRunCLI("decommission", "start", oldPool, "--wait")
+	a.requireAnswers(stored, nil)
+}

@@ -19,8 +19,8 @@ import (
 )
 
 // overrideAtFormat3 overrides set 1 from a copy of its catalogs that precedes a second pool and move.
-// It returns once `status` asks for the upgrade.
-func overrideAtFormat3(t *testing.T, move func(*mixedCluster)) *mixedCluster {
+// It runs commands while the set waits for the override, and returns once `status` asks for the upgrade.
+func overrideAtFormat3(t *testing.T, move func(*mixedCluster), commands ...string) *mixedCluster {
 	newBinary, err := os.Executable()
 	require.NoError(t, err)
 	c := startMixedCluster(t, buildRelease(t, clustermap.FormatVersion3))
@@ -45,7 +45,9 @@ func overrideAtFormat3(t *testing.T, move func(*mixedCluster)) *mixedCluster {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 	defer cancel()
 	require.Error(t, c.StartNodes(ctx, restored...))
-	require.Eventually(t, func() bool { return c.RunCLI("cluster", "recover", "1", "--yes").ExitCode == 0 }, time.Minute, time.Second)
+	for _, command := range append(commands, "cluster recover 1 --yes") {
+		require.Eventually(t, func() bool { return c.RunCLI(strings.Fields(command)...).ExitCode == 0 }, time.Minute, time.Second, command)
+	}
 	require.Eventually(t, c.isUpgradeAdvised, time.Minute, 100*time.Millisecond)
 	return c
 }
@@ -76,5 +78,18 @@ func TestSlotsThatReturnedBeforeAnOverrideAreAcquiredAfterTheUpgrade(t *testing.
 	})
 	c.upgradeAsAdvised()
 	c.MustRunCLI("migration", "resume")
+	c.MustRunCLI("decommission", "status", "pool-2", "--wait")
+}
+
+func TestSlotsThatLeaveAnOverriddenSetAreHandedOffAfterTheUpgrade(t *testing.T) {
+	t.Parallel()
+	c := overrideAtFormat3(t, func(c *mixedCluster) {
+		c.MustRunCLI("rebalance", "start", "--wait")
+		c.MustRunCLI("migration", "pause")
+		c.MustRunCLI("decommission", "start", "pool-2")
+	}, "decommission stop pool-2")
+	c.upgradeAsAdvised()
+	c.MustRunCLI("migration", "resume")
+	require.Eventually(t, func() bool { return c.RunCLI("decommission", "start", "pool-2").ExitCode == 0 }, time.Minute, time.Second)
 	c.MustRunCLI("decommission", "status", "pool-2", "--wait")
 }
