@@ -154,8 +154,12 @@ func (f *fixture) requireTruncatedShardIsRebuilt(key string) {
 	require.NoError(f.t, err)
 	require.NoError(f.t, file.Truncate(0))
 	f.reattachDrive(2, disk)
-	require.Empty(f.t, f.getStatusAfter(10*time.Second).IncompleteMembers)
+	isComplete := len(f.awaitStatus().IncompleteMembers) == 0
 	size, err := file.Size()
+	require.NoError(f.t, err)
+	require.False(f.t, isComplete && size == 0, "the drive counts as complete with an empty shard file")
+	require.Empty(f.t, f.getStatusAfter(10*time.Second).IncompleteMembers)
+	size, err = file.Size()
 	require.NoError(f.t, errors.Join(err, file.Close()))
 	require.Positive(f.t, size)
 }

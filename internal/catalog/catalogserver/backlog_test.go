@@ -35,7 +35,8 @@ func TestDeleteWaitsForTheBacklogOfANearlyFullFollower(t *testing.T) {
 		require.Equal(t, reserve.LevelLow, follower.GetLocalSpace().Level)
 		// A backlog that follows a periodic measurement lasts for a whole interval.
 		require.Eventually(t, func() bool { return !follower.GetLocalSpace().HasBacklog }, 2*time.Second, time.Millisecond)
-		time.Sleep(time.Second) // one interval, in which the leader forgets the first backlog
+		// The leader forgets the first backlog within one interval. The second must not coincide with a measurement.
+		time.Sleep(time.Second + time.Millisecond)
 		require.NoError(t, follower.MeasureSpaceWithBacklog(freeBytes))
 		require.Eventually(t, func() bool { return f.WaitForLeader(1).Set.Group().GetVoterSpace().HasBacklog },
 			time.Second, time.Millisecond)
