@@ -12,8 +12,8 @@ when the alignment replaces the handoff. Both use the alignment's own predicates
 
 Making commands wait for the alignment was rejected: it misses a handoff that was logged before the override.
 
-**Cost.** A set that was once overridden seals only while every live set answers. At format version 3, a seal of outdated slots waits for `cluster upgrade`, which `status` asks for. The slots get 503 meanwhile.
+**Cost.** Until the present leader has aligned a set's generation, that set seals only while every live set answers. A first version also waited after the alignment, and a model testing it showed that a diversion then made an intact set unavailable. At format version 3, a seal of outdated slots waits for `cluster upgrade`, which `status` asks for. The slots get 503 meanwhile.
 
 **Limit.** The generation is that of the leader's last poll. A restore, an override and a start that all fall between two polls (5 seconds, or 0.1 seconds per set if that is longer) are not detected.
 
-**Tests.** `TestStopBeforeAnOverrideSealsNoOutdatedOwnership`, `TestSlotsThatLeaveAnOverriddenSetAreHandedOffAfterTheUpgrade`.
+**Tests.** `TestStopBeforeAnOverrideSealsNoOutdatedOwnership`, `TestSlotsThatLeaveAnOverriddenSetAreHandedOffAfterTheUpgrade`, `TestAlignedSetDivertsWhileAnUnrelatedSetIsDown`.

@@ -83,8 +83,11 @@ func (d *slotDiverter) tryUpdateDiversions(refusing clustermap.SetID) (isStale b
 	snapshot := d.monitor.takeSnapshot(0)
 	measured := snapshot.MeasureSpace()
 	measured.RefusingSet = refusing
+	hasUnavailableSet := slices.Contains(slices.Collect(maps.Values(measured.Unavailable)), true)
+	if hasUnavailableSet && slices.ContainsFunc(snapshot.Map.ListLiveSets(), d.maps.needsAlignment) {
+		return true, nil // checkSealable could withhold the seal, and the slots would have no owner.
+	}
 	if !snapshot.IsOwnershipSettled() || !snapshot.Map.MayChangeDiversions(measured) {
-		hasUnavailableSet := slices.Contains(slices.Collect(maps.Values(measured.Unavailable)), true)
 		return !snapshot.IsOwnershipSettled() || hasUnavailableSet, nil
 	}
 	if snapshot.Map.Run != nil {

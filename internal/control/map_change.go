@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
@@ -19,7 +20,7 @@ type mapChanger struct {
 	monitor *healthMonitor
 	mapLock channelLock // held from reading the map until its successor is decided
 	// alignedGenerations has the generations of the overridden sets at which alignOverriddenSets last found nothing to do.
-	alignedGenerations map[clustermap.SetID]uint64
+	alignedGenerations atomic.Pointer[map[clustermap.SetID]uint64]
 	isUpgradeNeeded    bool // see setUpgradeNeeded
 }
 

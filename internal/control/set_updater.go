@@ -87,7 +87,7 @@ func (u *setUpdater) advanceHandoffs(ctx context.Context, s *controlstate.State,
 // outdated source lists the highest epoch. Every error is ErrFenced, because any other suspends the alignment.
 func (u *setUpdater) checkSealable(ctx context.Context, s *controlstate.State, set clustermap.SetID) error {
 	unsealed := s.ListUnsealed(set)
-	if len(unsealed) == 0 || u.monitor.getSetObservation(set).Summary.Generation <= 1 {
+	if len(unsealed) == 0 || !u.maps.needsAlignment(set) {
 		return nil
 	}
 	tables, holders, err := u.maps.fetchSlotHolders(ctx, s.Map.ListLiveSets())

@@ -49,7 +49,7 @@ func (c *mapChanger) alignOverriddenSets() error {
 			generations[set] = observation.Summary.Generation
 		}
 	}
-	if maps.Equal(generations, c.alignedGenerations) {
+	if aligned := c.alignedGenerations.Load(); aligned == nil && len(generations) == 0 || aligned != nil && maps.Equal(generations, *aligned) {
 		return nil
 	}
 	c.mapLock.lock() // No handoff begins meanwhile.
@@ -79,9 +79,15 @@ func (c *mapChanger) alignOverriddenSets() error {
 		return c.commitRebuiltHandoffs(holders)
 	}
 	if len(steps) == 0 && len(s.Handoffs) == 0 {
-		c.alignedGenerations = generations
+		c.alignedGenerations.Store(&generations)
 	}
 	return cmp.Or(errs...)
+}
+
+// needsAlignment reports whether set has had an override that this leader has not aligned.
+func (c *mapChanger) needsAlignment(set clustermap.SetID) bool {
+	generation, aligned := c.monitor.getSetObservation(set).Summary.Generation, c.alignedGenerations.Load()
+	return generation > 1 && (aligned == nil || (*aligned)[set] != generation)
 }
 
 // fetchSlotHolders returns the slot tables of sets, and the holder of each slot.
