@@ -8,4 +8,7 @@
 
 **Fix.** Every third seed runs the phase, including all that did. The limit of 100 seeds stays. 3 of those 34 then caught the build, and the correct build passed all 100 such seeds up to 300.
 
-**Remaining.** By that rate, about 3% of commits still have no such seed, instead of 31%.
+**Second failure.** A later run missed it again, although seed 1 then caught the same product code in another build of the test; why was not traced.
+That mutation now tries 100 seeds that run its phase, and seeds run in parallel batches.
+
+The same run missed "unchecked settings revision", because a leader with an outdated view now starts no background work. That mutation also disables this second guard.

@@ -17,3 +17,5 @@ poolbench move --versions 1500000 --rate 0 --connections 2048
 
 No difference exceeds the spread, which is up to a fifth. The moves last 2 to 3 s. Large bodies, moves under load, deletes by ID during a move, imports and restarts were not measured;
 each bug's file names the cost that its fix should have.
+
+The moves were measured again in the same way at commit 6271d95. The rebalance had 189 (171 to 191) against 173 (135 to 189), and the decommission 210 (202 to 233) against 227 (194 to 228).

@@ -8,7 +8,10 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,6 +36,9 @@ type mutation struct {
 	edits   []edit
 	symptom string
 }
+
+// mutationSeedStrides has the mutations whose phase runs only in every nth seed, from 1. No other seed can catch them.
+var mutationSeedStrides = map[string]int{"retained tails fill the journals": 3}
 
 func listMutations() []mutation {
 	const discrepancy, lacksRedundancy = `the audit found discrepancies.*`, `without the members in mask \d+`
@@ -116,8 +122,10 @@ func listMutations() []mutation {
 func listSettingsMutations() []mutation {
 	const unreadable = `is unreadable through \S+ although the tier's present URL got every object`
 	return []mutation{
-		{"unchecked settings revision", []edit{{"catalog/statemachine", `revision != guard\.SettingsRevision`, "false"}},
-			`has expired although its rule was deleted`},
+		{"unchecked settings revision", []edit{
+			{"catalog/statemachine", `revision != guard\.SettingsRevision`, "false"},
+			insertAtStart("catalog/catalogserver", "Set", "checkDrivesNotRestored", "return nil"), // It also stops a stale leader.
+		}, `has expired although its rule was deleted`},
 		{"transition commits to an old URL", []edit{{"lifecycle", `!d\.isSameTier\(config\)`, "false"}}, unreadable},
 		{"stale gateway believes an old URL", []edit{insertAtStart("objects", "Service", "CheckSettingsRevision", "return nil")}, unreadable},
 		{"set accepts a revoked key", []edit{{"catalog/statemachine", `!s\.settings\.AccessKeys\[header\.AccessKey\]`, "false"}},
@@ -170,13 +178,24 @@ func checkMutationsAreCaught(t *testing.T, scenario string, mutations []mutation
 			}
 			t.Parallel()
 			buildSimulation(t, overlay, binary)
-			for seed := 1; seed <= maxMutationSeed; seed++ {
-				output, err := simulateSeed(t, binary, scenario, directory, seed)
-				if symptom := regexp.MustCompile(m.symptom).Find(output); err != nil && symptom != nil {
-					t.Logf("caught by seed %d: %s", seed, symptom)
+			seedStride := max(mutationSeedStrides[m.name], 1)
+			for first, batchSize := 0, 1; first < maxMutationSeed; first, batchSize = first+batchSize, min(4*batchSize, runtime.NumCPU()) {
+				var runs sync.WaitGroup
+				var isCaught atomic.Bool
+				for index := first; index < min(first+batchSize, maxMutationSeed); index++ {
+					runs.Go(func() {
+						seed := 1 + index*seedStride
+						output, err := simulateSeed(t, binary, scenario, directory, seed)
+						if symptom := regexp.MustCompile(m.symptom).Find(output); err != nil && symptom != nil {
+							t.Logf("caught by seed %d: %s", seed, symptom)
+							isCaught.Store(true)
+						} else if err != nil {
+							t.Logf("seed %d failed in another way: %.600s", seed, output)
+						}
+					})
+				}
+				if runs.Wait(); isCaught.Load() {
 					return
-				} else if err != nil {
-					t.Logf("seed %d failed in another way: %.600s", seed, output)
 				}
 			}
 			t.Fatalf("none of %d seeds failed with %s", maxMutationSeed, m.symptom)
