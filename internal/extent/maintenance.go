@@ -157,7 +157,7 @@ func (m *Maintainer) DeleteShards(ctx context.Context, ids []record.ExtentID, is
 // CountMembers returns the number of drives in the set.
 func (m *Maintainer) CountMembers() int { return len(m.set.health) }
 
-// ScrubExtent has each drive check its shard of a closed extent, which sends no
+// ScrubExtent has each drive check its shard of a closed extent, or its synced prefix of an open one, which sends no
 // data over the network. It returns one error (or nil) per shard; that of a
 // missing or corrupt shard matches ErrVerificationFailed.
 func (m *Maintainer) ScrubExtent(ctx context.Context, descriptor Descriptor, pace Pace) ([]error, error) {
@@ -200,11 +200,14 @@ func (m *Maintainer) ScrubExtent(ctx context.Context, descriptor Descriptor, pac
 	return shardErrors, nil
 }
 
-// countStoredFrames returns how many frames a shard of a closed extent must have. If its drive has synced a longer
+// countStoredFrames returns how many frames a shard must have. If its drive has synced a longer
 // version of the last stripe, decoding needs the frames past descriptor.Length too. With an error it omits those.
 func (m *Maintainer) countStoredFrames(ctx context.Context, descriptor Descriptor, shard int) (int64, error) {
 	layout := &descriptor.Layout
 	lengths, err := m.ListShards(ctx, int(layout.Members[shard]), descriptor.ID, descriptor.ID)
+	if !descriptor.Closed {
+		return layout.CountFrames(shard, lengths[descriptor.ID]), err
+	}
 	return layout.CountFrames(shard, max(min(lengths[descriptor.ID], getLastStripeEnd(descriptor)), descriptor.Length)), err
 }
 

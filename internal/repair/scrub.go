@@ -166,8 +166,9 @@ func (s *scrubber) scrubNextExtent(ctx context.Context) error {
 	return nil
 }
 
+// scrubExtent also checks an open extent without a record, because its writer may still commit one.
 func (s *scrubber) scrubExtent(ctx context.Context, descriptor extent.Descriptor, status *ScrubStatus) error {
-	if descriptor.LiveBytes == 0 {
+	if descriptor.Closed && descriptor.LiveBytes == 0 {
 		return nil
 	}
 	shardErrors, err := s.worker.drives.ScrubExtent(
@@ -178,8 +179,10 @@ func (s *scrubber) scrubExtent(ctx context.Context, descriptor extent.Descriptor
 	if err != nil {
 		return err
 	}
-	if _, exists, err := findExtent(s.worker.set, descriptor.ID); err != nil || !exists {
+	if current, exists, err := findExtent(s.worker.set, descriptor.ID); err != nil || !exists {
 		return err
+	} else if current.Closed && !descriptor.Closed { // Its length may differ from the one that was checked.
+		return s.scrubExtent(ctx, current, status)
 	}
 	status.CheckedExtents++
 	status.CheckedBytes += descriptor.Length
@@ -197,7 +200,9 @@ func (s *scrubber) scrubExtent(ctx context.Context, descriptor extent.Descriptor
 		return nil
 	}
 	status.CorruptShards += corrupt.CountMembers()
-	if err := s.worker.repairNow(ctx, descriptor, corrupt); err == nil {
+	if !descriptor.Closed { // The repair may have to wait for the end of an upload.
+		s.worker.queue.addDamage(descriptor, damage{scope: extent.RepairAll, members: corrupt})
+	} else if err := s.worker.repairNow(ctx, descriptor, corrupt); err == nil {
 		status.RepairedShards += corrupt.CountMembers()
 	} else if errors.Is(err, extent.ErrUnrecoverable) {
 		status.UnrecoverableExtents++

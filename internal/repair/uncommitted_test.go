@@ -112,3 +112,32 @@ func TestExtentOfAGatewayOutsideTheSetIsClosedOnRequest(t *testing.T) {
 		})
 	}
 }
+
+func TestScrubFindsDamageInTheExtentOfAnUncommittedUpload(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		body := f.writeUncommitted(false)
+		require.Zero(t, f.runScrub().Scrub.CorruptShards)
+		require.True(t, f.Nodes[2].FS.FlipBit(f.Nodes[2].FS.ListFiles(shardsDirectory)[0], 12345))
+		status := f.runScrub()
+		require.Equal(t, 1, status.Scrub.CorruptShards)
+		require.Equal(t, []int{1}, status.IncompleteMembers)
+		require.NoError(t, f.commitBody(body))
+		f.requireHealth()
+	})
+}
+
+func TestScrubDoesNotCountUnsyncedBytesAsDamage(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		time.Sleep(3 * time.Second) // The first inventory ends.
+		writer := f.Gateway.Extents.NewWriter(t.Context(), testSet, clustermap.SlotRange{}, 0)
+		defer writer.Close()
+		_, err := writer.Write(make([]byte, 70<<20)) // 64 MiB are synced.
+		require.NoError(t, err)
+		data := f.generateData(1000)
+		f.putObject("staged0", data, catalog.Body{Data: data})
+		f.deleteObjects("staged", 1)
+		status := f.runScrub()
+		require.Equal(t, 2, status.Scrub.CheckedExtents)
+		require.Zero(t, status.Scrub.CorruptShards+status.Scrub.SkippedShards+status.PendingExtents)
+	})
+}
