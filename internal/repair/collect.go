@@ -46,11 +46,28 @@ func dropExtents(
 
 // runCollections drops the extents that no record references and no read is using.
 func (w *setWorker) runCollections(ctx context.Context) {
+	var queueCursor record.ExtentID
 	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, collectionInterval) == nil {
 		w.logFailure(ctx, "index the extent table", w.completeIndex(ctx))
 		w.logFailure(ctx, "drop unreferenced extents", w.collectExtents(ctx))
 		w.logFailure(ctx, "close extents with garbage", w.closeWastefulExtents())
+		queueCursor = w.dequeueDroppedExtents(queueCursor)
 	}
+}
+
+// dequeueDroppedExtents checks one page of the repair queue from first on, and returns the start of the next page.
+// A dropped extent would otherwise count as damaged until its next retry.
+func (w *setWorker) dequeueDroppedExtents(first record.ExtentID) (next record.ExtentID) {
+	ids := w.queue.listWaiting(first, indexPageSize)
+	for _, id := range ids {
+		if _, exists, err := findExtent(w.set, id); err == nil && !exists {
+			w.queue.removeWaiting(id)
+		}
+	}
+	if len(ids) < indexPageSize {
+		return 0
+	}
+	return ids[len(ids)-1] + 1
 }
 
 // completeIndex proposes entries that do nothing until the index covers a table that release 0.1.0 has written.

@@ -257,6 +257,30 @@ func (q *repairQueue) retryAll(offline extent.MemberSet) {
 	}
 }
 
+// listWaiting returns the lowest waiting IDs from first on, at most limit of them.
+func (q *repairQueue) listWaiting(first record.ExtentID, limit int) (lowest []record.ExtentID) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, ids := range q.waiting {
+		iterator := ids.Iterator()
+		iterator.AdvanceIfNeeded(uint64(first))
+		for count := 0; iterator.HasNext() && count < limit; count++ {
+			lowest = append(lowest, record.ExtentID(iterator.Next()))
+		}
+	}
+	slices.Sort(lowest)
+	return lowest[:min(len(lowest), limit)]
+}
+
+// removeWaiting takes an extent that has been dropped. A running repair finds that out by itself.
+func (q *repairQueue) removeWaiting(id record.ExtentID) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if state, isQueued := q.findWaiting(id); isQueued {
+		q.removeExtent(id, state)
+	}
+}
+
 // hasPage reports whether an extent of page is waiting.
 func (q *repairQueue) hasPage(page format.Page) bool {
 	q.mutex.Lock()

@@ -167,3 +167,16 @@ func TestReadOfAJournaledTailLeavesTheDrivesComplete(t *testing.T) {
 		require.Empty(t, status.IncompleteMembers)
 	})
 }
+
+func TestDroppedExtentLeavesTheStatusBeforeItsNextRetry(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.putObjects("key", 1, 1<<20)
+		f.attachFullDrive(2)
+		require.Equal(t, []int{1}, f.getStatusAfter(160*time.Second).IncompleteMembers) // The retry delay is now 128 s.
+		f.deleteObjects("key", 1)
+		status := f.getStatusAfter(10 * time.Second)
+		require.Zero(t, status.Extents.Count)
+		require.Zero(t, status.PendingExtents)
+		require.Empty(t, status.IncompleteMembers)
+	})
+}
