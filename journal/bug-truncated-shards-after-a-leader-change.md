@@ -9,6 +9,6 @@ After the loss of another node, 11 to 14 of 60 versions gave 503.
 
 **Fix.** The drive records the file as damaged, so every later listing shows it as empty until a repair fences it.
 
-**Cost.** Each such file counts as a corrupt read. If a whole repair that truncates a file runs between a listing's reads of the table and of the size, the shard is checked once more.
+**Cost.** Each such file counts as a corrupt read.
 
 **Test.** `TestTruncatedShardIsListedAsEmptyAlsoInLaterListingsWithoutSizes`.

@@ -1,6 +1,7 @@
 package drivestore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -86,21 +87,27 @@ func (s *store) handleListShards(ctx context.Context, request []byte) (reply []b
 		s.inventory.tokens[format.GetPage(query.First)] = query.Token
 		s.mutex.Unlock()
 	}
+	var shortIDs []record.ExtentID
 	err = s.runScheduled(ctx, func(run *drive.Run) (err error) {
 		for page := format.GetPage(query.First); page <= format.GetPage(query.Last) && err == nil; page++ {
-			reply, err = s.appendPageListing(run, reply, page, query)
+			reply, err = s.appendPageListing(run, reply, page, query, &shortIDs)
 		}
 		return err
 	})
+	for index := 0; index < len(shortIDs) && err == nil; index++ {
+		err = s.reportTruncation(shortIDs[index])
+	}
 	return reply, err
 }
 
 // appendPageListing reads the page's directory and its table of prefixes.
+// It appends the files that are shorter than their synced prefix to shortIDs.
 func (s *store) appendPageListing(
 	run *drive.Run,
 	reply []byte,
 	page format.Page,
 	query protocol.ShardQuery,
+	shortIDs *[]record.ExtentID,
 ) ([]byte, error) {
 	ids, err := listNumberedNames[record.ExtentID](s.fs, format.GetShardDirectory(page.GetFirstID()))
 	if err != nil {
@@ -112,7 +119,7 @@ func (s *store) appendPageListing(
 		}
 		return reply, nil
 	}
-	table, err := readFile(s.fs, getTablePath(page.GetFirstID())) // Without it, no shard has a synced prefix.
+	table, err := s.readSyncTable(page) // Without it, no shard has a synced prefix.
 	if err := filterInconclusive(err); err != nil {
 		return nil, err
 	}
@@ -135,7 +142,7 @@ func (s *store) appendPageListing(
 		if !errors.Is(err, fs.ErrNotExist) {
 			prefix := decodePrefix(id, table[min(getSlotOffset(id), int64(len(table))):])
 			if size < prefix.fileBytes {
-				s.reportTruncation(id)
+				*shortIDs = append(*shortIDs, id)
 			}
 			reply = codec.AppendUvarint(codec.AppendUvarint(reply, id), s.confirmPrefix(id, prefix, size).length)
 		}
@@ -143,15 +150,36 @@ func (s *store) appendPageListing(
 	return reply, nil
 }
 
+// readSyncTable replaces the bad blocks of a page's table, because a read ends at the first of them.
+func (s *store) readSyncTable(page format.Page) ([]byte, error) {
+	path := getTablePath(page.GetFirstID())
+	table, err := readFile(s.fs, path)
+	if table == nil || !isDamageError(err) {
+		return table, err
+	}
+	rpc.ReleaseBuffer(table)
+	_ = s.runWrite(func() error { return s.synced.replaceBadBlocks(path) }) // runWrite reports a drive failure.
+	return readFile(s.fs, path)
+}
+
 // reportTruncation records that a file is shorter than its synced prefix, because the next leader may list it
 // without sizes. A fenced shard is exempt: the fence has compared its size, and may have truncated the file itself.
-func (s *store) reportTruncation(id record.ExtentID) {
+// It compares again under the extent's lock, because a repair may have ended since the listing read the table.
+// The caller must be outside a scheduled run, for which the holder of that lock may be waiting.
+func (s *store) reportTruncation(id record.ExtentID) error {
+	defer s.lockExtent(id)()
 	s.mutex.Lock()
 	isFenced := s.repairs[id] != nil
 	s.mutex.Unlock()
-	if !isFenced {
+	size, sizeErr := s.getShardSize(id)
+	prefix, prefixErr := s.synced.loadPrefix(id)
+	if err := cmp.Or(filterInconclusive(sizeErr), filterInconclusive(prefixErr)); err != nil {
+		return err
+	}
+	if !isFenced && size < prefix.fileBytes && !errors.Is(sizeErr, fs.ErrNotExist) {
 		s.reportDamage(id)
 	}
+	return nil
 }
 
 // removeDirectory removes the directory of an extent and its table, unless the directory has a file.

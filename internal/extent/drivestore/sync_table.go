@@ -90,6 +90,21 @@ func (t *syncTable) loadPrefix(id record.ExtentID) (syncedPrefix, error) {
 	return decodePrefix(id, slot[:length]), errors.Join(err, table.Close())
 }
 
+// replaceBadBlocks fills the unreadable blocks of a table file with empty prefixes.
+func (t *syncTable) replaceBadBlocks(path string) error {
+	table, err := t.fs.Open(path, drive.Create)
+	if err != nil {
+		return err
+	}
+	size, err := table.Size()
+	for offset := int64(0); offset < size && err == nil; offset += drive.BlockSize {
+		if isBlockUnreadable(table, offset) {
+			err = replaceBlock(table, nil, offset)
+		}
+	}
+	return errors.Join(err, table.Close())
+}
+
 // storePrefix leaves the sync to syncDirtyFiles. The caller holds the extent's lock.
 func (t *syncTable) storePrefix(id record.ExtentID, prefix syncedPrefix) error {
 	err := t.writePrefix(id, prefix)
@@ -108,14 +123,24 @@ func (t *syncTable) writePrefix(id record.ExtentID, prefix syncedPrefix) error {
 	return errors.Join(writeSlot(table, encodePrefix(id, prefix), getSlotOffset(id)), table.Close())
 }
 
-// writeSlot replaces an unreadable block whole, because the kernel fails a write to a part of it. The block's other
-// prefixes already count as empty. One that is raised concurrently may be lost. The sync keeps the file trusted.
+// writeSlot replaces an unreadable block whole, because the kernel fails a write to a part of it.
 func writeSlot(table drive.File, slot []byte, offset int64) error {
-	blockOffset := drive.AlignDown(offset)
-	if _, err := table.ReadAt(make([]byte, 1), blockOffset); !isDamageError(err) {
-		_, err = table.WriteAt(slot, offset)
-		return err
+	if isBlockUnreadable(table, offset) {
+		return replaceBlock(table, slot, offset)
 	}
+	_, err := table.WriteAt(slot, offset)
+	return err
+}
+
+func isBlockUnreadable(table drive.File, offset int64) bool {
+	_, err := table.ReadAt(make([]byte, 1), drive.AlignDown(offset))
+	return isDamageError(err)
+}
+
+// replaceBlock overwrites an unreadable block with one that has only slot, at the file's offset. The block's other
+// prefixes already count as empty. One that is raised concurrently may be lost. The sync keeps the file trusted.
+func replaceBlock(table drive.File, slot []byte, offset int64) error {
+	blockOffset := drive.AlignDown(offset)
 	block := make([]byte, drive.BlockSize)
 	copy(block[offset-blockOffset:], slot)
 	if _, err := table.WriteAt(block, blockOffset); err != nil {
