@@ -394,11 +394,18 @@ func (r *rebuild) protectTailAfterFailure(ctx context.Context) {
 		return
 	}
 	for start := r.tailStart; start < r.length && !r.isRestagingRefused && ctx.Err() == nil; start += maxStagedSpanBytes {
-		stored := newWindow(r.extent, windowSpan{start: start, end: min(start+maxStagedSpanBytes, r.length)})
+		end := min(start+maxStagedSpanBytes, r.length)
+		// The journals return up to m+1 copies of the span, and restaging assembles one more.
+		release, err := r.reserveBuffers(ctx, int64(r.extent.ParityShards+2)*(end-start))
+		if err != nil {
+			return
+		}
+		stored := newWindow(r.extent, windowSpan{start: start, end: end})
 		members := slices.DeleteFunc(slices.Clone(r.fencedMembers), r.extent.set.isUnresponsive)
 		_ = stored.load(ctx, members, func() bool { return false }) // The pieces of a member that fails count as lost.
 		r.protectPieces(ctx, stored)
 		stored.release()
+		release()
 	}
 }
 

@@ -1,6 +1,7 @@
 package extent
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -454,4 +455,25 @@ func TestTailIsStagedAgainWhileDrivesAreFull(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestProtectionOfATailAfterAFailureWaitsForRepairBuffers(t *testing.T) {
+	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		c.packBodies(20, 60_000, 1)
+		c.Crash(c.getWriterAddress())
+		descriptor, err := c.registry.CloseExtent(t.Context(), testSet, c.registry.listExtents()[0].ID, CloseAtReferencedLength)
+		require.NoError(t, err)
+		c.failShardOperations(0, drivetest.OperationWrite)
+		var isReleased atomic.Bool
+		_, err = c.maintainer.RepairExtent(t.Context(), descriptor, RepairEnds, func(ctx context.Context, _ int64) error {
+			buffers := c.maintainer.set.client.repairBuffers // Other repairs take all of them after this one's only span.
+			time.AfterFunc(time.Hour, func() {
+				isReleased.Store(true)
+				buffers.Release(maxRepairBufferBytes)
+			})
+			return buffers.Acquire(ctx, maxRepairBufferBytes)
+		})
+		require.ErrorIs(t, err, ErrNoSpace)
+		require.True(t, isReleased.Load())
+	})
 }
