@@ -257,8 +257,12 @@ func (c *Client) send(ctx context.Context, r *request) (*http.Response, error) {
 	if response.StatusCode < http.StatusMultipleChoices {
 		return response, nil
 	}
+	content, err := readBody(response, maxErrorBytes)
+	if err != nil {
+		return nil, fmt.Errorf("incomplete HTTP %d answer from the source at %s: %w", response.StatusCode, address.Host, err)
+	}
 	answer := &statusError{status: response.StatusCode, header: response.Header}
-	_ = decodeDocument(response, maxErrorBytes, answer) // the answer to a HEAD request, or of a proxy, has no code
+	_ = xml.Unmarshal(content, answer) // the answer to a HEAD request, or of a proxy, has no code
 	// Some stores echo the credentials in their messages.
 	for _, secret := range []string{c.config.SessionToken, c.config.SecretKey, c.config.AccessKey} {
 		if secret != "" {

@@ -2,10 +2,13 @@ package source
 
 import (
 	"fmt"
+	"io"
 	"net/http"
+	"net/url"
 	"strconv"
 	"sync/atomic"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
 	"time"
 
@@ -74,5 +77,54 @@ func TestPartsOfAStoreThatAnswersAttributesWithTheBody(t *testing.T) {
 			require.Equal(t, 10*time.Second, time.Since(startTime))
 		}
 		require.EqualValues(t, 1, bodyCount.Load())
+	})
+}
+
+// truncatingTransport loses the connection before the body of its first response.
+type truncatingTransport struct {
+	http.RoundTripper
+	hasTruncated atomic.Bool
+}
+
+func (t *truncatingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := t.RoundTripper.RoundTrip(request)
+	if !t.hasTruncated.Swap(true) {
+		response.Body = io.NopCloser(iotest.ErrReader(io.ErrUnexpectedEOF))
+	}
+	return response, err
+}
+
+func writeNoSuchVersion(writer http.ResponseWriter, _ *http.Request) {
+	writer.WriteHeader(http.StatusNotFound)
+	_, _ = fmt.Fprint(writer, "<Error><Code>NoSuchVersion</Code></Error>")
+}
+
+func TestTruncatedErrorDocumentIsRequestedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := newTestClient(t, writeNoSuchVersion)
+		client.httpClient.Transport = &truncatingTransport{RoundTripper: client.httpClient.Transport}
+		version, err := client.FindVersion(t.Context(), "k", "1")
+		require.NoError(t, err)
+		require.Nil(t, version)
+	})
+}
+
+func TestImportingBucketAmongTheSourceURLsAnswersNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := newTestClient(t, func(writer http.ResponseWriter, request *http.Request) {
+			if request.Host == "target.invalid" {
+				writer.Header().Set(clustermap.ImportIDHeader, "id")
+				writeNoSuchVersion(writer, request)
+				return
+			}
+			writer.WriteHeader(http.StatusMethodNotAllowed) // the version is a marker
+		})
+		client.config.TargetImportID = "id"
+		client.endpoints = append(client.endpoints, &url.URL{Scheme: "http", Host: "target.invalid"})
+		for range client.endpoints {
+			version, err := client.FindVersion(t.Context(), "k", "1")
+			require.NoError(t, err)
+			require.NotNil(t, version)
+		}
 	})
 }
