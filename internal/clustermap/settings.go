@@ -59,6 +59,8 @@ type Bucket struct {
 	Lifecycle    []LifecycleRule
 	CORS         []CORSRule
 	Import       *Import `json:",omitempty"`
+	// HasMFADeleteSetting is stored, from format version 4, once a client has disabled MFA delete. S3 reports it only then.
+	HasMFADeleteSetting bool `json:",omitempty"`
 }
 
 // ObjectLock is a bucket's Object Lock configuration.

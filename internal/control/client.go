@@ -75,6 +75,9 @@ func (a *Agent) UpdateBucket(ctx context.Context, name string, update func(*clus
 			err = update(updated)
 		}
 		if err == nil {
+			if a.GetMap().GetFormatVersion() < clustermap.FormatVersion4 {
+				updated.HasMFADeleteSetting = current.HasMFADeleteSetting
+			}
 			err = a.changeBucket(ctx, controlstate.KindBucketUpdate, name, updated, current)
 		}
 		if !errors.Is(err, policy.ErrBucketChanged) {

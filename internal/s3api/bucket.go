@@ -141,7 +141,11 @@ type versioningXML struct {
 var versioningNames = []string{clustermap.VersioningEnabled: "Enabled", clustermap.VersioningSuspended: "Suspended"}
 
 func (h *Handler) getBucketVersioning(r *request) error {
-	return r.writeXML("VersioningConfiguration", versioningXML{Status: versioningNames[r.bucket.Versioning]})
+	document := versioningXML{Status: versioningNames[r.bucket.Versioning]}
+	if r.bucket.HasMFADeleteSetting {
+		document.MfaDelete = "Disabled"
+	}
+	return r.writeXML("VersioningConfiguration", document)
 }
 
 func (h *Handler) putBucketVersioning(r *request) error {
@@ -159,6 +163,7 @@ func (h *Handler) putBucketVersioning(r *request) error {
 	}
 	return h.updateBucket(r, http.StatusOK, func(bucket *clustermap.Bucket) error {
 		bucket.Versioning = clustermap.Versioning(index)
+		bucket.HasMFADeleteSetting = bucket.HasMFADeleteSetting || document.MfaDelete != ""
 		if bucket.ObjectLock.Enabled && bucket.Versioning != clustermap.VersioningEnabled {
 			// Terraform matches this text of AWS when it destroys a bucket.
 			return errInvalidBucketState.withMessage(

@@ -2,7 +2,6 @@ package s3api
 
 import (
 	"encoding/xml"
-	"errors"
 	"net/http"
 	"strings"
 	"testing"
@@ -10,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/knownissue"
 )
 
 func wrapLifecycleRule(content string) string {
@@ -145,14 +143,15 @@ func TestTransitionWithoutATimeHasZeroDays(t *testing.T) {
 	}
 }
 
-func TestKnownIssueDisabledMFADeleteIsNotReturned(t *testing.T) {
+func TestDisabledMFADeleteIsReturnedOnceItIsSet(t *testing.T) {
 	const element = "<MfaDelete>Disabled</MfaDelete>"
 	gateway := newTestGateway(Config{})
-	gateway.requireSuccess(t, http.MethodPut, "/videos?versioning",
-		"<VersioningConfiguration><Status>Enabled</Status>"+element+"</VersioningConfiguration>")
-	var violation error
-	if !strings.Contains(gateway.requireSuccess(t, http.MethodGet, "/videos?versioning", "").Body.String(), element) {
-		violation = errors.New("GetBucketVersioning omits " + element)
+	applyVersioning := func(elements string) string {
+		gateway.requireSuccess(t, http.MethodPut, "/videos?versioning",
+			"<VersioningConfiguration><Status>Enabled</Status>"+elements+"</VersioningConfiguration>")
+		return gateway.requireSuccess(t, http.MethodGet, "/videos?versioning", "").Body.String()
 	}
-	knownissue.ExpectFailure(t, "bug-small-client-incompatibilities.md", violation)
+	require.NotContains(t, applyVersioning(""), "MfaDelete")
+	require.Contains(t, applyVersioning(element), element)
+	require.Contains(t, applyVersioning(""), element)
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/bench"
@@ -99,6 +100,12 @@ func checkRollingUpgrade(t *testing.T, releasedFormat clustermap.FormatVersion) 
 	if releasedFormat < clustermap.FormatVersion3 {
 		c.requireRefusal("cluster upgrade", "migration", "pause")
 	}
+	_, err = c.ConnectS3(c.Nodes[0]).PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{
+		Bucket: new("poolbench"), VersioningConfiguration: &types.VersioningConfiguration{
+			Status: types.BucketVersioningStatusEnabled, MFADelete: types.MFADeleteDisabled, // only format version 4 stores it
+		},
+	})
+	require.NoError(t, err)
 	c.restartNodes(oldBinary, halves[0]...)
 	c.waitForMovedVersions("half rolled back", releasedFormat)
 	c.restartNodes(oldBinary, halves[1]...)
