@@ -175,6 +175,9 @@ type ImportProgress struct {
 	ExpectedVersions int64
 	// UnconfirmedDeletions were granted to steps that have not replied. It is logged from format version 4.
 	UnconfirmedDeletions int64 `json:",omitempty"`
+	// HasFoundChange is logged, from format version 4, before the pass first updates or deletes a version.
+	// Counts omits those changes if their step is interrupted.
+	HasFoundChange bool `json:",omitempty"`
 
 	VersionsPerSecond, BytesPerSecond float64
 	RemainingSeconds                  *float64 `json:",omitempty"`

@@ -42,7 +42,7 @@ func (k *keyReconciler) updateAttributes(kept []versionPair) error {
 	}
 	for _, pair := range kept {
 		current := cmp.Or(pair.original.Attributes, attributes[pair.original.ID])
-		if current == nil || reflect.DeepEqual(current, &pair.stored.attributes) {
+		if current == nil || reflect.DeepEqual(current, &pair.stored.attributes) || k.deletions.deferChange() {
 			continue
 		}
 		k.result.Counts.UpdatedVersions++ // counted first, because a change whose reply is lost may have been made

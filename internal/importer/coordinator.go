@@ -91,7 +91,7 @@ func (c *coordinator) runSteps(ctx context.Context) error {
 		select {
 		case result := <-c.results:
 			c.recordResult(result)
-			isDue = len(c.queue.tasks) == 0
+			isDue = len(c.queue.tasks) == 0 || result.reply.HasDeferredChange
 		case reported := <-c.activities:
 			c.receivedBytes += reported.ReceivedBytes
 			c.problem = cmp.Or(reported.Problem, c.problem)
@@ -149,7 +149,7 @@ func (c *coordinator) assignSteps(ctx context.Context) (steps []func(), hasLarge
 			}
 			request := stepRequest{
 				passID: getPassID(c.bucket), Keys: task.keys, SplitCount: task.splitCount, MaxDeletions: &maxDeletions,
-				DefersDeletions: allowsMore,
+				DefersDeletions: allowsMore, DefersChanges: !c.checkpoint.HasFoundChange && c.hasFormatVersion4(),
 			}
 			hasLargeGrant = hasLargeGrant || task.deferredDeletions > 0
 			steps = append(steps, func() {
@@ -208,7 +208,8 @@ func (c *coordinator) recordResult(result stepResult) {
 		c.queue.releaseTask(result.task)
 		return
 	}
-	if deferredCount := result.reply.DeferredDeletions; deferredCount > 0 {
+	c.checkpoint.HasFoundChange = c.checkpoint.HasFoundChange || result.reply.HasDeferredChange
+	if deferredCount := result.reply.DeferredDeletions; deferredCount > 0 || result.reply.HasDeferredChange {
 		result.task.deferredDeletions, result.task.isIndivisible = deferredCount, true
 		c.queue.releaseTask(result.task)
 	} else {
@@ -256,12 +257,16 @@ func (c *coordinator) commitCheckpoint() error {
 	}
 	logged := *checkpoint
 	logged.Ranges, logged.UpdateTime = c.queue.listRanges(), now.UTC()
-	if logged.UnconfirmedDeletions += c.sumRunningGrants(nil); c.service.config.Agent.GetMap().GetFormatVersion() < clustermap.FormatVersion4 {
+	if logged.UnconfirmedDeletions += c.sumRunningGrants(nil); !c.hasFormatVersion4() {
 		logged.UnconfirmedDeletions = 0
 	}
 	c.problem, checkpoint.Failures = "", nil
 	c.reportFault()
 	return c.log.CommitProgress(c.bucket.ID, logged)
+}
+
+func (c *coordinator) hasFormatVersion4() bool {
+	return c.service.config.Agent.GetMap().GetFormatVersion() >= clustermap.FormatVersion4
 }
 
 // reportFault shows a stalled or failed pass in the cluster's status.

@@ -242,6 +242,9 @@ func (k *keyReconciler) restoreOrder(expected []source.Version) (kept []versionP
 
 // deleteVersions deletes versions for whose IDs the source has answered that they do not exist, up to the pass's limit.
 func (k *keyReconciler) deleteVersions(absent []*storedVersion) error {
+	if len(absent) > 0 && k.deletions.deferChange() {
+		return nil
+	}
 	for _, version := range absent {
 		if k.deletions.remaining.Add(-1) < 0 {
 			if !k.deletions.defersExcess {

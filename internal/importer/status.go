@@ -80,6 +80,9 @@ func describeImport(bucket *clustermap.Bucket, checkpoint clustermap.ImportProgr
 			return cmp.Compare(a.Key, b.Key)
 		}),
 	}
+	if checkpoint.HasFoundChange {
+		status.ChangedVersions = max(status.ChangedVersions, 1)
+	}
 	switch {
 	case !bucket.IsImporting():
 		status.State = control.RunState(current.State)

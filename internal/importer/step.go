@@ -21,12 +21,23 @@ type stepRequest struct {
 	MaxDeletions *int64
 	// DefersDeletions is set if the pass allows more than MaxDeletions, so that further ones are no failures.
 	DefersDeletions bool `json:",omitempty"`
+	// DefersChanges forbids every update and deletion, because the pass has not logged HasFoundChange.
+	DefersChanges bool `json:",omitempty"`
 }
 
 // deletionBudget is shared by the keys of one step.
 type deletionBudget struct {
 	remaining    atomic.Int64 // if negative, it counts the refused deletions
 	defersExcess bool
+	// defersChanges applies to updates of tags and locks as well.
+	defersChanges     bool
+	hasDeferredChange atomic.Bool
+}
+
+// deferChange reports whether an update or a deletion is left to a repeated step.
+func (b *deletionBudget) deferChange() bool {
+	b.hasDeferredChange.Store(b.defersChanges)
+	return b.defersChanges
 }
 
 // outcome is the account of some keys.
@@ -40,6 +51,8 @@ type stepReply struct {
 	Remaining []source.Range // the part of the request's keys that the outcome does not cover
 	// DeferredDeletions exceeded MaxDeletions. If there are any, Remaining is the whole range of the request.
 	DeferredDeletions int64 `json:",omitempty"`
+	// HasDeferredChange answers DefersChanges, and also leaves the whole range remaining.
+	HasDeferredChange bool `json:",omitempty"`
 }
 
 func (s *Service) handleStep(
@@ -62,18 +75,21 @@ func (s *Service) handleStep(
 		return reply, err
 	}
 	page.limitNewBytes()
-	deletions := deletionBudget{defersExcess: request.DefersDeletions}
+	deletions := deletionBudget{defersExcess: request.DefersDeletions, defersChanges: request.DefersChanges}
 	if deletions.remaining.Store(math.MaxInt64); request.MaxDeletions != nil {
 		deletions.remaining.Store(*request.MaxDeletions)
 	}
 	reply.Remaining = page.listRemaining(request.Keys)
 	reply.outcome, err = w.reconcileKeys(ctx, page.jobs, &deletions)
+	if deletions.hasDeferredChange.Load() {
+		return stepReply{Remaining: []source.Range{request.Keys}, HasDeferredChange: true}, err
+	}
 	if excess := -deletions.remaining.Load(); excess > 0 && deletions.defersExcess {
 		// The repeated step counts everything else again.
 		changes := clustermap.ImportCounts{
 			UpdatedVersions: reply.Counts.UpdatedVersions, DeletedVersions: reply.Counts.DeletedVersions,
 		}
-		reply = stepReply{outcome{Counts: changes}, []source.Range{request.Keys}, excess}
+		reply = stepReply{outcome: outcome{Counts: changes}, Remaining: []source.Range{request.Keys}, DeferredDeletions: excess}
 	}
 	return reply, err
 }
