@@ -4,4 +4,4 @@
 
 **Cause and fix.** The script's default was a constant. It now ends with the time of the commit.
 
-**Test.** None in CI, which builds no package. `make dist` was run once, and its program printed the new version.
+**Test.** `TestPackagedVersionDiffersFromTheLastRelease`.

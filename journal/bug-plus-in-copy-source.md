@@ -13,6 +13,7 @@ A source with `%20` is not form-encoded, and so is not checked.
 The first attempt read the plus sign as a space. That broke `TestClientsWorkAcrossDecommission`, whose Go client uses `url.PathEscape`,
 and would have made such programs copy the wrong key.
 
-**Cost.** One more lookup for a source with an unescaped plus sign.
+**Cost.** One more lookup for a source with an unescaped plus sign. Terraform form-encodes its source, so it still cannot copy a key with a space: it gets this refusal instead of `NoSuchKey`.
+Accepting its request would give a client that means the missing key `a+b` a copy of `a b`.
 
 **Test.** `TestPlusInACopySourceIsRefusedIfItIsAmbiguous`.

@@ -11,4 +11,4 @@ and the reader repeats its request although the version is gone.
 
 **Cost.** One round trip before such a read. A remote delete waits for the last reader, or 75 s for a lost one. A model testing the fix cut GETs short with a handoff and a rolling restart, so deletes also wait 12 s for the leases to reach a new leader, and 2 s in a new epoch.
 
-**Test.** `TestRemoteDeleteWaitsForAReadOfTheDeletedVersion`, `TestNewLeaderWaitsForLeasesBeforeItDeletesRemoteObjects`.
+**Test.** `TestRemoteDeleteWaitsForAReadOfTheDeletedVersion`, `TestNewLeaderWaitsForLeasesBeforeItDeletesRemoteObjects`, `TestNewOwnerWaitsForLeasesBeforeItDeletesRemoteObjects`.

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/tier"
 )
 
@@ -66,6 +67,23 @@ func TestNewLeaderWaitsForLeasesBeforeItDeletesRemoteObjects(t *testing.T) {
 		c.deleteVersion("key", sequence)
 		c.startLifecycle()
 		time.Sleep(catalog.ReadLeaseInterval + catalog.PinInterval)
+		require.Len(t, c.stores[oldHost].ListKeys(), 1)
+		time.Sleep(catalog.ReadLeaseInterval)
+		require.Empty(t, c.stores[oldHost].ListKeys())
+	})
+}
+
+// A reader sends its lease to a key's new owner only after it has seen the new map.
+func TestNewOwnerWaitsForLeasesBeforeItDeletesRemoteObjects(t *testing.T) {
+	runAtEachFormat(t, func(t *testing.T, c *testCluster) {
+		c.startLifecycle()
+		sequence := c.putTieredObject("key")
+		time.Sleep(catalog.ReadLeaseDuration)
+		c.HandOff(catalog.GetAllSlots(), 2)
+		c.HandOff(catalog.GetAllSlots(), 1)
+		c.SetRun(0) // applies the epoch, as the control leader does after a handoff
+		c.deleteVersion("key", sequence)
+		time.Sleep(catalogserver.DropGracePeriod - time.Millisecond)
 		require.Len(t, c.stores[oldHost].ListKeys(), 1)
 		time.Sleep(catalog.ReadLeaseInterval)
 		require.Empty(t, c.stores[oldHost].ListKeys())
