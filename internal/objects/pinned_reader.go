@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -24,6 +25,8 @@ type pinnedReader struct {
 	cancel   context.CancelFunc
 	firstPin *time.Timer
 	size     int64
+	// movedVersion is the leased copy of the version on another pool or in a tier, or nil.
+	movedVersion atomic.Pointer[catalog.Version]
 
 	mutex     sync.Mutex
 	isClosed  bool
@@ -63,6 +66,7 @@ func (r *pinnedReader) WriteTo(dst io.Writer) (int64, error) {
 // the pool's end. A version that is deleted before it moves has no other copy, and the operator is told.
 func (r *pinnedReader) pinUntilDone(version *catalog.Version, location record.Location) {
 	service := r.body.service
+	var leasedRemote record.Remote
 	for isReading := true; isReading; isReading = wait.Sleep(r.ctx, catalog.PinInterval) == nil {
 		r.renewLease()
 		_ = service.PinExtents(r.ctx, version.BodySet, listExtentIDs(location)) // if that matters, the read reports it
@@ -82,10 +86,15 @@ func (r *pinnedReader) pinUntilDone(version *catalog.Version, location record.Lo
 			r.setState(readState{deletedFromPool: pool.Name})
 		case err != nil:
 		case len(current.Location) == 0: // the read can continue from the tier
+			if current.Remote != leasedRemote {
+				leasedRemote = current.Remote
+				service.leaseRemoteObject(r.ctx, current)
+			}
+			r.movedVersion.Store(current)
 			r.setState(readState{})
 		case current.BodySet != version.BodySet:
 			version, location = current, current.Location
-			r.body.movedVersion.Store(current)
+			r.movedVersion.Store(current)
 			r.setLocation(version.BodySet, location)
 			r.renewLease()
 			_ = service.PinExtents(r.ctx, version.BodySet, listExtentIDs(location))

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync/atomic"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/checksum"
@@ -49,8 +48,7 @@ type bodyReader struct {
 	service      *Service
 	ctx          context.Context
 	version      *catalog.Version
-	movedVersion atomic.Pointer[catalog.Version] // the pinned copy of version on another pool, or nil
-	stream       io.ReadCloser                   // positioned at offset; nil until needed
+	stream       io.ReadCloser // positioned at offset; nil until needed
 	offset, end  int64
 	isWhole      bool
 	crc          uint64
@@ -194,8 +192,8 @@ func (r *bodyReader) prepareRetry(cause error) error {
 	current, err := r.service.GetVersion(r.ctx, request)
 	if isVersionDeleted(err) {
 		cause = fmt.Errorf("%w: %w", ErrDeletedDuringRead, cause)
-		if moved := r.movedVersion.Load(); moved != nil {
-			current, err = moved, nil
+		if pinned, isLocal := r.stream.(*pinnedReader); isLocal && pinned.movedVersion.Load() != nil {
+			current, err = pinned.movedVersion.Load(), nil
 		} else if !errors.Is(cause, ErrRemoteObjectUnreadable) && r.failureCount+1 < maxReadFailures {
 			current, err = previous, nil // its body is leased, and cause may have passed
 		}

@@ -158,3 +158,78 @@ func TestReadInADeletedBucketDoesNotHoldUpADecommission(t *testing.T) {
 		readUpTo(stalledBodyBytes)
 	})
 }
+
+// startReadOnDrainingPool reads the first byte of a new version. Set 1, which holds it, then hands its slots to another pool.
+func (c *testCluster) startReadOnDrainingPool() (version *catalog.Version, requireNextBytes func(byteCount int)) {
+	remaining := generateBody(1, 2*stalledBodyBytes)
+	version = c.getVersion("key", catalog.Selector{Sequence: c.putObject("key", remaining).Sequence})
+	source, err := c.OpenBody(c.t.Context(), version, 0, version.Size)
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { _ = source.Close() })
+	requireNextBytes = func(byteCount int) {
+		data := make([]byte, byteCount)
+		_, err := io.ReadFull(source, data)
+		require.NoError(c.t, err)
+		require.True(c.t, bytes.Equal(remaining[:byteCount], data))
+		remaining = remaining[byteCount:]
+	}
+	requireNextBytes(1)
+	draining := *c.View.GetMap()
+	draining.Pools = slices.Clone(draining.Pools)
+	draining.Pools[0].Name, draining.Pools[0].State = "pool-1", clustermap.PoolDraining
+	c.View.Publish(&draining, c.View.GetSettings())
+	c.HandOff(catalog.GetAllSlots(), 2)
+	return version, requireNextBytes
+}
+
+func (c *testCluster) deleteShards(version *catalog.Version) {
+	drives, err := c.Gateway.Extents.NewMaintainer(c.t.Context(), version.BodySet)
+	require.NoError(c.t, err)
+	drives.DeleteShards(c.t.Context(), []record.ExtentID{version.Location[0].Extent}, false)
+}
+
+func (c *testCluster) deleteBySequence(version *catalog.Version) {
+	request := &catalog.DeleteRequest{Target: newTarget(version.Key), Version: catalog.Selector{Sequence: version.Sequence}}
+	_, err := c.DeleteVersion(c.t.Context(), request)
+	require.NoError(c.t, err)
+}
+
+func TestReadThatHasReleasedItsPoolKeepsTheRemoteObjectOfItsDeletedVersion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		version, requireNextBytes := c.startReadOnDrainingPool()
+		c.applyRules(clustermap.LifecycleRule{Enabled: true, Transitions: []clustermap.LifecycleAction{{Tier: tierName}}})
+		require.Empty(t, c.ListReadSets())
+		c.deleteShards(version) // as when the retired pool is switched off
+		c.deleteBySequence(version)
+		time.Sleep(2 * catalog.ReadLeaseDuration)
+		requireNextBytes(int(version.Size) - 1)
+	})
+}
+
+func TestReadDoesNotReturnToAMovedCopyThatItHasReleased(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		original, requireNextBytes := c.startReadOnDrainingPool()
+		c.SetRun(1)
+		time.Sleep(time.Minute)
+		moved := c.getVersion("key", catalog.Selector{})
+		compacted := c.getVersion("key", catalog.Selector{Sequence: c.putObject("key", c.readBody(moved, 0, moved.Size)).Sequence})
+		isRelocated, err := c.WaitForLeader(2).Set.Relocate(t.Context(),
+			[]catalog.Relocation{{Key: moved.AppendKey(nil), Old: moved.Location, New: compacted.Location}})
+		require.NoError(t, err)
+		require.Equal(t, []bool{true}, isRelocated)
+		c.deleteShards(original)
+		requireNextBytes(8 << 20) // It continues at the compacted location.
+		time.Sleep(time.Minute)
+		c.deleteShards(moved)
+		c.deleteBySequence(moved)
+
+		gateway := rpctest.GetAddress(c.Gateway.ID)
+		c.Network.Pause(gateway)
+		requireNextBytes(3 << 20) // starts the read of another block, which fails
+		time.Sleep(time.Minute)
+		c.Network.Resume(gateway)
+		requireNextBytes(13<<20 - 1)
+	})
+}
