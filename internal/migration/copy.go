@@ -37,6 +37,8 @@ type copier struct {
 	// The copy of a range must not be referenced if unreadable has its index, or mismatch is set.
 	unreadable map[int]moveFailure
 	mismatch   moveFailure
+	// remoteRanges has, by index, the ranges that belong to restored copies.
+	remoteRanges map[int]remoteRange
 }
 
 // readBuffer is one read of the source.
@@ -54,6 +56,7 @@ func (w *worker) newCopier(
 		fixedRate: w.config.View.GetSettings().Throttle.BytesPerSecond,
 		writer:    w.config.Extents.NewWriter(ctx, fence.Target, slots, ranges.Size()),
 		crcs:      make([]uint64, len(ranges)), unreadable: map[int]moveFailure{}, lastWritten: -1,
+		remoteRanges: map[int]remoteRange{},
 	}
 }
 
@@ -231,7 +234,9 @@ func (c *copier) writeBuffer(ctx context.Context, b readBuffer) error {
 		if err = fmt.Errorf("read source body: %w", err); !errors.Is(err, extent.ErrUnrecoverable) {
 			return err
 		}
-		c.unreadable[int(indexes[i])] = newMoveFailure(clustermap.FailureUnreadable, err)
+		if err := c.recoverPart(ctx, b, i, err); err != nil {
+			return err
+		}
 	}
 	for i, data := range b.IterateData() {
 		c.crcs[indexes[i]] = checksum.UpdateCRC64(c.crcs[indexes[i]], data)

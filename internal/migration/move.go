@@ -81,6 +81,7 @@ func (s *Service) handleMoveBatch(ctx context.Context, from clustermap.NodeID, r
 		for _, key := range g.objectKeys {
 			g.copier.addHint(key)
 		}
+		g.addRemoteRanges()
 		copies.Go(func() error { return g.copier.copyAndVerify(ctx, len(g.bodies)) })
 	}
 	if err := copies.Wait(); err != nil {
@@ -128,6 +129,14 @@ func (g *bodyGroup) orderRanges() record.Location {
 		ranges = body.value.AppendRanges(ranges)
 	}
 	return ranges
+}
+
+func (g *bodyGroup) addRemoteRanges() {
+	start := 0
+	for _, body := range g.bodies {
+		g.copier.addRemoteRanges(start, start+int(body.rangeCount), findRemote(*body.value), 0)
+		start += int(body.rangeCount)
+	}
 }
 
 // checkBodies notes where each copy is, and fails each body that was unreadable,

@@ -161,6 +161,8 @@ type segmentRequest struct {
 	Body    catalog.BodyID
 	Offset  int64
 	Ranges  record.Location // on the source
+	// Remote is the remote object of a restored copy. Workers refuse this field before format version 4.
+	Remote *record.Remote `json:",omitempty"`
 }
 
 func (l *largeBody) copySegment(a *attempt, span byteSpan) error {
@@ -172,6 +174,9 @@ func (l *largeBody) copySegment(a *attempt, span byteSpan) error {
 		Attempt: a.id, Fence: l.slotRange.Fence, Body: catalog.GetBodyID(entries[0]),
 		Slots:  a.batch.getSlotGroup(entries[0].Value.Slot()),
 		Offset: span.offset, Ranges: entries[0].Value.Location().Slice(span.offset, span.length),
+	}
+	if l.config.View.GetMap().GetFormatVersion() >= clustermap.FormatVersion4 {
+		request.Remote = findRemote(entries[0].Value)
 	}
 	return l.callWorker(a, func(node clustermap.NodeID) error {
 		failure, err := rpc.CallJSON[moveFailure](a.ctx, l.config.Transport, node, rpc.ClassBulk, methodCopySegment,
@@ -194,6 +199,7 @@ func (s *Service) handleCopySegment(
 	// The extents stay open, and so cannot be dropped, until the segment references them.
 	defer c.writer.Close()
 	c.addHint(request.Body.Key)
+	c.addRemoteRanges(0, len(request.Ranges), request.Remote, request.Offset)
 	if err := c.copyAndVerify(ctx, 0); err != nil {
 		return moveFailure{}, err
 	}

@@ -63,6 +63,7 @@ import (
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/throttle"
+	"github.com/poolstore/poolstore/internal/tier"
 )
 
 const formatVersion = 2
@@ -80,6 +81,8 @@ type Config struct {
 	Catalog   *catalogclient.WalkClient
 	Extents   *extent.Client
 	Throttle  *throttle.Service
+	// Tiers is read only where a restored copy is damaged beyond its parity.
+	Tiers *tier.Registry
 	// CountWaitingRuns describes this node's drive of a set. It may be nil.
 	CountWaitingRuns func(clustermap.SetID, admission.Class) (count int, isHardDisk bool)
 	// IsRunEnding reports whether this node has acknowledged the stop of a run. It may be nil.

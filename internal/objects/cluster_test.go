@@ -39,6 +39,7 @@ type testCluster struct {
 	t       testing.TB
 	bucket  clustermap.Bucket
 	remote  *tiertest.Store
+	tiers   *tier.Registry
 	faults  fault.Registry
 	metrics *prometheus.Registry
 	walkers map[clustermap.NodeID]*migration.Service
@@ -59,7 +60,7 @@ func newTestClusterAtFormat(t testing.TB, format clustermap.FormatVersion) *test
 	c.PutBucket(c.bucket)
 	tiers, services := tier.NewRegistry(tier.Config{View: c.View, Transport: c.remote}), map[clustermap.NodeID]*objects.Service{}
 	t.Cleanup(tiers.Close)
-	c.walkers = map[clustermap.NodeID]*migration.Service{}
+	c.tiers, c.walkers = tiers, map[clustermap.NodeID]*migration.Service{}
 	for id, node := range c.Nodes {
 		c.addWalker(node)
 		services[id] = objects.New(objects.Config{
@@ -90,7 +91,9 @@ func newTestClusterAtFormat(t testing.TB, format clustermap.FormatVersion) *test
 func (c *testCluster) addWalker(node *catalogtest.Node) {
 	pacing := throttle.New(throttle.Config{Transport: node.Transport, View: c.View})
 	c.t.Cleanup(pacing.Close)
-	c.walkers[node.ID] = migration.New(migration.Config{Transport: node.Transport, View: c.View, Catalog: node.Client.WalkClient, Extents: node.Extents, Throttle: pacing})
+	c.walkers[node.ID] = migration.New(migration.Config{
+		Transport: node.Transport, View: c.View, Catalog: node.Client.WalkClient, Extents: node.Extents, Tiers: c.tiers, Throttle: pacing,
+	})
 }
 
 func newTarget(key string) catalog.Target { return catalog.Target{Bucket: bucketID, Key: key} }
