@@ -14,6 +14,6 @@ Making commands wait for the alignment was rejected: it misses a handoff that wa
 
 **Cost.** Until the present leader has aligned a set's generation, that set seals only while every live set answers. A first version also waited after the alignment, and a model testing it showed that a diversion then made an intact set unavailable. At format version 3, a seal of outdated slots waits for `cluster upgrade`, which `status` asks for. The slots get 503 meanwhile.
 
-**Limit.** The generation is that of the leader's last poll. A restore, an override and a start that all fall between two polls (5 seconds, or 0.1 seconds per set if that is longer) are not detected.
+The generation was that of the leader's last poll, which left [a gap](bug-seal-between-two-polls.md).
 
-**Tests.** `TestStopBeforeAnOverrideSealsNoOutdatedOwnership`, `TestSlotsThatLeaveAnOverriddenSetAreHandedOffAfterTheUpgrade`, `TestAlignedSetDivertsWhileAnUnrelatedSetIsDown`.
+**Tests.** `TestStopBeforeAnOverrideSealsNoOutdatedOwnership`, `TestSlotsThatLeaveAnOverriddenSetAreHandedOffAfterTheUpgrade`, `TestAlignedSetDivertsWhileAnUnrelatedSetIsDown`, `TestUnalignedSetDoesNotDivertWhileAnotherSetIsDown`.

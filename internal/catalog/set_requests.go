@@ -88,6 +88,21 @@ type SealCommand struct {
 	Slots []clustermap.SlotRange
 }
 
+// SealRequest is the payload of OpSealInGeneration. The leader logs Command as OpSeal if the catalog has Generation.
+type SealRequest struct {
+	Generation uint64
+	Command    SealCommand
+}
+
+// CheckGeneration returns ErrFenced unless generation, that of set, is the expected one. Zero means the first.
+func (r SealRequest) CheckGeneration(set clustermap.SetID, generation uint64) error {
+	if max(generation, 1) != max(r.Generation, 1) {
+		return fmt.Errorf("%w: set %d has generation %d, and the seal at epoch %d expects generation %d",
+			ErrFenced, set, generation, r.Command.Epoch, r.Generation)
+	}
+	return nil
+}
+
 // AcquireCommand is the payload of OpAcquire.
 type AcquireCommand struct {
 	Epoch    clustermap.Epoch

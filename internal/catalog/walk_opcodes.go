@@ -23,4 +23,5 @@ const (
 	OpResetSlots
 	OpPurgeAbsent
 	OpHasLostEntries
+	OpSealInGeneration
 )

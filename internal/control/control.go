@@ -82,7 +82,7 @@ type LocalReplica struct {
 
 // SetClient is what the coordinator needs from the sets. *catalogclient.ControlClient implements it.
 type SetClient interface {
-	Seal(context.Context, clustermap.SetID, clustermap.Epoch, []clustermap.SlotRange) ([]catalog.Handoff, error)
+	SealInGeneration(context.Context, clustermap.SetID, uint64, catalog.SealCommand) ([]catalog.Handoff, error)
 	Acquire(context.Context, clustermap.SetID, clustermap.Epoch, []catalog.Handoff) error
 	ApplyEpoch(context.Context, clustermap.SetID, catalog.EpochCommand) error
 	ApplySettings(context.Context, clustermap.SetID, *clustermap.Settings) error

@@ -101,7 +101,7 @@ func (d *slotDiverter) tryUpdateDiversions(refusing clustermap.SetID) (isStale b
 			sets, change.Operation.Kind = change.Map.ReturnDivertedSlots(measured), controlstate.KindSlotReturn
 		}
 		change.Operation.Subject = d.monitor.describeSets(change.Map, sets)
-		return len(sets) > 0 && !isStale
+		return len(sets) > 0 && !isStale && !d.maps.isUpgradeNeeded
 	})
 	return isStale, err
 }

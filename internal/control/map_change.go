@@ -109,8 +109,8 @@ func (c *mapChanger) newMapChange(operation controlstate.Operation) *controlstat
 // waitForHandoffs serializes changes of ownership. Other changes need not wait,
 // and must not, since a replacement may be what a handoff is waiting for.
 func (c *mapChanger) waitForHandoffs(next *clustermap.Map) error {
-	if c.isUpgradeNeeded && !slices.Equal(c.getState().Map.Assignments, next.Assignments) {
-		return errors.New("an overridden set still has slots that have moved away; run `poolstore cluster upgrade` first")
+	if err := c.checkAlignable(next); err != nil {
+		return err
 	}
 	var s *controlstate.State
 	if c.monitor.observed.waitUntil(c.ctx, clusterhealth.SetCallTimeout, func() bool {

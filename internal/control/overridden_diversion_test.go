@@ -3,11 +3,13 @@ package control_test
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
@@ -46,5 +48,59 @@ func TestAlignedSetDivertsWhileAnUnrelatedSetIsDown(t *testing.T) {
 		response := gateway.SendS3Request(http.MethodPut, "/archive/"+key, make([]byte, 70<<20))
 		require.Equal(t, http.StatusOK, response.Code, response.Body.String())
 		require.False(t, isOwnedBySet2())
+	})
+}
+
+// overrideSecondSet overrides set 2, on servers 5 to 7, without a loss.
+func overrideSecondSet(c *nodetest.Cluster) {
+	c.CrashServers(c.Servers[5:7]...)
+	time.Sleep(5 * time.Second)
+	require.NoError(c.T, c.Servers[0].GetAgent().ForceRecovery(c.T.Context(), 2, nodetest.AccessKey, "node-6", "node-7"))
+	c.StartServers(c.Servers[5:7]...)
+	time.Sleep(30 * time.Second)
+}
+
+// requireFullSecondSetKeepsItsSlots fills the drives of set 2, and requires that it still serves a key.
+func requireFullSecondSetKeepsItsSlots(c *nodetest.Cluster) {
+	gateway, path := c.Servers[0], listPathsOwnedBy(c, 2, 1)[0]
+	require.Equal(c.T, http.StatusOK, gateway.SendS3Request(http.MethodPut, path, []byte("body")).Code)
+	assignments := gateway.GetAgent().GetMap().Assignments
+	for _, s := range c.Servers[5:8] {
+		s.Drives[0].SetCapacity(16 << 20)
+	}
+	time.Sleep(20 * time.Second) // The drives cache their usage.
+	require.NoError(c.T, gateway.GetAgent().DivertFullSets(2))
+	require.Equal(c.T, http.StatusOK, gateway.SendS3Request(http.MethodGet, path, nil).Code)
+	require.Equal(c.T, assignments, gateway.GetAgent().GetMap().Assignments)
+}
+
+func waitForDiversionOfSecondSet(c *nodetest.Cluster) {
+	c.WaitUntil("set 2 owns no slot", func() bool {
+		require.NoError(c.T, c.GetAgent().DivertFullSets(2))
+		return !slices.ContainsFunc(c.GetAgent().GetMap().Assignments, func(a clustermap.Assignment) bool { return a.Owner == 2 })
+	})
+}
+
+func TestUnalignedSetDoesNotDivertWhileAnotherSetIsDown(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{5, 3, 3}, func(_ *testing.T, c *nodetest.Cluster) {
+		c.RequireApplied(startRebalance)
+		c.RequireRunCompletes()
+		c.CrashServers(c.Servers[8:10]...)
+		time.Sleep(15 * time.Second)
+		overrideSecondSet(c)
+		requireFullSecondSetKeepsItsSlots(c)
+		c.StartServers(c.Servers[8:10]...)
+		waitForDiversionOfSecondSet(c)
+	})
+}
+
+func TestNoSetDivertsWhileAnOverrideNeedsTheUpgrade(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{5, 3}, func(_ *testing.T, c *nodetest.Cluster) {
+		c.RequireApplied(startRebalance)
+		c.RequireRunCompletes()
+		c.GetLeader().GetAgent().SetUpgradeNeeded(true)
+		requireFullSecondSetKeepsItsSlots(c)
+		c.GetLeader().GetAgent().SetUpgradeNeeded(false)
+		waitForDiversionOfSecondSet(c)
 	})
 }

@@ -73,12 +73,13 @@ func (u *setUpdater) contactSet(s *controlstate.State, set clustermap.SetID, ste
 // advanceHandoffs takes the next step of each handoff at once. Writes to a slot
 // wait between its seal and its acquisition, so no step queues behind another.
 func (u *setUpdater) advanceHandoffs(ctx context.Context, s *controlstate.State, set clustermap.SetID, handoffs []controlstate.Handoff) error {
+	generation := u.monitor.getSetObservation(set).Summary.Generation // Only this worker changes it.
 	sealErr := u.checkSealable(ctx, s, set)
 	if sealErr != nil {
 		handoffs = s.ListAcquirable(set)
 	}
 	_, errs := mapConcurrently(handoffs, func(h controlstate.Handoff) (struct{}, error) {
-		return struct{}{}, u.advanceHandoff(ctx, h)
+		return struct{}{}, u.advanceHandoff(ctx, h, generation)
 	})
 	return cmp.Or(sealErr, cmp.Or(errs...))
 }
@@ -103,14 +104,14 @@ func (u *setUpdater) checkSealable(ctx context.Context, s *controlstate.State, s
 	return nil
 }
 
-func (u *setUpdater) advanceHandoff(ctx context.Context, h controlstate.Handoff) error {
+func (u *setUpdater) advanceHandoff(ctx context.Context, h controlstate.Handoff, generation uint64) error {
 	if h.Output != nil {
 		if err := u.catalogs.Acquire(ctx, h.ID.Target, h.ID.Epoch, h.Output); err != nil {
 			return fmt.Errorf("acquire slots: %w", err)
 		}
 		return u.commitCommand(controlstate.Command{Acquired: &controlstate.AcquireOutcome{ID: h.ID}})
 	}
-	output, err := u.catalogs.Seal(ctx, h.ID.Source, h.ID.Epoch, h.Slots)
+	output, err := u.catalogs.SealInGeneration(ctx, h.ID.Source, generation, catalog.SealCommand{Epoch: h.ID.Epoch, Slots: h.Slots})
 	if err != nil {
 		return fmt.Errorf("seal slots: %w", err)
 	}

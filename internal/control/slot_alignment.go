@@ -37,7 +37,8 @@ func (c *mapChanger) alignOverriddenSets() error {
 	generations := map[clustermap.SetID]uint64{}
 	for _, set := range c.getState().Map.ListLiveSets() {
 		observation := c.monitor.getSetObservation(set)
-		if errors.Is(observation.Err, catalog.ErrFenced) { // It answers, and refuses an acquisition until it has been reset.
+		// Such a set answers, and refuses a step of a handoff until the alignment.
+		if errors.Is(observation.Err, catalog.ErrFenced) || errors.Is(observation.Err, catalog.ErrNotOwner) {
 			ctx, cancel := context.WithTimeout(c.ctx, clusterhealth.SetCallTimeout)
 			observation.Summary, observation.Err = c.catalogs.GetSummary(ctx, set)
 			cancel()
@@ -88,6 +89,28 @@ func (c *mapChanger) alignOverriddenSets() error {
 func (c *mapChanger) needsAlignment(set clustermap.SetID) bool {
 	generation, aligned := c.monitor.getSetObservation(set).Summary.Generation, c.alignedGenerations.Load()
 	return generation > 1 && (aligned == nil || (*aligned)[set] != generation)
+}
+
+// checkAlignable refuses a map whose handoffs would wait for an alignment that cannot run. Their
+// slots would have no owner meanwhile. The caller holds mapLock.
+func (c *mapChanger) checkAlignable(next *clustermap.Map) error {
+	current := c.getState().Map
+	if c.isUpgradeNeeded && !slices.Equal(current.Assignments, next.Assignments) {
+		return errors.New("an overridden set still has slots that have moved away; run `poolstore cluster upgrade` first")
+	}
+	for _, source := range current.ListLiveSets() {
+		if !c.needsAlignment(source) || len(current.ListLostSlots(next)[source]) == 0 {
+			continue
+		}
+		unavailable := slices.DeleteFunc(current.ListLiveSets(), func(set clustermap.SetID) bool {
+			return set == source || !c.monitor.getSetObservation(set).IsDown()
+		})
+		if len(unavailable) > 0 {
+			return fmt.Errorf("overridden set %d cannot hand off slots without an answer from %s; restore its quorum and try again, "+
+				"or use `poolstore migration pause`", source, c.monitor.describeSets(current, unavailable))
+		}
+	}
+	return nil
 }
 
 // fetchSlotHolders returns the slot tables of sets, and the holder of each slot.
@@ -207,9 +230,19 @@ func (t slotTables) isUnsealable(handoff controlstate.Handoff) bool {
 	})
 }
 
-// needsNewHandoffs reports whether a logged handoff cannot be sealed or, with none left, a set lacks slots of the map.
+// isSuperseded reports whether the target of handoff holds slots of it as their owner since an earlier epoch, and so
+// refuses them. The acquisition of a handoff that commitRebuiltHandoffs has replaced can arrive that late.
+func isSuperseded(handoff controlstate.Handoff, holders []slotHolder) bool {
+	return slices.ContainsFunc(handoff.Slots, func(slots clustermap.SlotRange) bool {
+		return slices.ContainsFunc(holders[slots.First:int(slots.Last)+1], func(holder slotHolder) bool {
+			return holder.set == handoff.ID.Target && holder.state.Status == catalog.SlotOwned && holder.state.Epoch < handoff.ID.Epoch
+		})
+	})
+}
+
+// needsNewHandoffs reports whether a logged handoff cannot complete or, with none left, a set lacks slots of the map.
 func (t slotTables) needsNewHandoffs(s *controlstate.State, holders []slotHolder) bool {
-	if slices.ContainsFunc(s.Handoffs, t.isUnsealable) {
+	if slices.ContainsFunc(s.Handoffs, func(h controlstate.Handoff) bool { return t.isUnsealable(h) || isSuperseded(h, holders) }) {
 		return true
 	}
 	return len(s.Handoffs) == 0 && slices.ContainsFunc(s.Map.Assignments, func(assignment clustermap.Assignment) bool {

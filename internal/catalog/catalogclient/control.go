@@ -1,7 +1,9 @@
 package catalogclient
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -34,6 +36,24 @@ func (c *ControlClient) Seal(
 	return callSetJSON[[]catalog.Handoff](ctx, c.router, set, catalog.OpSeal, catalog.SealCommand{
 		Epoch: epoch, Slots: slots,
 	})
+}
+
+// SealInGeneration is Seal for a caller that has decided on the state of the catalog's generation, where zero
+// means the first. It returns ErrFenced if an override has replaced that state.
+func (c *ControlClient) SealInGeneration(
+	ctx context.Context, set clustermap.SetID, generation uint64, command catalog.SealCommand,
+) ([]catalog.Handoff, error) {
+	request := catalog.SealRequest{Generation: generation, Command: command}
+	handoffs, err := callSetJSON[[]catalog.Handoff](ctx, c.router, set, catalog.OpSealInGeneration, request)
+	if !errors.Is(err, catalog.ErrInvalidRequest) {
+		return handoffs, err
+	}
+	// The set's leader runs a release without that opcode.
+	summary, err := c.GetSummary(ctx, set)
+	if err := cmp.Or(err, request.CheckGeneration(set, summary.Generation)); err != nil {
+		return nil, err
+	}
+	return c.Seal(ctx, set, command.Epoch, command.Slots)
 }
 
 // Acquire makes a set the owner of slots that their previous owner has sealed at

@@ -44,6 +44,18 @@ func (s *Set) checkAllSlotsCurrent() error {
 	return nil
 }
 
+// serveSealInGeneration refuses a seal that was decided before an override. An override that keeps a quorum
+// starts its generation only after the election, but before it is logged.
+func serveSealInGeneration(ctx context.Context, s *Set, request catalog.SealRequest) ([]catalog.Handoff, error) {
+	if err := s.checkOverrideLogged(); err != nil {
+		return nil, err
+	}
+	if err := request.CheckGeneration(s.ID(), s.group.GetStatus().Generation); err != nil {
+		return nil, err
+	}
+	return proposeJSON[[]catalog.Handoff](ctx, s, catalog.OpSeal, request.Command)
+}
+
 // serveAcquire makes the check that the log entry itself makes only from format version 4.
 func serveAcquire(ctx context.Context, s *Set, command catalog.AcquireCommand) (struct{}, error) {
 	if s.wasOverridden() {

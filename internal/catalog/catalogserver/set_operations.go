@@ -36,6 +36,8 @@ func getHandler(op catalog.Opcode) (handlerFunc, statemachine.OperationKind) {
 		return newJSONHandler(serveListWalkFailures), statemachine.KindQuery
 	case catalog.OpOpenExtent:
 		return serveOpenExtent, statemachine.KindLeaderQuery
+	case catalog.OpSealInGeneration:
+		return newJSONHandler(serveSealInGeneration), statemachine.KindLeaderQuery
 	case catalog.OpAcquire:
 		return newJSONHandler(serveAcquire), statemachine.KindLeaderQuery
 	case catalog.OpHasLostEntries:
