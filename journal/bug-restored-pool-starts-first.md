@@ -6,16 +6,15 @@
 
 **Cause.** The marks on the drives went back with the catalogs. A cold start with every voter waits only 2 s for the control group's mark, and nothing compared it later.
 
-**Fix.** A replica that has started without that mark keeps asking for it. If a quorum's best log is behind it, the replica stops and does not rejoin that log.
+**Fix.** Every voter asks for that mark after it starts, until it has it. If a quorum's best log is behind it, the replica stops and does not rejoin that log.
 The set then waits as after any detected rollback.
 
-**Cost.** Such a replica keeps calling the control group for as long as that is down.
+At first only the replicas of such a cold start asked. A model that restarted two of three before the control group returned still got 404 for 10 and 17 of 40 versions afterwards.
+
+**Cost.** One call and one poll for each start of a voter. It keeps calling the control group for as long as that is down.
 
 **Open.** The set answers from the copy until the control group is up, and goes unnoticed if it has by then logged as many entries as it lost. It cannot tell the copy from a
 power loss at the time of the copy. So the only complete fix is that no set starts without a control quorum, which would stop every request after an ordinary power loss until that returns.
 
-The comparison is pending only in memory. A model that restarted two of three replicas before the control group returned still got 404 for 10 and 17 of 40 versions afterwards.
-Running it after every warm recovery was not tried: it would add a way to stop a replica to every ordinary restart.
-
-**Tests.** `TestRestoredPoolStopsWhenTheControlGroupReturns` and `TestIntactPoolContinuesWhenTheControlGroupReturns` in `internal/control`.
-`TestKnownIssueRestoredPoolAnswersWithoutTheControlGroup` and `TestKnownIssueRestoredPoolThatRestartsIgnoresTheControlGroup` are expected to fail.
+**Tests.** `TestRestoredPoolStopsWhenTheControlGroupReturns`, `TestRestoredPoolThatRestartsStopsWhenTheControlGroupReturns` and `TestIntactPoolContinuesWhenTheControlGroupReturns` in `internal/control`.
+`TestKnownIssueRestoredPoolAnswersWithoutTheControlGroup` is expected to fail.

@@ -79,9 +79,9 @@ func TestKnownIssueRestoredPoolAnswersWithoutTheControlGroup(t *testing.T) {
 	})
 }
 
-func TestKnownIssueRestoredPoolThatRestartsIgnoresTheControlGroup(t *testing.T) {
+func TestRestoredPoolThatRestartsStopsWhenTheControlGroupReturns(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
-		path, _ := startRestoredPool(t, c)
+		path, swapDrives := startRestoredPool(t, c)
 		for _, s := range c.Servers[6:] {
 			c.CrashServers(s)
 			c.StartServers(s)
@@ -89,10 +89,9 @@ func TestKnownIssueRestoredPoolThatRestartsIgnoresTheControlGroup(t *testing.T) 
 		}
 		c.StartServers(c.Servers[:5]...)
 		time.Sleep(30 * time.Second)
-		var violation error
-		if c.GetGateway().SendS3Request(http.MethodGet, path, nil).Code == http.StatusNotFound {
-			violation = errors.New("an acknowledged version gets 404 although the control group has a quorum")
-		}
-		knownissue.ExpectFailure(t, "bug-restored-pool-starts-first.md", violation)
+		require.Equal(t, http.StatusServiceUnavailable, c.GetGateway().SendS3Request(http.MethodGet, path, nil).Code)
+		swapDrives()
+		c.WaitUntilHealthy()
+		require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodGet, path, nil).Code)
 	})
 }

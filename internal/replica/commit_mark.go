@@ -49,9 +49,14 @@ func (s *supervisor) fetchWitnessedCommit() error {
 
 // verifyColdStart stops the replica if the witness, once it answers, shows that the group's log lacks committed entries.
 // A quorum has started without the witness and so stops, and its next cold start waits. s must be a supervisor of its own.
+//
+// Every replica does this once, because one that joins a running group cannot know how that has started.
 func (s *supervisor) verifyColdStart() {
 	g := s.group
 	for wait.Sleep(g.ctx, maxPollInterval) == nil {
+		if status := g.published.Load(); status.Role != RoleFollower && status.Role != RoleLeader {
+			continue
+		}
 		// The witness goes first, or a commit after the poll would pass for a rollback.
 		if s.fetchWitnessedCommit() != nil {
 			continue

@@ -90,6 +90,9 @@ func (g *Group) start() {
 	g.goroutines.Go(g.applier.run)
 	g.goroutines.Go(g.loop.run)
 	g.goroutines.Go((&supervisor{group: g, startTime: time.Now()}).run)
+	if g.config.GetWitnessedCommit != nil {
+		g.goroutines.Go((&supervisor{group: g, startTime: time.Now()}).verifyColdStart)
+	}
 }
 
 // Fail stops the replica because of a disk or state machine error. It does not block.

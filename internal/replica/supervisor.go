@@ -269,9 +269,7 @@ func (s *supervisor) recoverCold(p poll) (waitReason string) {
 	summary.floor.term = max(summary.floor.term, s.fenceTerm)
 	waitReason = summary.getWaitReason(isGracePeriodOver)
 	if waitReason == "" {
-		if !s.group.hasColdStarted.Swap(true) && isWitnessSilent {
-			s.group.goroutines.Go((&supervisor{group: s.group, startTime: s.startTime}).verifyColdStart)
-		}
+		s.group.hasColdStarted.Store(true)
 		s.setFloor(p.self, summary.floor)
 	}
 	return waitReason
