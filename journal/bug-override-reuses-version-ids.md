@@ -11,6 +11,6 @@ would fail when it is wrong. A rollback that only the drives' extent IDs reveal 
 
 **Cost.** One more entry. Requests that were in flight end with an unknown outcome. A set has positions for about 5,000 overrides.
 
-**Limits.** At format version 3 no entry can move the position, so run `cluster upgrade` first. A [rollback that nothing notices](bug-short-rollback-destroys-bodies.md) still reuses IDs.
+**Limits.** At format version 3 no entry can move the position, so run `cluster upgrade` first. A [rollback that nothing notices](bug-short-rollback-reuses-version-ids.md) has a skip of its own.
 
 **Test.** `TestOverridesAssignNoVersionIDTwice`.

@@ -1,11 +1,15 @@
 package clustermap
 
+import "slices"
+
 // CommitMark is a position that a set's catalog is known to have committed. The hard disks and the
 // control group keep a recent one, so that a catalog is caught if all of its replicas are rolled back.
 type CommitMark struct {
 	// Generation is raised by an override that gives committed entries up. Zero means unknown.
 	Generation uint64
 	Index      uint64
+	// HistoryID is PositionSkips.GetHistoryID of Index. Only the control group keeps it, from format version 4.
+	HistoryID uint64 `json:",omitempty"`
 }
 
 // IsBehind compares indexes only within one generation, because an override may lower them.
@@ -18,4 +22,41 @@ func (m *CommitMark) Advance(other CommitMark) {
 	if m.IsBehind(other) {
 		*m = other
 	}
+}
+
+// PositionSkip is a log entry that has raised a catalog's position by a random amount, after a cold start or an override.
+type PositionSkip struct{ Index, Position uint64 }
+
+// PositionSkips has the last skips of a catalog, in log order. It is never modified in place.
+// A catalog that is restored from a copy skips to another position than its original, so they identify its history.
+type PositionSkips []PositionSkip
+
+// maxPositionSkips exceeds the cold starts of a set in one outage of the control group.
+const maxPositionSkips = 16
+
+// firstHistoryID identifies the entries before any skip.
+const firstHistoryID = 1
+
+// AppendSkip returns the list that ends with skip.
+func (s PositionSkips) AppendSkip(skip PositionSkip) PositionSkips {
+	return slices.Concat(s[max(0, len(s)+1-maxPositionSkips):], PositionSkips{skip})
+}
+
+// GetHistoryID identifies the log up to index, which must be applied. Zero means unknown.
+func (s PositionSkips) GetHistoryID(index uint64) uint64 {
+	for _, skip := range slices.Backward(s) {
+		if skip.Index <= index {
+			return skip.Position
+		}
+	}
+	if len(s) == maxPositionSkips {
+		return 0
+	}
+	return firstHistoryID
+}
+
+// ContradictsMark reports whether mark is from another history. The catalog must have applied mark.Index in mark.Generation.
+func (s PositionSkips) ContradictsMark(mark CommitMark) bool {
+	id := s.GetHistoryID(mark.Index)
+	return id != 0 && mark.HistoryID != 0 && id != mark.HistoryID
 }

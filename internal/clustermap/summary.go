@@ -24,6 +24,8 @@ type SetSummary struct {
 	// IsStagingBlocked means that the set refuses new bodies, because too few of its journals take them.
 	IsStagingBlocked bool       `json:",omitempty"`
 	Load             LeaderLoad `json:",omitzero"`
+	// PositionSkips is at least as new as AppliedIndex.
+	PositionSkips PositionSkips `json:",omitempty"`
 }
 
 // LeaderLoad describes a leader's key operations in the last seconds. It is zero unless it has been busy for a while.

@@ -83,13 +83,20 @@ func (h *healthMonitor) recordSetStatistics() error {
 // recordCommits logs each set's applied position. A set that restarts compares its best log with it, to detect a rollback.
 func (h *healthMonitor) recordCommits() error {
 	s := h.getState()
-	commits, generations := map[clustermap.SetID]uint64{}, map[clustermap.SetID]uint64{}
+	commits, generations, histories := map[clustermap.SetID]uint64{}, map[clustermap.SetID]uint64{}, map[clustermap.SetID]uint64{}
 	for _, set := range s.Map.ListLiveSets() {
 		summary, mark := h.getSetObservation(set).Summary, s.GetWitnessedMark(set)
 		if s.Map.GetFormatVersion() < clustermap.FormatVersion3 {
 			summary.Generation = 0
 		}
-		mark.Advance(clustermap.CommitMark{Generation: summary.Generation, Index: summary.AppliedIndex})
+		// A set that continues a restored copy must not replace the mark that reveals it.
+		if summary.Generation != mark.Generation || !summary.PositionSkips.ContradictsMark(mark) {
+			mark.Advance(clustermap.CommitMark{Generation: summary.Generation, Index: summary.AppliedIndex,
+				HistoryID: summary.PositionSkips.GetHistoryID(summary.AppliedIndex)})
+		}
+		if mark.HistoryID != 0 && s.Map.GetFormatVersion() >= clustermap.FormatVersion4 {
+			histories[set] = mark.HistoryID
+		}
 		if commits[set] = mark.Index; mark.Generation > 0 {
 			generations[set] = mark.Generation
 		}
@@ -97,5 +104,5 @@ func (h *healthMonitor) recordCommits() error {
 	if maps.Equal(commits, s.WitnessedCommits) && maps.Equal(generations, s.WitnessedGenerations) {
 		return nil
 	}
-	return h.commitCommand(controlstate.Command{Commits: commits, Generations: generations})
+	return h.commitCommand(controlstate.Command{Commits: commits, Generations: generations, Histories: histories})
 }

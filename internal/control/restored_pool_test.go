@@ -95,3 +95,35 @@ func TestRestoredPoolThatRestartsStopsWhenTheControlGroupReturns(t *testing.T) {
 		require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodGet, path, nil).Code)
 	})
 }
+
+func TestRestoredPoolThatHasLoggedMoreThanItLostStopsWhenTheControlGroupReturns(t *testing.T) {
+	for name, isOverridden := range map[string]bool{"originals": false, "override": true} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
+				path, swapDrives := startRestoredPool(t, c)
+				laterPath := listPathsOwnedBy(c, 2, 1)[0]
+				for range 200 {
+					require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, laterPath, nil).Code)
+				}
+				c.StartServers(c.Servers[:5]...)
+				for range 2 {
+					time.Sleep(30 * time.Second)
+					require.Equal(t, http.StatusServiceUnavailable, c.GetGateway().SendS3Request(http.MethodGet, path, nil).Code)
+					require.Contains(t, fmt.Sprint(c.GetStatus().ProblemDetails), "an override is required")
+					c.CrashServers(c.Servers[5:]...)
+					c.StartServers(c.Servers[5:]...)
+				}
+				time.Sleep(30 * time.Second)
+				if isOverridden {
+					require.NoError(t, c.GetAgent().ForceRecovery(t.Context(), 2, nodetest.AccessKey))
+					path = laterPath
+				} else {
+					swapDrives()
+				}
+				time.Sleep(time.Minute)
+				require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodGet, path, nil).Code)
+				require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, path, nil).Code)
+			})
+		})
+	}
+}

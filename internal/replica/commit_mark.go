@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -11,6 +12,9 @@ import (
 
 // The voters cannot tell that all of them were rolled back. Two witnesses outside the group's
 // storage can: the mark that each node keeps on another device, and the control group's.
+
+// divergedIndex replaces the index of a witnessed mark that the log contradicts. No log of that generation reaches it.
+const divergedIndex = math.MaxUint64
 
 // GetCommitMark returns the replica's latest commit position that updateCommitMark has accepted, or
 // zero. Once the replica has stopped, that covers every entry that it has acknowledged as the leader.
@@ -41,7 +45,7 @@ func (s *supervisor) fetchWitnessedCommit() error {
 	ctx, cancel := context.WithTimeout(s.group.ctx, 2*pollTimeout)
 	defer cancel()
 	witnessed, err := s.group.config.GetWitnessedCommit(ctx)
-	if err == nil {
+	if err == nil && (s.witnessed.Index != divergedIndex || s.witnessed.IsBehind(witnessed)) {
 		s.witnessed = witnessed
 	}
 	return err
@@ -65,17 +69,30 @@ func (s *supervisor) verifyColdStart() {
 		if err != nil {
 			return
 		}
+		isComparable := g.config.ContradictsMark != nil && s.witnessed.Generation == self.Membership.Generation
+		hasApplied := self.IsRecovered && slices.Contains(self.Membership.Voters, self.ID) && g.appliedIndex.Load() >= s.witnessed.Index
+		if isComparable && hasApplied && g.config.ContradictsMark(s.witnessed) {
+			s.witnessed.Index = divergedIndex
+			s.stopIfRolledBack(s.compareWithWitness(self))
+			return
+		}
 		// The best log of a quorum of recovered voters has every committed entry.
 		p := s.pollVoters(self, 0)
 		if members := p.getMembership(); self.IsRecovered && self.Membership.Generation == members.Generation &&
 			slices.Contains(members.Voters, self.ID) && len(p.getRecoveredVoters())+1 >= members.getQuorum() {
 			summary := coldStart{generation: members.Generation, floor: p.summarizeColdStart().floor}
-			if summary.addWitness(s.witnessed, 1); summary.isRolledBack() {
-				g.host.missingCommits.Store(g.config.ID, s.witnessed)
-				g.Fail(fmt.Errorf("every voter was rolled back: %s", summary.describeRollback()))
+			summary.addWitness(s.witnessed, 1)
+			if s.stopIfRolledBack(summary); hasApplied || !isComparable {
+				return
 			}
-			return
 		}
+	}
+}
+
+func (s *supervisor) stopIfRolledBack(summary coldStart) {
+	if g := s.group; summary.isRolledBack() {
+		g.host.missingCommits.Store(g.config.ID, s.witnessed)
+		g.Fail(fmt.Errorf("every voter was rolled back: %s", summary.describeRollback()))
 	}
 }
 
@@ -102,6 +119,9 @@ func (c coldStart) describeRollback() string {
 	if c.generation < c.commit.Generation {
 		return fmt.Sprintf("the best log ends at index %d of generation %d, but an override has started generation %d",
 			c.floor.last.Index, c.generation, c.commit.Generation)
+	}
+	if c.commit.Index == divergedIndex {
+		return "the best log continues an earlier copy, and lacks entries that were committed"
 	}
 	return fmt.Sprintf("the best log ends at index %d, but index %d was committed", c.floor.last.Index, c.commit.Index)
 }

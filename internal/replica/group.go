@@ -53,7 +53,7 @@ type Group struct {
 
 	published       atomic.Pointer[publishedStatus]
 	heartbeatSender atomic.Uint64 // the last one while the replica was polling
-	hasColdStarted  atomic.Bool
+	coldStartIndex  atomic.Uint64
 	commitIndex     atomic.Uint64
 	appliedIndex    atomic.Uint64
 	voterSpace      atomic.Uint64 // an encoded reserve.Space
@@ -151,7 +151,10 @@ func (g *Group) GetLeader() clustermap.NodeID { return g.published.Load().Leader
 func (g *Group) IsLeader() bool { return g.published.Load().Role == RoleLeader }
 
 // HasColdStarted reports whether the replica has recovered by the cold rule, which a rollback of every voter can pass.
-func (g *Group) HasColdStarted() bool { return g.hasColdStarted.Load() }
+func (g *Group) HasColdStarted() bool { return g.GetColdStartIndex() != 0 }
+
+// GetColdStartIndex returns the last index of the best log in the replica's first cold start, or zero.
+func (g *Group) GetColdStartIndex() uint64 { return g.coldStartIndex.Load() }
 
 // GetStatus returns the replica's status.
 func (g *Group) GetStatus() Status {

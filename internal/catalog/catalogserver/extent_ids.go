@@ -44,6 +44,9 @@ func (s *Set) checkExtentIDs(ctx context.Context) error {
 	if err := s.logOverride(ctx); err != nil {
 		return err
 	}
+	if err := s.skipColdStartPositions(ctx); err != nil {
+		return err
+	}
 	if err := s.skipUnknownExtents(ctx); err != nil {
 		return err
 	}

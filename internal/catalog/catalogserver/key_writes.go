@@ -67,7 +67,7 @@ func (q *keyRequest) writeAfterLeaderCheck() {
 }
 
 func (q *keyRequest) proposeWrite(done func(result any, err error)) {
-	if err := cmp.Or(q.set.checkWriteQuorum(), q.set.checkOverrideLogged()); err != nil {
+	if err := cmp.Or(q.set.checkWriteQuorum(), q.set.checkOverrideLogged(), q.set.checkColdStartLogged()); err != nil {
 		done(nil, err)
 		return
 	}

@@ -87,11 +87,15 @@ func (s *Set) logOverride(ctx context.Context) error {
 
 // skipLostPositions keeps the set from assigning the version IDs of lost entries again.
 func (s *Set) skipLostPositions(ctx context.Context) error {
+	return s.skipPositions(ctx, minSkippedPositions+rand.Uint64N(skippedPositionsRange))
+}
+
+// skipPositions does nothing before format version 4.
+func (s *Set) skipPositions(ctx context.Context, count uint64) error {
 	if err := s.raiseFormatVersion(ctx); err != nil || s.store.GetFormatVersion() < clustermap.FormatVersion4 {
 		return err
 	}
-	command := catalog.SkipPositionsCommand{Count: minSkippedPositions + rand.Uint64N(skippedPositionsRange)}
-	_, err := proposeJSON[struct{}](ctx, s, catalog.OpSkipPositions, command)
+	_, err := proposeJSON[struct{}](ctx, s, catalog.OpSkipPositions, catalog.SkipPositionsCommand{Count: count})
 	return err
 }
 

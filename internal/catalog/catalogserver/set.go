@@ -108,6 +108,7 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 		MayBootstrap:       config.MayBootstrap,
 		GetWitnessedCommit: config.GetWitnessedCommit,
 		GetStoredCommit:    config.GetStoredCommit,
+		ContradictsMark:    set.store.ContradictsMark,
 		RecordOverride:     set.override.recordOverride,
 		LogBytes:           config.LogBytes,
 		GetRequestShare: func() float64 {

@@ -31,7 +31,8 @@ type applyContext struct {
 	gaps             *gapCache
 	tierChanges      []tierChange
 	usage            usageCounters
-	rangeDeleteCount int // since the last call of flushRangeDeletes that flushed
+	entryIndex       uint64 // of the present command
+	rangeDeleteCount int    // since the last call of flushRangeDeletes that flushed
 
 	// Buffers that are reused between commands.
 	commandReader   codec.Reader
@@ -73,6 +74,7 @@ func (s *Store) Apply(commands []replica.Command, lastIndex uint64) (err error) 
 		if mayYield {
 			yielder.YieldIfDue()
 		}
+		a.entryIndex = commands[i].Index
 		reply, err := a.applyCommand(commands[i].Data)
 		if a.err != nil {
 			return fmt.Errorf("apply log entry %d: %w", commands[i].Index, a.err)
@@ -117,6 +119,7 @@ func (a *applyContext) applyCommand(data []byte) (reply []byte, err error) {
 	}
 	a.advancePosition()
 	if operation.keyWrite != nil {
+		a.store.keyWriteIndex.Store(a.entryIndex)
 		reply, err = a.applyKeyWrite(operation, r)
 	} else {
 		reply, err = operation.command.apply(a, r.Rest())
@@ -141,6 +144,7 @@ func (a *applyContext) commit(isCheckpoint bool) error {
 	}
 	a.store.counters.publish(&a.changes, isCheckpoint)
 	a.store.position.Store(a.position)
+	a.store.positionSkips.Store(&a.state.PositionSkips)
 	a.store.appliedIndex.Store(a.appliedIndex)
 	a.store.state.Store(a.state)
 	a.store.formatVersion.Store(uint32(a.formatVersion)) // after the state, which a new version may have added to

@@ -50,7 +50,22 @@ func applySkipPositions(a *applyContext, command catalog.SkipPositionsCommand) (
 	}
 	a.position += command.Count
 	a.pruneRequests()
+	a.updateState(func(state *setState) {
+		state.PositionSkips = state.PositionSkips.AppendSkip(clustermap.PositionSkip{Index: a.entryIndex, Position: a.position})
+	})
 	return struct{}{}, nil
+}
+
+// HasUsedPositionsAfter reports whether the store has applied a key write or a skip above index.
+// index must be at least the one at which the store was opened.
+func (s *Store) HasUsedPositionsAfter(index uint64) bool {
+	skips := *s.positionSkips.Load()
+	return s.keyWriteIndex.Load() > index || len(skips) > 0 && skips[len(skips)-1].Index > index
+}
+
+// ContradictsMark is PositionSkips.ContradictsMark for the locally applied state.
+func (s *Store) ContradictsMark(mark clustermap.CommitMark) bool {
+	return s.positionSkips.Load().ContradictsMark(mark)
 }
 
 func applyReleaseKeptExtents(a *applyContext, _ struct{}) ([]byte, error) {

@@ -14,6 +14,8 @@ type setState struct {
 
 	KeptExtents catalog.KeptExtents `json:",omitzero"`
 
+	PositionSkips clustermap.PositionSkips `json:",omitempty"`
+
 	settings *catalog.SetSettings
 	// committed is non-nil while the batch that produced this state is being
 	// written, and is closed afterwards.

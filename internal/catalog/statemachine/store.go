@@ -48,6 +48,8 @@ type Store struct {
 	state         atomic.Pointer[setState]
 	stateChanged  atomic.Pointer[chan struct{}]
 	appliedIndex  atomic.Uint64
+	positionSkips atomic.Pointer[clustermap.PositionSkips] // of state, but published before appliedIndex
+	keyWriteIndex atomic.Uint64                            // of the last key write since the store was opened
 	position      atomic.Uint64
 	formatVersion atomic.Uint32
 	counters      counters
@@ -220,6 +222,7 @@ func (s *Store) load() error {
 	s.readerGaps.clear()
 	s.history.Store(s.applier.history)
 	s.removals.reset(loaded.position)
+	s.positionSkips.Store(&state.PositionSkips)
 	s.appliedIndex.Store(loaded.appliedIndex)
 	s.position.Store(loaded.position)
 	s.state.Store(state)

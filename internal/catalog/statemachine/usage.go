@@ -23,6 +23,7 @@ func (s *Store) SummarizeState() clustermap.SetSummary {
 		SettingsRevision: state.settings.Revision,
 		AppliedIndex:     s.GetAppliedIndex(),
 	}
+	summary.PositionSkips = *s.positionSkips.Load()
 	for _, slots := range state.Slots {
 		tally := s.counters.sumSlots(slots.Slots).Tally
 		summary.Stored.Add(tally)

@@ -38,6 +38,8 @@ type State struct {
 	AreHandoffsLost bool `json:",omitempty"`
 	// WitnessedCommits is a log index that each set is known to have committed.
 	WitnessedCommits map[clustermap.SetID]uint64
+	// WitnessedHistories has the CommitMark.HistoryID of each such index, from format version 4 on.
+	WitnessedHistories map[clustermap.SetID]uint64 `json:",omitempty"`
 	// WitnessedGenerations has the generation of each such index, from format version 3 on.
 	WitnessedGenerations map[clustermap.SetID]uint64                       `json:",omitempty"`
 	Imports              map[clustermap.BucketID]clustermap.ImportProgress `json:",omitempty"`
@@ -71,6 +73,7 @@ type Command struct {
 	Measurement *RunMeasurement                            `json:",omitempty"`
 	Import      *ImportUpdate                              `json:",omitempty"`
 	Commits     map[clustermap.SetID]uint64                `json:",omitempty"`
+	Histories   map[clustermap.SetID]uint64                `json:",omitempty"`
 	Generations map[clustermap.SetID]uint64                `json:",omitempty"`
 	Statistics  map[clustermap.SetID]SetStatistics         `json:"Figures,omitempty"`
 }
@@ -132,6 +135,7 @@ func (s *State) ApplyCommand(c *Command) (*State, bool) {
 	}
 	if c.Commits != nil {
 		next.WitnessedCommits, next.WitnessedGenerations = maps.Clone(c.Commits), maps.Clone(c.Generations)
+		next.WitnessedHistories = maps.Clone(c.Histories)
 	}
 	if c.Statistics != nil {
 		next.SetStatistics = maps.Clone(c.Statistics)
@@ -141,7 +145,7 @@ func (s *State) ApplyCommand(c *Command) (*State, bool) {
 
 // GetWitnessedMark returns the latest position that set is known to have committed.
 func (s *State) GetWitnessedMark(set clustermap.SetID) clustermap.CommitMark {
-	return clustermap.CommitMark{Generation: s.WitnessedGenerations[set], Index: s.WitnessedCommits[set]}
+	return clustermap.CommitMark{Generation: s.WitnessedGenerations[set], Index: s.WitnessedCommits[set], HistoryID: s.WitnessedHistories[set]}
 }
 
 func (s *State) activatePending() {
