@@ -1,14 +1,20 @@
-# The report of a run ignores what an override has lost
+# The report of a run ignored what an override had lost
 
-**Found by** a model testing restores on real processes. **Open.** It is beyond the fault model, because every SSD of a set is rolled back.
+**Found by** a model testing restores on real processes. It is beyond the fault model, because every SSD of a set is rolled back.
 
 **How it showed.** A target's SSDs were restored in mid-move, and the set was overridden. The run ended balanced, with 1,500 versions moved and verified, of which 789 existed.
 After the same on a source nothing was lost, but `moved_versions` fell from 638 to 0.
 
 **Cause.** The whole account is in the sources' catalogs. It records that a version was verified when it moved, and goes back with its own set only.
 
-**What was done.** The outcome and the report of an ended run name each override of a set that the history has for its duration, and say that the account then proves nothing about existence.
-The counts are still wrong. The source has deleted its records and the target has forgotten its own, so right ones need a second account in the targets' logs. That is a change of the format, and was not attempted.
-Failing the run would bring nothing back, and the pool would stay as empty.
+**Fix.** An account does not balance if the history has an override of a set for its duration, and the ended run names that set. A first fix only named it, so a script that read `balanced` still had a false proof.
+From format version 4, the control group keeps the highest `moved_versions` and `moved_bytes`.
 
-**Tests.** `TestReportNamesASetThatWasOverriddenDuringTheRun` in `internal/control`. `TestKnownIssueReportCountsMovedVersionsThatAnOverrideHasLost` is expected to fail.
+Failing the run would bring nothing back. The final scan still proves the pool empty, so it is safe to power off.
+
+**Cost.** The account does not balance after an override that lost nothing, either.
+
+**Limits.** The report does not say how many versions were lost. The source has deleted its records and the target has forgotten its own; a count needs a second account in the targets' logs, which was not built.
+An override that is not in the history, because the control group was down or 2,000 commands have followed, is not seen.
+
+**Tests.** `TestAccountDoesNotBalanceAfterAnOverrideHasLostMovedVersions`, `TestMovedCountsDoNotFallAfterAnOverrideOfTheSource`, `TestReportNamesASetThatWasOverriddenDuringTheRun`.

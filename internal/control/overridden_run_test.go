@@ -1,7 +1,6 @@
 package control_test
 
 import (
-	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
-	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
 
@@ -56,10 +54,14 @@ func TestReportNamesASetThatWasOverriddenDuringAnEarlierRunOfThePool(t *testing.
 	nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
 		stopDecommission := control.Request{Kind: control.KindDecommissionStop, Name: "pool-1"}
 		require.Contains(t, drainOntoOverriddenSet(t, c, stopDecommission, startDecommission).Message, "override of set 2")
+		runs, err := c.GetAgent().ListRuns(t.Context(), control.RunQuery{})
+		require.NoError(t, err)
+		drain := runs[0].Drain
+		require.Equal(t, []bool{false, false, true}, []bool{drain.Balanced, drain.Runs[0].Account.Balanced, drain.Runs[1].Account.Balanced})
 	})
 }
 
-func TestKnownIssueReportCountsMovedVersionsThatAnOverrideHasLost(t *testing.T) {
+func TestAccountDoesNotBalanceAfterAnOverrideHasLostMovedVersions(t *testing.T) {
 	nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
 		run, storedCount := drainOntoOverriddenSet(t, c), int64(0)
 		for path := range c.Objects {
@@ -67,10 +69,32 @@ func TestKnownIssueReportCountsMovedVersionsThatAnOverrideHasLost(t *testing.T) 
 				storedCount++
 			}
 		}
-		var violation error
-		if run.Account.Balanced && run.MovedVersions > storedCount {
-			violation = fmt.Errorf("a balanced account has %d moved versions, of which %d exist", run.MovedVersions, storedCount)
-		}
-		knownissue.ExpectFailure(t, "bug-report-after-an-override.md", violation)
+		require.Greater(t, run.MovedVersions, storedCount)
+		require.False(t, run.Account.Balanced)
+	})
+}
+
+func TestMovedCountsDoNotFallAfterAnOverrideOfTheSource(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.PutObjects(40, 100_000)
+		c.SetThrottle(20_000)
+		c.RequireApplied(pauseMigration)
+		requireAccepted(c, startDecommission)
+		time.Sleep(time.Minute)
+		restoreSSDs := copySSDs(c, c.Servers[:3])
+		c.RequireApplied(resumeMigration)
+		c.WaitUntil("a version has moved", func() bool { return c.GetStatus().Run.MovedVersions > 0 })
+		c.RequireApplied(pauseMigration)
+		time.Sleep(time.Minute)
+		before := c.GetStatus().Run
+
+		restoreSSDs()
+		time.Sleep(time.Minute)
+		require.NoError(t, c.GetAgent().ForceRecovery(t.Context(), 1, nodetest.AccessKey))
+		time.Sleep(time.Minute)
+		after := c.GetStatus().Run
+		require.Equal(t, before.MovedVersions, after.MovedVersions)
+		require.Equal(t, before.MovedBytes, after.MovedBytes)
+		require.False(t, after.Account.Balanced)
 	})
 }

@@ -36,7 +36,7 @@ func (r *runSupervisor) handleListRuns(_ context.Context, query RunQuery) ([]con
 		if query.matchesRun(s.Map, &run) && (query.Limit == 0 || len(statuses) < query.Limit) {
 			statuses = append(statuses, r.describeRun(s.Map, &run))
 			if len(statuses) == 1 {
-				statuses[0].Drain = controlstate.DescribeDrain(s.Runs, &run, statuses[0].State)
+				statuses[0].Drain = s.DescribeDrain(&run, statuses[0].State)
 			}
 		}
 	}
@@ -56,17 +56,17 @@ func (r *runSupervisor) describeRun(m *clustermap.Map, run *controlstate.RunReco
 		State:              run.State,
 		Message:            run.Message,
 		TotalVersions:      total.Sealed.Versions,
-		MovedVersions:      total.Moved.Versions,
+		MovedVersions:      max(total.Moved.Versions, run.RolledBackMoved.Versions),
 		DeletedVersions:    total.Deleted.Versions,
 		FailedVersions:     total.FailedVersions,
 		TotalBytes:         total.Sealed.Bytes,
-		MovedBytes:         total.Moved.Bytes,
+		MovedBytes:         max(total.Moved.Bytes, run.RolledBackMoved.Bytes),
 		UnreadableVersions: total.UnreadableVersions,
 		StartTime:          run.StartTime,
 		EndTime:            run.EndTime,
 		StartedBy:          run.StartedBy,
 		EndedBy:            run.EndedBy,
-		Account:            controlstate.DescribeAccount(total, run.IsBalanced()),
+		Account:            r.getState().DescribeRunAccount(run),
 		SafeToPowerOff: run.Kind == clustermap.RunDecommission && run.State == controlstate.RunCompleted && run.IsBalanced() &&
 			!run.IsPoolNameReused(m),
 	}
@@ -88,10 +88,10 @@ func (r *runSupervisor) describeRun(m *clustermap.Map, run *controlstate.RunReco
 	}
 	if !run.State.IsActive() {
 		s, startTime, period := r.getState(), run.StartTime, "during this run"
-		if drain := controlstate.DescribeDrain(s.Runs, run, run.State); drain != nil {
+		if drain := s.DescribeDrain(run, run.State); drain != nil {
 			startTime, period = drain.Runs[0].StartTime, "since this pool's first decommission started"
 		}
-		if sets := listOverriddenSets(s, startTime, run.EndTime); len(sets) > 0 {
+		if sets := s.ListOverriddenSets(startTime, run.EndTime); len(sets) > 0 {
 			status.Message = strings.TrimPrefix(fmt.Sprintf("%s; an override of %s %s may have lost moved versions, or "+
 				"their count, so the account does not prove that they exist", status.Message, phrase.FormatList(sets), period), "; ")
 		}
@@ -105,17 +105,6 @@ func (r *runSupervisor) describeRun(m *clustermap.Map, run *controlstate.RunReco
 	status.ElapsedSeconds = max(r.getTime().Sub(run.StartTime).Seconds(), 0)
 	applyObservation(&status, r.observeRun(r.getState(), run))
 	return status
-}
-
-// listOverriddenSets returns the subjects of the history's overrides of sets between startTime and endTime.
-func listOverriddenSets(s *controlstate.State, startTime, endTime time.Time) (sets []string) {
-	for _, operation := range s.Operations {
-		if operation.Kind == controlstate.KindForcedRecovery && strings.HasPrefix(operation.Subject, "set ") &&
-			operation.Time.After(startTime) && operation.Time.Before(endTime) {
-			sets = clusterhealth.AppendNew(sets, operation.Subject)
-		}
-	}
-	return sets
 }
 
 func (r *runSupervisor) isPoolRead(m *clustermap.Map, pool string) bool {

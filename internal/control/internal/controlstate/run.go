@@ -39,6 +39,8 @@ type RunRecord struct {
 	ModelSeconds float64 `json:",omitempty"`
 	// RunningSeconds is the duration without pauses and stalls. It is zero before format version 3.
 	RunningSeconds float64 `json:",omitempty"`
+	// RolledBackMoved has the highest Total.Moved that an override of a source has lowered. It needs format version 4.
+	RolledBackMoved clustermap.Tally `json:",omitzero"`
 	// Reports holds the last report of each set, until the next run starts.
 	Reports map[clustermap.SetID]clustermap.WalkReport
 }

@@ -2,6 +2,8 @@ package controlstate
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -56,14 +58,31 @@ func DescribeAccount(total clustermap.WalkReport, isBalanced bool) RunAccount {
 	}
 }
 
+// DescribeRunAccount returns the account of run. It does not balance if a set was overridden during
+// the run: a target may have lost versions that count as moved, and a source its count.
+func (s *State) DescribeRunAccount(run *RunRecord) RunAccount {
+	return DescribeAccount(run.Total, run.IsBalanced() && len(s.ListOverriddenSets(run.StartTime, run.EndTime)) == 0)
+}
+
+// ListOverriddenSets returns the subjects of the history's overrides of sets after startTime, and before endTime unless that is zero.
+func (s *State) ListOverriddenSets(startTime, endTime time.Time) (sets []string) {
+	for _, operation := range s.Operations {
+		if operation.Kind == KindForcedRecovery && strings.HasPrefix(operation.Subject, "set ") && !slices.Contains(sets, operation.Subject) &&
+			operation.Time.After(startTime) && (endTime.IsZero() || operation.Time.Before(endTime)) {
+			sets = append(sets, operation.Subject)
+		}
+	}
+	return sets
+}
+
 // DescribeDrain returns the account of last and the earlier decommission runs of its pool, or nil if there is
 // no earlier one. lastState replaces the logged state of last, which shows no pause or stall.
-func DescribeDrain(runs []RunRecord, last *RunRecord, lastState RunState) *DrainAccount {
+func (s *State) DescribeDrain(last *RunRecord, lastState RunState) *DrainAccount {
 	var drain DrainAccount
 	var total clustermap.WalkReport
 	var changed clustermap.Tally
 	isBalanced := true
-	for _, run := range runs {
+	for _, run := range s.Runs {
 		if run.Kind != clustermap.RunDecommission || run.Pool != last.Pool || run.ID > last.ID {
 			continue
 		}
@@ -80,12 +99,13 @@ func DescribeDrain(runs []RunRecord, last *RunRecord, lastState RunState) *Drain
 		total.TargetDigest += run.Total.TargetDigest
 		isBalanced = isBalanced && run.IsBalanced()
 		drain.Runs = append(drain.Runs,
-			DrainRun{run.ID, run.State, run.StartTime, DescribeAccount(run.Total, run.IsBalanced())})
+			DrainRun{run.ID, run.State, run.StartTime, s.DescribeRunAccount(&run)})
 	}
 	if len(drain.Runs) < 2 {
 		return nil
 	}
 	drain.Runs[len(drain.Runs)-1].State = lastState
+	isBalanced = isBalanced && len(s.ListOverriddenSets(drain.Runs[0].StartTime, last.EndTime)) == 0
 	drain.RunAccount, drain.ChangedBetweenRuns = DescribeAccount(total, isBalanced), Counts(changed)
 	return &drain
 }

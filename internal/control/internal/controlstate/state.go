@@ -121,7 +121,11 @@ func (s *State) ApplyCommand(c *Command) (*State, bool) {
 	}
 	if c.Progress != nil {
 		next.updateLastRun(func(run *RunRecord) {
+			moved, highest := run.Total.Moved, &run.RolledBackMoved
 			run.mergeReports(c.Progress)
+			if s.GetFormatVersion() >= clustermap.FormatVersion4 && (run.Total.Moved.Versions < moved.Versions || run.Total.Moved.Bytes < moved.Bytes) {
+				highest.Versions, highest.Bytes = max(highest.Versions, moved.Versions), max(highest.Bytes, moved.Bytes)
+			}
 			if s.GetFormatVersion() < clustermap.FormatVersion3 {
 				run.advanceVersionProgress(len(next.Map.ListLiveSets()))
 			}
