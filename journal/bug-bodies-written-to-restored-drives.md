@@ -12,7 +12,22 @@ and does nothing while the view stays behind. The original drives or an override
 
 **Cost.** After a cold start, a leader whose node has missed the last change takes no bodies until the control group, or a node that has the change, answers. Any other leader with a stale view waits for at most 2 s.
 
-**Open.** If neither the map nor the settings changed after the copy, nothing shows the restore, and the sets write to the copies. The drives' commit marks are old then, but so are those of
-a node that was down, and a set that waited would need a new override for its drives. That was not built.
+## Without a change of the map or the settings
 
-**Tests.** `TestSetWritesNoBodyToRestoredDrivesWhileTheControlGroupIsRolledBack`. `TestKnownIssueUndetectedRestoreOfAllDrivesTakesTheStagedBodies` is expected to fail.
+Nothing showed such a restore. The drives' commit marks are old then, but so are those of a node that was down.
+
+**Fix.** Each voter mirrors its drive's mark on its SSD, after it has written it. A drive whose mark is behind that mirror is an older copy. From format version 4, if a cold start finds m+1 such voters, the set keeps
+all staged pieces of its open extents and stops compacting, and `status` says so. Repair fills the originals from those pieces when they return. `cluster release-extents` ends both.
+
+Keeping the extents as an override does was not enough: that keeps only the pieces past the last record. Compaction then still moved a body to the copies.
+
+**Cost.** One small write to the SSD every 10 s. Until the release, the set neither frees the garbage in live extents nor widens narrow ones.
+
+**Open.**
+
+- A copy that has the originals' last mark. In the expected failure, every file of the copy had the same SHA-1 as its original when they were exchanged, so no check can notice that.
+  The return of the originals is then a rollback of all drives, and only journals that never release a piece would survive it.
+- New bodies go to the copies. Refusing them would stop the writes of a set whose originals are gone until an operator acts, and was not built.
+
+**Tests.** `TestSetWritesNoBodyToRestoredDrivesWhileTheControlGroupIsRolledBack`, `TestOriginalDrivesRegainTheStagedBodiesAfterTheSetHasRunFromOlderCopies`, `TestColdStartWithOneRestoredDriveKeepsNoExtents`.
+`TestKnownIssueUndetectedRestoreOfAllDrivesTakesTheStagedBodies` is expected to fail.

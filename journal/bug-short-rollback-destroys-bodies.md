@@ -11,6 +11,10 @@ Their version IDs [are no longer reused](bug-short-rollback-reuses-version-ids.m
 |---|---|
 | Keep the open extents after every cold start, as an override does | Built. It saves the bodies, and the test below then shows no loss. But every power loss leaves files and intents that only `cluster release-extents` frees, and three seeds of the simulation failed its check for leaks. The versions still vanish without a warning. |
 | The same, released after some days | Not built. It needs a stored deadline, and the same check would have to excuse those files. |
+| Recognize a copied catalog by its files' inode numbers | Not built. A snapshot of a device or a filesystem keeps them, and only such a copy is likely to be under 10 s old. |
 | A mark on a hard disk before each acknowledgement | Not built. It alone would notice the rollback, and it puts a hard disk's sync into every write. |
+
+With `catalog-dir`, the journals go back with the catalogs. A write whose body was still staged has then changed no hard disk, as a comparison of all files before and after a PUT of 50 kB showed.
+The cluster is byte for byte one that crashed before the write, so only the last option can notice the loss.
 
 **Expected failure:** `TestRepairKeepsTheBodiesOfAShortRollback`.

@@ -16,6 +16,8 @@ type KeptExtents struct {
 	Unknown []ExtentIDRange
 	// Unfinished has the extents that were open, to which the lost entries may have added bodies. It is sorted.
 	Unfinished []record.ExtentID
+	// AreDrivesRestored keeps all pieces of Unfinished, for the original drives. It needs format version 4.
+	AreDrivesRestored bool `json:",omitempty"`
 }
 
 // IsUnknown reports whether id is in Unknown.
@@ -37,6 +39,8 @@ type KeepExtentsCommand struct {
 	// HighestStoredID is the highest ID under which a drive holds a shard or a piece.
 	HighestStoredID record.ExtentID
 	IsOverride      bool
+	// AreDrivesRestored sets that field of KeptExtents.
+	AreDrivesRestored bool `json:",omitempty"`
 }
 
 // SkipPositionsCommand advances a set's position past those of lost entries, whose version IDs clients may hold.

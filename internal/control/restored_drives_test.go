@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"testing"
@@ -90,5 +91,53 @@ func TestSetThatHasSeenTheRestoreWritesNoBodyAfterTheControlGroupStops(t *testin
 		c.CrashServers(c.Servers[:5]...)
 		time.Sleep(20 * time.Second)
 		require.Equal(t, http.StatusServiceUnavailable, c.GetGateway().SendS3Request(http.MethodPut, path, make([]byte, 50_000)).Code)
+	})
+}
+
+func TestOriginalDrivesRegainTheStagedBodiesAfterTheSetHasRunFromOlderCopies(t *testing.T) {
+	for _, nodeCount := range []int{3, 6} {
+		nodetest.RunWithSSDs(t, []int{nodeCount}, func(t *testing.T, c *nodetest.Cluster) {
+			swapDrives := copyDrives(c)
+			var versionIDs []string
+			for index := range 5 {
+				c.Objects[largePath] = bytes.Repeat([]byte{byte(index)}, 200_000)
+				response := c.GetGateway().SendS3Request(http.MethodPut, largePath, c.Objects[largePath])
+				require.Equal(t, http.StatusOK, response.Code)
+				versionIDs = append(versionIDs, response.Result().Header.Get("X-Amz-Version-Id"))
+			}
+			time.Sleep(2 * time.Second) // The drives' commit marks advance.
+			swapDrives()
+			require.Contains(t, fmt.Sprint(c.WaitForProblem(fault.ExtentsKept)), "original drives")
+			for _, id := range versionIDs[:4] { // Compaction would move the fifth to the copies.
+				require.Equal(t, http.StatusNoContent, c.GetGateway().SendS3Request(http.MethodDelete, largePath+"?versionId="+id, nil).Code)
+			}
+			waitForJournalRelease(c)
+			c.RequireObjectsReadable()
+			swapDrives()
+			waitForJournalRelease(c)
+			c.RequireObjectsReadable()
+			require.NoError(t, c.GetGateway().GetServices().Repair.ReleaseKeptExtents(t.Context(), 1))
+			waitForJournalRelease(c)
+			c.CrashServers(c.Servers...)
+			c.StartServers(c.Servers...)
+			c.WaitUntilHealthy()
+			c.RequireObjectsReadable()
+		})
+	}
+}
+
+func TestColdStartWithOneRestoredDriveKeepsNoExtents(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		for _, s := range c.Servers {
+			time.Sleep(time.Minute)
+			backup := s.Drives[0].CrashClone(nil)
+			c.PutObjects(5, 50_000)
+			time.Sleep(2 * time.Second)
+			c.CrashServers(c.Servers...)
+			s.Drives[0] = backup
+			c.StartServers(c.Servers...)
+		}
+		time.Sleep(time.Minute)
+		require.NotContains(t, fmt.Sprint(c.GetStatus().ProblemDetails), fault.ExtentsKept)
 	})
 }

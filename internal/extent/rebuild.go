@@ -69,6 +69,7 @@ type rebuild struct {
 	lostErr      error // names a stripe that cannot be recovered
 	hasTails     bool
 	keepsExcess  bool
+	keepsTail    bool
 
 	// fencedMembers answered the fence. tailStart is the offset of their first piece.
 	fencedMembers      []uint8
@@ -90,6 +91,8 @@ type RepairTask struct {
 	UsesLargeIO bool
 	// KeepsExcess leaves the stripes and pieces past the extent's length, which the catalog's lost records may reference.
 	KeepsExcess bool `json:",omitempty"`
+	// KeepsTail also leaves the pieces that the repair has written as stripes.
+	KeepsTail bool `json:",omitempty"`
 }
 
 // RepairExtent fences the writer of a closed extent, and rewrites the missing and
@@ -145,6 +148,7 @@ func (m *Maintainer) repairExtent(
 		storedLength: descriptor.Length,
 		token:        rand.Int64(),
 		keepsExcess:  task.KeepsExcess,
+		keepsTail:    task.KeepsTail,
 		memberErrors: make([]error, len(m.set.health)),
 		shards:       make([]rebuiltShard, len(extent.Members)),
 	}
@@ -241,7 +245,7 @@ func (r *rebuild) finishShards(ctx context.Context) error {
 	if shard := slices.IndexFunc(r.shards, func(state rebuiltShard) bool { return !state.isComplete }); shard >= 0 {
 		return fmt.Errorf("%w: shard %d of %v is incomplete after its repair", ErrVerificationFailed, shard, r.extent)
 	}
-	if !r.hasTails {
+	if !r.hasTails || r.keepsTail {
 		return nil
 	}
 	end := r.findReleaseEnd(ctx)

@@ -113,7 +113,7 @@ func (d *localDrive) runReplica(
 	if err != nil {
 		return err
 	}
-	mark, err := d.loadCommitMark(opened)
+	mark, err := d.loadCommitMark(opened, location)
 	if err != nil {
 		return err
 	}
@@ -123,6 +123,7 @@ func (d *localDrive) runReplica(
 		LogBytes:        d.node.config.LogBytes,
 		MayBootstrap:    assigned.Founder && isFirst,
 		GetStoredCommit: mark.getMark,
+		IsDriveRestored: mark.isDriveRestored,
 		GetWitnessedCommit: func(ctx context.Context) (clustermap.CommitMark, error) {
 			return agent.GetWitnessedCommit(ctx, assigned.Set)
 		},

@@ -1,10 +1,12 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"path"
 	"sync/atomic"
 	"time"
 
@@ -32,23 +34,40 @@ type commitMarkFile struct {
 	local  *localDrive
 	opened *drive.Drive
 	stored atomic.Pointer[clustermap.CommitMark]
+	// A catalog on another device has a mirror of the file, which is written after it.
+	catalog  catalogLocation
+	mirrored clustermap.CommitMark // when the replica was opened
 }
 
-// loadCommitMark takes a missing or damaged file for a zero mark. The other voters have their own.
-func (d *localDrive) loadCommitMark(opened *drive.Drive) (*commitMarkFile, error) {
-	var mark clustermap.CommitMark
-	content, err := drive.ReadFile(opened, commitMarkName, commitMarkVersion)
+func (d *localDrive) loadCommitMark(opened *drive.Drive, location catalogLocation) (*commitMarkFile, error) {
+	mark, err := readCommitMark(opened, commitMarkName)
+	mirrored, mirrorErr := readCommitMark(location.filesystem, path.Join(location.directory, commitMarkName))
+	if err := cmp.Or(err, mirrorErr); err != nil {
+		return nil, err
+	}
+	file := &commitMarkFile{local: d, opened: opened, catalog: location, mirrored: mirrored}
+	file.stored.Store(&mark)
+	return file, nil
+}
+
+// readCommitMark takes a missing or damaged file for a zero mark. The other voters have their own.
+func readCommitMark(filesystem drive.FS, name string) (mark clustermap.CommitMark, err error) {
+	content, err := drive.ReadFile(filesystem, name, commitMarkVersion)
 	if err == nil {
 		reader := codec.NewReader(content)
 		mark = clustermap.CommitMark{Generation: reader.Uvarint(), Index: reader.Uvarint()}
 		err = reader.Finish()
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, drive.ErrCorrupt) && !drive.IsDeviceError(err) {
-		return nil, fmt.Errorf("read the commit mark: %w", err)
+		return mark, fmt.Errorf("read the commit mark: %w", err)
 	}
-	file := &commitMarkFile{local: d, opened: opened}
-	file.stored.Store(&mark)
-	return file, nil
+	return mark, nil
+}
+
+// isDriveRestored reports whether the drive has an older mark than it once stored. That ends with the next mark.
+func (f *commitMarkFile) isDriveRestored() bool {
+	mark := f.getMark()
+	return mark.Index > 0 && mark.IsBehind(f.mirrored)
 }
 
 func (f *commitMarkFile) getMark() clustermap.CommitMark { return *f.stored.Load() }
@@ -90,8 +109,11 @@ func (f *commitMarkFile) storeMark(group *replica.Group, isDue bool) bool {
 	content := codec.AppendUvarint(codec.AppendUvarint(nil, mark.Generation), mark.Index)
 	if err := drive.WriteFile(f.opened, commitMarkName, commitMarkVersion, content); err != nil {
 		f.local.logger.Warn("cannot store the catalog's commit mark", "error", err)
-	} else {
-		f.stored.Store(&mark)
+		return true
+	}
+	f.stored.Store(&mark)
+	if f.local.node.config.CatalogFS != nil { // An outdated mirror only fails to reveal a restore.
+		_ = drive.WriteFile(f.catalog.filesystem, path.Join(f.catalog.directory, commitMarkName), commitMarkVersion, content)
 	}
 	return true
 }

@@ -135,10 +135,16 @@ func (w *setWorker) reportKeptExtents() {
 		faults.ClearReport(fault.ExtentsKept, w.getFaultSubject())
 		return
 	}
-	faults.SetReport(fault.Report{
+	report := fault.Report{
 		Kind: fault.ExtentsKept, Subject: w.getFaultSubject(), Set: uint32(w.set.ID()), IsAdvice: true,
 		Cause: "the catalog may have lost its last writes in an override or a rollback, so the drives keep their bodies",
 		Remedy: fmt.Sprintf("Check the writes from before that recovery. Once you no longer need a newer copy of the catalog, "+
 			"`poolstore cluster release-extents %d` frees the space.", w.set.ID()),
-	})
+	}
+	if w.set.GetKeptExtents().AreDrivesRestored {
+		report.Cause = "the set has started on drives that are older than its catalog, so it keeps the bodies that were staged and does not compact"
+		report.Remedy = fmt.Sprintf("Stop the clients and put the original drives back, which lack the bodies written meanwhile. "+
+			"Once the set is repaired, or if they are gone, run `poolstore cluster release-extents %d`.", w.set.ID())
+	}
+	faults.SetReport(report)
 }

@@ -109,6 +109,7 @@ func (w *setWorker) addToBatch(ctx context.Context, batch *repairBatch, attempt 
 	}
 	task := extent.RepairTask{Extent: descriptor, Scope: attempt.scope, UsesLargeIO: true}
 	task.KeepsExcess = w.set.GetKeptExtents().IsUnfinished(descriptor.ID)
+	task.KeepsTail = task.KeepsExcess && w.set.GetKeptExtents().AreDrivesRestored
 	batch.attempts, batch.tasks = append(batch.attempts, attempt), append(batch.tasks, task)
 	batch.shardBytes += descriptor.Layout.GetShardBytes(0, descriptor.Length)
 	return nil

@@ -81,6 +81,8 @@ type GroupConfig struct {
 	// GetStoredCommit, if set, returns a result of GetCommitMark that the node has stored outside
 	// FS. A cold start waits while that of any replica is ahead of the best log. It must not block.
 	GetStoredCommit func() clustermap.CommitMark
+	// IsDriveRestored, if set, reports whether the device with that mark is an older copy. It must not block.
+	IsDriveRestored func() bool
 	// RecordOverride, if set, must succeed before the replica accepts an operator's override.
 	// After one, the log may lack entries whose results are in use outside the group.
 	RecordOverride func() error

@@ -51,12 +51,13 @@ type Group struct {
 	applier            *applier
 	snapshots          sync.Map // the latest *snapshotSession of each follower, by replica ID
 
-	published       atomic.Pointer[publishedStatus]
-	heartbeatSender atomic.Uint64 // the last one while the replica was polling
-	coldStartIndex  atomic.Uint64
-	commitIndex     atomic.Uint64
-	appliedIndex    atomic.Uint64
-	voterSpace      atomic.Uint64 // an encoded reserve.Space
+	published         atomic.Pointer[publishedStatus]
+	heartbeatSender   atomic.Uint64 // the last one while the replica was polling
+	coldStartIndex    atomic.Uint64
+	hasRestoredDrives atomic.Bool
+	commitIndex       atomic.Uint64
+	appliedIndex      atomic.Uint64
+	voterSpace        atomic.Uint64 // an encoded reserve.Space
 }
 
 type publishedStatus struct {
@@ -152,6 +153,9 @@ func (g *Group) IsLeader() bool { return g.published.Load().Role == RoleLeader }
 
 // HasColdStarted reports whether the replica has recovered by the cold rule, which a rollback of every voter can pass.
 func (g *Group) HasColdStarted() bool { return g.GetColdStartIndex() != 0 }
+
+// HasRestoredDrives reports whether a quorum had GroupConfig.IsDriveRestored in a cold start of the replica.
+func (g *Group) HasRestoredDrives() bool { return g.hasRestoredDrives.Load() }
 
 // GetColdStartIndex returns the last index of the best log in the replica's first cold start, or zero.
 func (g *Group) GetColdStartIndex() uint64 { return g.coldStartIndex.Load() }

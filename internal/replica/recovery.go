@@ -148,6 +148,8 @@ type report struct {
 	MayRecoverAsLearner bool `json:",omitempty"`
 	// StoredCommit is from GroupConfig.GetStoredCommit.
 	StoredCommit clustermap.CommitMark `json:",omitzero"`
+	// IsDriveRestored is from GroupConfig.IsDriveRestored.
+	IsDriveRestored bool `json:",omitempty"`
 
 	fenced []clustermap.NodeID // only in the local replica's report
 }
@@ -164,6 +166,7 @@ func (l *raftLoop) getReport() report {
 		IsRecovered: l.isRecovered(), IsLeader: l.getRole() == RoleLeader,
 		IsOverridden: l.now.Before(l.recovery.overrideDeadline), fenced: l.recovery.fenced,
 		IsRestoring: l.state.restoring.Index != 0, StoredCommit: stored, MayRecoverAsLearner: true,
+		IsDriveRestored: l.group.config.IsDriveRestored != nil && l.group.config.IsDriveRestored(),
 	}
 }
 

@@ -87,12 +87,13 @@ func (p poll) findConfirmedLeader() (leader report, found bool) {
 
 // coldStart summarizes the voters' reports for the cold rule.
 type coldStart struct {
-	floor        recoveryFloor
-	bestID       uint64                // a running voter whose log is floor.last, or zero
-	generation   uint64                // of that log
-	commit       clustermap.CommitMark // the latest that any replica or witness has seen
-	quorum       int
-	runningCount int // voters that run and answered with their ID, the local one included
+	floor              recoveryFloor
+	bestID             uint64                // a running voter whose log is floor.last, or zero
+	generation         uint64                // of that log
+	commit             clustermap.CommitMark // the latest that any replica or witness has seen
+	quorum             int
+	runningCount       int // voters that run and answered with their ID, the local one included
+	restoredDriveCount int // those of them with IsDriveRestored
 	// The nodes of the other voters:
 	stopped []clustermap.NodeID // answered from the log, and cannot run
 	absent  []clustermap.NodeID // did not answer
@@ -119,6 +120,9 @@ func (p poll) summarizeColdStart() coldStart {
 		switch r, isRunning := p.reports[node]; {
 		case r.ID == id:
 			summary.runningCount++
+			if r.IsDriveRestored {
+				summary.restoredDriveCount++
+			}
 			if summary.floor.last.isBehind(r.Last) {
 				summary.floor.last, summary.bestID = r.Last, id
 			}

@@ -269,6 +269,7 @@ func (s *supervisor) recoverCold(p poll) (waitReason string) {
 	summary.floor.term = max(summary.floor.term, s.fenceTerm)
 	waitReason = summary.getWaitReason(isGracePeriodOver)
 	if waitReason == "" {
+		s.group.hasRestoredDrives.CompareAndSwap(false, summary.restoredDriveCount >= summary.quorum)
 		s.group.coldStartIndex.CompareAndSwap(0, max(summary.floor.last.Index, bootstrapIndex))
 		s.setFloor(p.self, summary.floor)
 	}

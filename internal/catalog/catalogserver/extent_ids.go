@@ -53,6 +53,9 @@ func (s *Set) checkExtentIDs(ctx context.Context) error {
 	if err := s.checkDrivesNotRestored(ctx); err != nil {
 		return err
 	}
+	if err := s.keepStagedBodies(ctx); err != nil {
+		return err
+	}
 	if err := s.skipUnconfirmedExtentIDs(ctx); err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
 // viewSyncTimeout is how long a new leader with a stale view delays its first extent while the control group is down.
@@ -31,4 +32,15 @@ func (s *Set) checkDrivesNotRestored(ctx context.Context) error {
 	}
 	return fmt.Errorf("%w: set %d has map epoch %d and settings revision %d, which the control group has not confirmed",
 		catalog.ErrUnavailable, s.ID(), applied.Epoch, applied.SettingsRevision)
+}
+
+// keepStagedBodies keeps the journals' pieces of the open extents if more than m drives are older copies. Repair
+// would write those bodies to the copies and release the pieces, which the original drives need when they return.
+func (s *Set) keepStagedBodies(ctx context.Context) error {
+	if !s.isFirstTermAfterColdStart() || !s.group.HasRestoredDrives() || s.store.GetFormatVersion() < clustermap.FormatVersion4 {
+		return nil
+	}
+	s.logger.Warn("keeping the staged bodies, because most voters' drives were restored from a copy")
+	_, err := proposeJSON[struct{}](ctx, s, catalog.OpKeepExtents, catalog.KeepExtentsCommand{IsOverride: true, AreDrivesRestored: true})
+	return err
 }

@@ -33,10 +33,11 @@ type SetConfig struct {
 	Node      clustermap.NodeID
 	FS        drive.FS
 	Directory string // holds the log and the database
-	// MayBootstrap, GetWitnessedCommit, GetStoredCommit and LogBytes are passed to replica.GroupConfig.
+	// MayBootstrap, GetWitnessedCommit, GetStoredCommit, IsDriveRestored and LogBytes are passed to replica.GroupConfig.
 	MayBootstrap       bool
 	GetWitnessedCommit func(ctx context.Context) (clustermap.CommitMark, error)
 	GetStoredCommit    func() clustermap.CommitMark
+	IsDriveRestored    func() bool
 	LogBytes           int64
 	// Lead, if set, runs for each term in which this replica leads. ctx ends with the term.
 	Lead func(ctx context.Context, set *Set)
@@ -108,6 +109,7 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 		MayBootstrap:       config.MayBootstrap,
 		GetWitnessedCommit: config.GetWitnessedCommit,
 		GetStoredCommit:    config.GetStoredCommit,
+		IsDriveRestored:    config.IsDriveRestored,
 		ContradictsMark:    set.store.ContradictsMark,
 		RecordOverride:     set.override.recordOverride,
 		LogBytes:           config.LogBytes,

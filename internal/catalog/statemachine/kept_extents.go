@@ -38,6 +38,7 @@ func applyKeepExtents(a *applyContext, command catalog.KeepExtentsCommand) (stru
 	slices.Sort(unfinished)
 	a.updateState(func(state *setState) {
 		kept := &state.KeptExtents
+		kept.AreDrivesRestored = kept.AreDrivesRestored || command.AreDrivesRestored
 		kept.Unknown, kept.Unfinished = append(slices.Clip(kept.Unknown), unknown), slices.Compact(unfinished)
 	})
 	return struct{}{}, nil
