@@ -16,6 +16,9 @@ So no fix inside the group is safe. A witness outside it would have to store eve
 The others cannot go on without its tail: one rolled-back voter may have acknowledged it (`TestStoppedReplicaIsNeitherOutvotedNorOverridden`). A safe fix exists: the stopped replica would serve that tail, or a snapshot, from
 its read-only files. That needs a new request and a way into a log that bypasses Raft, and was not attempted. Freeing space ends the wait.
 
+The smallest form lets a voter append that tail only if its own log is a prefix of the stopped one. It acknowledges nothing and loses no entry, so Raft's invariants should hold; `models/recovery` would have to show it.
+A diverged or truncated log would still wait. `TestStoppedReplicaIsNeitherOutvotedNorOverridden` requires the wait in exactly this state, and would need a replacement.
+
 **Expected failure:** `TestColdStartProceedsWhileTheBestLogIsOnAFullFilesystem`.
 
 ## One vote is missing while another moves
