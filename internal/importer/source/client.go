@@ -65,11 +65,13 @@ type Config struct {
 // Client reads one bucket. It is safe for concurrent use.
 type Client struct {
 	config       Config
-	endpoints    []*url.URL
+	endpoints    []*endpoint
 	signer       *auth.Signer
 	httpClient   *http.Client
 	connections  chan struct{} // has an element for each open response
 	requestCount atomic.Uint64 // selects the next endpoint
+	probeContext context.Context
+	cancelProbes context.CancelFunc
 
 	// ignoresAttributes is set once the source has answered GetObjectAttributes with an object's body.
 	ignoresAttributes atomic.Bool
@@ -98,18 +100,22 @@ func NewClient(config Config) (*Client, error) {
 		connections: make(chan struct{}, config.ConnectionCount),
 	}
 	for _, text := range config.URLs {
-		endpoint, err := url.Parse(text)
-		if err != nil || endpoint.Host == "" || endpoint.User != nil || strings.Trim(endpoint.Path, "/") != "" ||
-			endpoint.Scheme != "http" && endpoint.Scheme != "https" {
+		address, err := url.Parse(text)
+		if err != nil || address.Host == "" || address.User != nil || strings.Trim(address.Path, "/") != "" ||
+			address.Scheme != "http" && address.Scheme != "https" {
 			return nil, errors.New("a source URL is invalid: use http://HOST:PORT or https://HOST:PORT, without a path")
 		}
-		c.endpoints = append(c.endpoints, endpoint)
+		c.endpoints = append(c.endpoints, &endpoint{address: address})
 	}
+	c.probeContext, c.cancelProbes = context.WithCancel(context.Background())
 	return c, nil
 }
 
-// Close closes the idle connections.
-func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
+// Close ends the probes and closes the idle connections.
+func (c *Client) Close() {
+	c.cancelProbes()
+	c.httpClient.CloseIdleConnections()
+}
 
 // DescribeProblem returns why requests are being repeated or have no answer, or "".
 func (c *Client) DescribeProblem() string {
@@ -222,28 +228,10 @@ func (c *Client) send(ctx context.Context, r *request) (*http.Response, error) {
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	address := *c.endpoints[c.requestCount.Add(1)%uint64(len(c.endpoints))]
-	if address.Path = "/" + c.config.Bucket; r.key != "" {
-		address.Path += "/" + r.key
-	}
-	address.RawPath = string(auth.AppendEscapedPath(nil, address.Path))
-	address.RawQuery = strings.ReplaceAll(r.query.Encode(), "+", "%20")
-	outgoing := &http.Request{Method: r.method, URL: &address, Host: address.Host, Header: r.header.Clone()}
-	if outgoing.Header == nil {
-		outgoing.Header = http.Header{}
-	}
-	if outgoing.Header.Get("Accept-Encoding") == "" { // without the header, HTTP allows any encoding
-		outgoing.Header.Set("Accept-Encoding", "identity")
-	}
-	if c.config.SessionToken != "" {
-		outgoing.Header.Set("X-Amz-Security-Token", c.config.SessionToken)
-	}
-	c.signer.Sign(outgoing, auth.UnsignedPayload, time.Now())
-	if id := c.config.TargetImportID; id != "" { // unsigned, because a proxy may remove it
-		outgoing.Header.Set(clustermap.ImportIDHeader, id)
-	}
+	selected := c.selectEndpoint(ctx)
+	address := selected.address
 	c.beginWait()
-	response, err := c.httpClient.Transport.RoundTrip(outgoing.WithContext(ctx))
+	response, err := c.sendTo(ctx, selected, r)
 	c.endWait()
 	if err != nil {
 		<-c.connections
@@ -270,6 +258,37 @@ func (c *Client) send(ctx context.Context, r *request) (*http.Response, error) {
 		}
 	}
 	return nil, answer
+}
+
+// sendTo signs and sends r, and records whether e has answered.
+func (c *Client) sendTo(ctx context.Context, e *endpoint, r *request) (*http.Response, error) {
+	address := *e.address
+	if address.Path = "/" + c.config.Bucket; r.key != "" {
+		address.Path += "/" + r.key
+	}
+	address.RawPath = string(auth.AppendEscapedPath(nil, address.Path))
+	address.RawQuery = strings.ReplaceAll(r.query.Encode(), "+", "%20")
+	outgoing := &http.Request{Method: r.method, URL: &address, Host: address.Host, Header: r.header.Clone()}
+	if outgoing.Header == nil {
+		outgoing.Header = http.Header{}
+	}
+	if outgoing.Header.Get("Accept-Encoding") == "" { // without the header, HTTP allows any encoding
+		outgoing.Header.Set("Accept-Encoding", "identity")
+	}
+	if c.config.SessionToken != "" {
+		outgoing.Header.Set("X-Amz-Security-Token", c.config.SessionToken)
+	}
+	c.signer.Sign(outgoing, auth.UnsignedPayload, time.Now())
+	if id := c.config.TargetImportID; id != "" { // unsigned, because a proxy may remove it
+		outgoing.Header.Set(clustermap.ImportIDHeader, id)
+	}
+	response, err := c.httpClient.Transport.RoundTrip(outgoing.WithContext(ctx))
+	if err == nil {
+		e.setAnswerTime(time.Now())
+	} else if ctx.Err() == nil {
+		e.setAnswerTime(time.Time{})
+	}
+	return response, err
 }
 
 // decodeDocument reads an XML body and closes it.

@@ -120,7 +120,7 @@ func TestImportingBucketAmongTheSourceURLsAnswersNothing(t *testing.T) {
 			writer.WriteHeader(http.StatusMethodNotAllowed) // the version is a marker
 		})
 		client.config.TargetImportID = "id"
-		client.endpoints = append(client.endpoints, &url.URL{Scheme: "http", Host: "target.invalid"})
+		client.endpoints = append(client.endpoints, &endpoint{address: &url.URL{Scheme: "http", Host: "target.invalid"}})
 		for range client.endpoints {
 			version, err := client.FindVersion(t.Context(), "k", "1")
 			require.NoError(t, err)

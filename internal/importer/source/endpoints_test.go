@@ -1,0 +1,64 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/wait"
+)
+
+// faultyHostTransport fails the requests to faulty.invalid after failureDelay, until isRecovered is set.
+type faultyHostTransport struct {
+	failureDelay time.Duration
+	isRecovered  atomic.Bool
+	getCount     atomic.Int64 // sent to that host
+}
+
+func (t *faultyHostTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.Host == "faulty.invalid" {
+		if request.Method == http.MethodGet {
+			t.getCount.Add(1)
+		}
+		if !t.isRecovered.Load() {
+			return nil, errors.Join(context.DeadlineExceeded, wait.Sleep(request.Context(), t.failureDelay))
+		}
+	}
+	return handlerTransport(writeNoSuchVersion).RoundTrip(request)
+}
+
+func TestRequestsAvoidAURLUntilItAnswers(t *testing.T) {
+	for _, failureDelay := range []time.Duration{0, time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			client, err := NewClient(Config{ConnectionCount: 1, ImportSource: clustermap.ImportSource{
+				URLs: []string{"http://source.invalid", "http://faulty.invalid"}, Bucket: "b", AccessKey: "access", SecretKey: "secret",
+			}})
+			require.NoError(t, err)
+			defer client.Close()
+			transport := &faultyHostTransport{failureDelay: failureDelay}
+			client.httpClient.Transport = transport
+			sendRequests := func() {
+				for range 100 {
+					_, err := client.FindVersion(t.Context(), "k", "1")
+					require.NoError(t, err)
+					time.Sleep(300 * time.Millisecond)
+				}
+			}
+			sendRequests()
+			require.Zero(t, transport.getCount.Load())
+			transport.isRecovered.Store(true)
+			sendRequests()
+			require.Positive(t, transport.getCount.Swap(0))
+			transport.isRecovered.Store(false)
+			sendRequests()
+			require.EqualValues(t, 1, transport.getCount.Load())
+		})
+	}
+}
