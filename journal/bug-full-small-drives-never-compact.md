@@ -12,6 +12,7 @@ Copying an extent in parts would not help, because nothing is freed before the l
 
 The limit does not apply to extents that already exist, or to those that a move writes. On a small, full drive, such an extent is
 compacted only once its live bytes fit, or other extents have made room.
+Limiting a move's batches as well was considered, and not tried. It would leave the existing extents, and the reclaimer relies on a body of up to 48 MiB having no segments.
 
 **Cost.** More and smaller shard files on drives below about 20 GB, and none on larger ones.
 

@@ -7,6 +7,9 @@ An upload of a known size claims its space first, so this takes another program'
 
 **Cause.** The gateway has consumed the body. It can continue in another set only after `Writer.Finish` has made the first bytes readable, and the full set cannot take that write.
 
-**Not fixed.** The writer would have to give back the bytes that it has not stored. That changes the write path, and was not attempted.
+**Not fixed.** The writer would have to give back the bytes that it has not stored. By reading, it cannot for a body above 64 MiB: the drives acknowledge
+its writes from memory, so after more than m of them have failed one, those bytes are nowhere. The gateway would have to keep all that is not synced, up to 32 MiB for each data drive.
+
+**Tried.** Allocating the claimed space also on an SSD with ample room. The test still got 503 in 3 of 3 runs. A drive also holds at most 512 MiB for all claims, and nothing for a body of unknown size.
 
 **Test.** `TestStreamedPutContinuesInAnotherSetWhenItsSetFills`, an expected failure.

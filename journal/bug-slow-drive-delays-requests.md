@@ -6,6 +6,14 @@
 
 **Cause.** From the design, not from a trace: a body is acknowledged only with full parity, so it waits for every drive that still answers its probes. Without a `catalog-dir`, the leader's log is on that drive too.
 
-**Not fixed.** Writing around a drive that is only slow needs a rule that tells it from a busy one. A wrong rule costs redundancy under ordinary load. None was tried.
+**Not fixed.** Writing around a drive that is only slow needs a rule that tells it from a busy one. A wrong rule costs redundancy under ordinary load.
+
+**Tried.** Giving a drive up sooner does not help in the test, whose slow drive is the leader's. The leadership would presumably have to move too.
+
+| `minStallTime` | Slowest PUT in three runs |
+|---|---|
+| 600 ms, as released | 2.8 to 3.3 s |
+| 150 ms | 2.4 to 2.7 s |
+| 25 ms | 2.5 to 2.8 s |
 
 **Test.** `TestOneSlowDriveDelaysNoRequest`, an expected failure. It also requires that no PUT fails.

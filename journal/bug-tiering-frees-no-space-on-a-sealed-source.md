@@ -9,4 +9,11 @@
 **Not fixed.** The owner's revision covers the source's record, but is counted only once that record is imported, so removing it on the receipt alone would falsify the counts.
 The reclaimer would have to take the walk's steps outside a run, and learn of transitions, which no count shows it. That adds a path that removes live records, and was not attempted.
 
+Two designs were rejected by reading, without a run:
+
+| Design | Why not |
+|---|---|
+| The reclaimer imports the record without its location, and removes it against the receipt | Records would move after a stop and without a command. A tier scrub repeats itself only after a run or a handoff, so it could miss such a version. |
+| The source keeps the record and drops its location | It needs a new log entry, and the walk takes no locks only because a sealed record keeps its body. |
+
 **Test.** `TestKnownIssueSealedSourceKeepsTheBodyOfATieredVersion`, an expected failure.
