@@ -59,6 +59,7 @@ const (
 	OpSkipPositions
 	OpSkipUnconfirmedExtentIDs
 	OpReleaseKeptExtentsForKey
+	OpListLeases
 )
 
 // OpRaiseFormat raises the format version of a set to that of the cluster map.

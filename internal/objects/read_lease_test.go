@@ -79,6 +79,22 @@ func TestReadKeepsItsExtentWhileItsGatewayIsSilent(t *testing.T) {
 	}
 }
 
+func TestNewLeaderLearnsOfALeaseThatItHasMissed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		extent, readUpTo := c.startStalledRead()
+		gateway, leader := rpctest.GetAddress(c.Gateway.ID), c.WaitForLeader(1).ID
+		c.Network.Pause(gateway)
+		restarted := c.StartNode(leader, c.CrashNode(leader))
+		require.Eventually(t, restarted.Set.Group().IsLeader, time.Minute, 100*time.Millisecond)
+		require.False(t, c.mayDropExtent(extent))
+		c.Network.Resume(gateway)
+		readUpTo(stalledBodyBytes)
+		time.Sleep(catalog.ReadLeaseDuration) // The release may be lost with a connection from before the pause.
+		require.True(t, c.mayDropExtent(extent))
+	})
+}
+
 func TestEveryVoterHasTheLeaseBeforeTheFirstByte(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t)

@@ -2,6 +2,7 @@ package catalogserver
 
 import (
 	"context"
+	"encoding/json"
 	"maps"
 	"slices"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/rpc"
 )
 
 const (
@@ -66,6 +68,55 @@ func (t *pinTable) storeLease(lease catalog.ReadLease, holder clustermap.NodeID)
 	}
 }
 
+// listedLease is an element of the reply to OpListLeases.
+type listedLease struct {
+	catalog.ReadLease
+	Holder        clustermap.NodeID
+	RemainingTime time.Duration
+}
+
+func (t *pinTable) listLeases() (listed []listedLease) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, id := range slices.Sorted(maps.Keys(t.leases)) {
+		if lease := t.leases[id]; time.Now().Before(lease.end) {
+			listed = append(listed, listedLease{lease.ReadLease, lease.holder, time.Until(lease.end)})
+		}
+	}
+	return listed
+}
+
+// mergeLeases takes another voter's leases. As in storeLease, a release outranks a renewal.
+func (t *pinTable) mergeLeases(listed []listedLease) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := time.Now()
+	t.pruneEntries(now)
+	for _, lease := range listed {
+		stored, end := t.leases[lease.ID], now.Add(lease.RemainingTime)
+		if !stored.IsReleased && (lease.IsReleased || end.After(stored.end)) {
+			t.leases[lease.ID] = storedLease{lease.ReadLease, lease.Holder, end}
+		}
+	}
+}
+
+// requestLeases asks the other voters for the leases that a new leader has missed, or lost in a restart. It does not
+// wait: the replies have DropGracePeriod to arrive, and a voter that fails or lacks the opcode adds none.
+func (s *Set) requestLeases() {
+	transport := s.server.config.Transport
+	for _, voter := range catalog.GetVoters(s.server.config.View.GetMap(), s.ID()) {
+		if voter == transport.GetNodeID() {
+			continue
+		}
+		transport.CallAsync(voter, rpc.ClassInteractive, catalog.MethodSetOperation, func(reply []byte, err error) {
+			var listed []listedLease
+			if err == nil && json.Unmarshal(reply, &listed) == nil {
+				s.pins.mergeLeases(listed)
+			}
+		}, catalog.AppendRequestHeader(nil, catalog.OpListLeases, s.ID()), []byte("{}"))
+	}
+}
+
 // ListLeaseHolders returns the nodes whose reads have a lease on extents at this replica.
 func (s *Set) ListLeaseHolders() (holders []clustermap.NodeID) {
 	s.pins.mutex.Lock()
@@ -112,6 +163,7 @@ func (s *Set) SelectUnpinned(unreferenced []record.ExtentID) (unpinned []record.
 	if term := s.group.GetStatus().Term; term != s.pins.term {
 		s.pins.term = term
 		clear(s.pins.graceEnds) // since then, the pins have gone to another leader
+		s.requestLeases()
 	}
 	now := time.Now()
 	isLeased := s.pins.listLeasedExtents(now)

@@ -191,6 +191,9 @@ func (s *Server) handleSetOperation(ctx context.Context, from clustermap.NodeID,
 			return struct{}{}, nil
 		})
 	}
+	if op == catalog.OpListLeases {
+		return catalog.ServeJSON(payload, func(struct{}) ([]listedLease, error) { return set.pins.listLeases(), nil })
+	}
 	requiresLeader := op == catalog.OpListSealed && listing.RequiresLeader(payload)
 	if statemachine.GetOperationKind(op) == statemachine.KindReplicaQuery && !requiresLeader {
 		return set.store.RunQuery(op, payload)
