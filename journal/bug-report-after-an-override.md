@@ -15,6 +15,6 @@ Failing the run would bring nothing back. The final scan still proves the pool e
 **Cost.** The account does not balance after an override that lost nothing, either.
 
 **Limits.** The report does not say how many versions were lost. The source has deleted its records and the target has forgotten its own; a count needs a second account in the targets' logs, which was not built.
-An override that is not in the history, because the control group was down or 2,000 commands have followed, is not seen.
+An override is no longer seen once 2,000 commands have displaced it from [the history](bug-override-missing-from-history.md).
 
 **Tests.** `TestAccountDoesNotBalanceAfterAnOverrideHasLostMovedVersions`, `TestMovedCountsDoNotFallAfterAnOverrideOfTheSource`, `TestReportNamesASetThatWasOverriddenDuringTheRun`.

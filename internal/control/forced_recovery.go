@@ -77,7 +77,9 @@ func (a *Agent) ForceRecovery(ctx context.Context, set clustermap.SetID, actor s
 	if err := a.checkNotRevoked(actor); err != nil { // the checks above take seconds
 		return err
 	}
-	// Each step from here on may take effect, so no later error is a refusal.
+	// Each step from here on may take effect, so no later error is a refusal, and the caller's
+	// disconnection ends none of them. Each has a timeout of its own.
+	ctx = a.ctx
 	if set == 0 {
 		a.recoverer.prepareControlRecovery(ctx)
 	}

@@ -1,6 +1,8 @@
 package control_test
 
 import (
+	"bytes"
+	"context"
 	"net/http"
 	"testing"
 	"time"
@@ -10,6 +12,8 @@ import (
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
+	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
 
 // drainOntoOverriddenSet completes a decommission whose target loses some moved versions in an override.
@@ -96,5 +100,61 @@ func TestMovedCountsDoNotFallAfterAnOverrideOfTheSource(t *testing.T) {
 		require.Equal(t, before.MovedVersions, after.MovedVersions)
 		require.Equal(t, before.MovedBytes, after.MovedBytes)
 		require.False(t, after.Account.Balanced)
+	})
+}
+
+// restoreTargetOfPausedRun leaves set 2, which has no control voter, waiting for an override.
+func restoreTargetOfPausedRun(c *nodetest.Cluster) {
+	time.Sleep(time.Minute)
+	restoreSSDs := copySSDs(c, c.Servers[5:])
+	c.RequireApplied(pauseMigration)
+	requireAccepted(c, startRebalance)
+	time.Sleep(time.Minute)
+	restoreSSDs()
+	time.Sleep(20 * time.Second)
+}
+
+func listActorsOfSecondSetOverrides(c *nodetest.Cluster) (actors []string) {
+	operations, err := c.GetAgent().ListOperations(c.T.Context(), "")
+	require.NoError(c.T, err)
+	for _, operation := range operations {
+		if operation.Kind == control.KindForcedRecovery && operation.Subject == "set 2" {
+			actors = append(actors, operation.Actor)
+		}
+	}
+	return actors
+}
+
+func TestOverrideWithoutAControlQuorumEntersTheHistoryAndTheReport(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		restoreTargetOfPausedRun(c)
+		c.CrashServers(c.Servers[:5]...)
+		require.NoError(t, c.GetAgent().ForceRecovery(t.Context(), 2, nodetest.AccessKey))
+		c.StartServers(c.Servers[:5]...)
+		time.Sleep(time.Minute)
+		require.Equal(t, []string{control.ClusterActor}, listActorsOfSecondSetOverrides(c))
+		c.RequireApplied(resumeMigration)
+		run := c.RequireRunCompletes()
+		require.Contains(t, run.Message, "override of set 2")
+		require.False(t, run.Account.Balanced)
+	})
+}
+
+func TestInterruptedOverrideEntersTheHistoryWithItsKey(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		restoreTargetOfPausedRun(c)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		c.SetRequestObserver(func(_ string, _ rpc.Method, payload []byte) {
+			if bytes.Contains(payload, []byte(`"Override":true`)) {
+				time.AfterFunc(time.Millisecond, cancel)
+			}
+		})
+		c.SetConditions(rpctest.Conditions{Delay: 10 * time.Millisecond}) // The replies come after the interruption.
+		err := c.Servers[0].GetAgent().ForceRecovery(ctx, 2, nodetest.AccessKey)
+		require.Error(t, ctx.Err())
+		time.Sleep(time.Minute)
+		require.ElementsMatch(t, []string{control.ClusterActor, nodetest.AccessKey}, listActorsOfSecondSetOverrides(c))
+		require.NoError(t, err)
 	})
 }

@@ -62,12 +62,39 @@ func (u *setUpdater) contactSet(s *controlstate.State, set clustermap.SetID, ste
 	if err == nil {
 		summary, err = u.catalogs.GetSummary(ctx, set)
 	}
+	if err == nil {
+		err = u.recordOverride(set, summary.Generation)
+	}
 	if u.ctx.Err() != nil {
 		return errInterrupted
 	}
 	u.monitor.recordSetSummary(set, startTime, summary, err)
 	_ = u.checkSummaryLogged(ctx, set, summary) // it reports to `status` by itself
 	return err
+}
+
+// minClockGeneration separates the generations that are Unix milliseconds from the counted ones of earlier releases.
+const minClockGeneration = 1 << 32
+
+// recordOverride adds a new generation of set to the history, which the command that started it may not have reached.
+// It precedes the observation, and so the commit mark of that generation and any end of a run that is based on it.
+func (u *setUpdater) recordOverride(set clustermap.SetID, generation uint64) error {
+	s := u.getState()
+	if generation <= max(s.WitnessedGenerations[set], 1) {
+		return nil
+	}
+	operation := controlstate.Operation{
+		ID: fmt.Sprintf("set-%d-%d", set, generation), Kind: controlstate.KindForcedRecovery, Subject: fmt.Sprint("set ", set),
+		Actor: controlstate.ClusterActor, Time: u.getTime(), State: controlstate.OperationApplied,
+		Message: fmt.Sprintf("the set has started generation %d", generation),
+	}
+	if _, exists := s.FindOperation(operation.ID); exists {
+		return nil
+	}
+	if startTime := time.UnixMilli(int64(generation)).UTC(); generation >= minClockGeneration && startTime.Before(operation.Time) {
+		operation.Time = startTime
+	}
+	return u.commitCommand(controlstate.Command{Operation: &operation})
 }
 
 // advanceHandoffs takes the next step of each handoff at once. Writes to a slot
