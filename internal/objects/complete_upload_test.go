@@ -3,6 +3,7 @@ package objects_test
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -146,5 +147,34 @@ func TestUploadWhosePartsWereAllReplacedEndsAfterAReversal(t *testing.T) {
 		require.ErrorIs(t, err, catalog.ErrPartTooSmall)
 		require.NoError(t, c.AbortUpload(t.Context(), request.Target, request.Upload))
 		require.ErrorIs(t, c.AbortUpload(t.Context(), request.Target, request.Upload), catalog.ErrNoSuchUpload)
+	})
+}
+
+func TestCompleteIsRepeatedAfterManyUnmovedVersionsWereDeleted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		request := c.uploadParts("key", []byte("part"))
+		expected, err := c.CompleteUpload(t.Context(), &request)
+		require.NoError(t, err)
+		versions := make([]catalog.Selector, 2200) // their records exceed the limit of a log entry
+		for index := range versions {
+			put := newPutRequest("key", nil)
+			put.Headers = []clustermap.Pair{{Name: "content-disposition", Value: strings.Repeat("v", 8000)}}
+			result, err := c.Put(t.Context(), put)
+			require.NoError(t, err)
+			versions[index].Sequence = result.Sequence
+		}
+		c.putObject("key", nil)
+		c.HandOff(catalogtest.GetAllSlots(), 2)
+		for _, version := range versions {
+			_, err := c.DeleteVersion(t.Context(), &catalog.DeleteRequest{Target: request.Target, Version: version})
+			require.NoError(t, err)
+		}
+		for range 2 { // the owner has the tombstones, and then its source has them
+			actual, err := c.CompleteUpload(t.Context(), &request)
+			require.NoError(t, err)
+			require.Equal(t, expected.Sequence, actual.Sequence)
+			c.HandOff(catalogtest.GetAllSlots(), 1)
+		}
 	})
 }

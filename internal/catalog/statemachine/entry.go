@@ -94,7 +94,13 @@ func (s *Store) EncodeKeyWrite(buffer []byte, q *KeyOperation, now int64) []byte
 		q = q.removeGuard()
 	}
 	q.sourceRecords.omitsKeyPrefixes = s.GetFormatVersion() >= clustermap.FormatVersion4
-	return s.finishEntry(appendKeyWrite(buffer, q.Op, now, &q.Header, q.Location, &q.sourceRecords))
+	entry := appendKeyWrite(buffer, q.Op, now, &q.Header, q.Location, &q.sourceRecords)
+	if len(entry) > maxSourcePageBytes {
+		if reduced, err := s.omitDeletedVersions(q.sourceRecords); err == nil {
+			entry = appendKeyWrite(buffer, q.Op, now, &q.Header, q.Location, &reduced)
+		}
+	}
+	return s.finishEntry(entry)
 }
 
 // EncodeCommandHeader returns the start of an entry at the base format version, with capacity for payloadBytes more.

@@ -111,6 +111,28 @@ func (e *sourceRecords) appendTo(dst []byte) []byte {
 	return dst
 }
 
+// omitDeletedVersions returns records without the versions that a tombstone of the owner or of a source hides.
+// An operation has the same result without them, because their sources may remove them at any time.
+func (s *Store) omitDeletedVersions(records sourceRecords) (sourceRecords, error) {
+	view, err := s.openView()
+	if err != nil {
+		return records, err
+	}
+	records.pages = slices.Clone(records.pages)
+	for index, page := range records.pages {
+		hasTombstone := map[string]bool{}
+		for _, entry := range page.entries {
+			if entry.key.Kind() == record.KindVersion && (entry.value.IsTombstone() || view.getStored(entry.key).IsTombstone()) {
+				hasTombstone[string(entry.key)] = true
+			}
+		}
+		records.pages[index].entries = slices.DeleteFunc(slices.Clone(page.entries), func(entry sourceEntry) bool {
+			return hasTombstone[string(entry.key)] && !entry.value.IsTombstone()
+		})
+	}
+	return records, view.close()
+}
+
 func readSourceRecords(r *codec.Reader) (e sourceRecords) {
 	e.prefetch, e.sourceCount = readPrefetch(r), int(r.Size())
 	if e.sourceCount == 0 {
