@@ -15,13 +15,33 @@ The question is an empty publication, which the previous release answers alike.
 
 **Tests.** `TestCloneOfARunningNodeDoesNotStart`, `TestOriginalThatRestartsAfterItsCloneStops`, `TestOriginalThatWasPausedWhileItsCloneStartedStops`.
 
-**Still open.** A clone that cannot reach its running original starts, because that looks like a node that has moved.
-A new replica ID after every change of address would cover a group that has a leader. It was not built: each such restart would become a membership change,
-and a cluster whose addresses have all changed has no leader to make one.
+## Three clones that passed that check
 
-A model testing the fix on real processes found two more clones that start, although the original answers. A copy from before a change of the node's address asks the old address,
-and the original then exits. A cloned machine that resolves the original's host name to itself has the map's address, so it asks nobody. Stopping the extra process and at once
-losing a drive made 6 of its 8 acknowledged PUTs unreadable. Both need the control leader to compare incarnations, a change of the protocol that was not attempted.
+**Found by** a model testing the fix on real processes. A clone started if it could not reach its original, predated a change of its address, or resolved its host name to itself.
+Stopping the extra process and at once losing a drive made 6 of its 8 acknowledged PUTs unreadable.
 
-**Expected failures:** `TestKnownIssueCloneThatCannotReachItsOriginalVotesBesideIt`, `TestKnownIssueCloneWithAnOutdatedAddressDisplacesItsOriginal`.
-The shared host name has no test, because the in-memory network has one host for each address.
+**Cause.** Only the clone checked, with its own map and its own resolver. Its peers could not tell two processes of one node apart.
+
+**Fix.** Each handshake states the process's incarnation, and a transport exchanges frames with one incarnation of a node (`rpc/incarnation.go`). The process that answers at the node's
+address wins. If none does, the newer one wins, and the older one is refused for good. A refused process exits. The control leader makes the same check before it accepts a location,
+and a node that has moved asks it for the map before it claims its address. A process is refused only if another ran during its lifetime, so no restart is, and no check needs a leader.
+
+| Option | Why not |
+|---|---|
+| The leader ignores a location that comes with an old epoch | It covers only the outdated copy. |
+| Only the leader compares incarnations | The clone votes and acknowledges writes until the reply, and for good without a leader. |
+| The newest process always wins | A clone would stop its healthy original. |
+| A new replica ID after every change of address | A cluster whose addresses have all changed has no leader to admit it. |
+
+**Cost.** After a restart, each peer dials the node once for each of its first connections. If the node's address drops packets, those wait 1 s. Without a leader, a new address is claimed 1 s later.
+Peers that disagree can make both processes exit. Processes of earlier releases neither check nor are checked.
+
+**Tests.** `TestCloneThatCannotReachItsOriginalDoesNotVoteBesideIt`, `TestCloneWithAnOutdatedAddressStops`, `TestCloneWithTheHostNameOfItsOriginalStops`, `TestCloneStopsIfOnlyItsPeersReachTheOriginal`.
+
+## Still open
+
+A clone votes only after m+1 other voters have met it, which with three voters is all of them. With five, one voter can reach only the original while three reach only the clone.
+If one of the three then changes sides before the map has the clone's address, both sides have a quorum. That window was between 2 and 4 s long in the trials.
+A peer also forgets the superseded incarnations when it restarts. Closing both needs them to be stored and passed on with every vote, which was not attempted.
+
+**Expected failure:** `TestKnownIssueCloneVotesBesideItsOriginalThroughAVoterThatMissedIt`.

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -128,6 +129,14 @@ func (b *addressBook) listExchangeAddresses(round int) []string {
 
 // runAddressLoop sends nothing while the leader answers and no node has moved.
 func (b *addressBook) runAddressLoop() {
+	if m := b.agent.GetMap(); !b.agent.refresher.isLocationCurrent(m) {
+		// A claim that rests on an outdated map would divert the traffic of a process at a later address.
+		ctx, cancel := context.WithTimeout(b.ctx, probeTimeout)
+		err := b.agent.Sync(ctx)
+		if cancel(); errors.Is(err, ErrDuplicateNode) { // After any other error, the claim may be needed to elect a leader.
+			return
+		}
+	}
 	for round := 0; ; round++ {
 		interval := getAddressExchangeInterval(b.agent.GetMap())
 		if claims := b.mergeAddresses(nil); len(claims) > 0 || b.agent.refresher.hasFailed.Load() {

@@ -90,6 +90,9 @@ func (p *nodePublisher) handleSync(ctx context.Context, request syncRequest) (*p
 	if node == nil {
 		return nil, fmt.Errorf("%w: node %d was removed from the cluster", ErrUnavailable, request.Node)
 	}
-	p.monitor.recordLocation(node.ID, request.Location)
-	return p.buildPublication(view, node.ID, request.Held), nil
+	reply := p.buildPublication(view, node.ID, request.Held)
+	if reply.IsDuplicate = p.isDuplicate(ctx, view.active.value, node, request); !reply.IsDuplicate {
+		p.monitor.recordLocation(node.ID, request.Location)
+	}
+	return reply, nil
 }

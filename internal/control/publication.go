@@ -30,6 +30,8 @@ type publication struct {
 	VotersSettled bool `json:",omitempty"`
 	// IsClusterFull is set by a leader that has found no set with room for new bodies.
 	IsClusterFull bool `json:",omitempty"`
+	// IsDuplicate is set in the reply to a syncRequest if another process has answered at the recipient's address in the map.
+	IsDuplicate bool `json:",omitempty"`
 }
 
 // document is a value with its encoding, which is computed once however many nodes receive it.

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,8 @@ type syncRequest struct {
 	Node     clustermap.NodeID
 	Location clusterhealth.NodeLocation
 	Held     controlstate.Stamp
+	// Incarnation is that of the sender's NodeReport. Releases before format version 4 omit it.
+	Incarnation string `json:",omitempty"`
 }
 
 // refresher coalesces requests for a fetch. A request is served by a fetch that begins after it.
@@ -112,7 +115,9 @@ func (r *refresher) runRefreshLoop() {
 		default:
 		}
 		if scheduled := r.takeScheduled(); scheduled != nil {
+			// A refused process fetches too: with the current map, its next start fails at once.
 			scheduled.err = r.fetchView()
+			scheduled.err = cmp.Or(r.config.Transport.GetDuplicateError(), scheduled.err)
 			r.hasFailed.Store(scheduled.err != nil)
 			close(scheduled.done)
 			if errors.Is(scheduled.err, ErrDuplicateNode) {
@@ -136,7 +141,7 @@ func (r *refresher) getLocation() clusterhealth.NodeLocation {
 
 func (r *refresher) fetchView() error {
 	view := r.agent.view.Load()
-	request := syncRequest{Node: r.agent.GetNodeID(), Held: view.stamp}
+	request := syncRequest{Node: r.agent.GetNodeID(), Held: view.stamp, Incarnation: r.agent.reporter.incarnation}
 	if err := r.agent.addresses.checkAddressVacated(view.active.value, request.Node); err != nil {
 		return err
 	}
@@ -152,6 +157,9 @@ func (r *refresher) fetchView() error {
 	}
 	if err := r.agent.adoptPublication(p); err != nil && !errors.Is(err, errNotPersisted) {
 		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	if p.IsDuplicate {
+		return fmt.Errorf("%w: the control leader reaches another process as node %s; run only one of them", ErrDuplicateNode, r.config.Name)
 	}
 	return nil
 }

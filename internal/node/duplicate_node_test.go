@@ -95,7 +95,7 @@ func TestAnotherServerAtTheFormerAddressIsNoDuplicate(t *testing.T) {
 	})
 }
 
-func TestKnownIssueCloneThatCannotReachItsOriginalVotesBesideIt(t *testing.T) {
+func TestCloneThatCannotReachItsOriginalDoesNotVoteBesideIt(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
 		time.Sleep(10 * time.Second) // the preferred leader takes over
 		voters := c.ListCatalogVoters()
@@ -107,17 +107,28 @@ func TestKnownIssueCloneThatCannotReachItsOriginalVotesBesideIt(t *testing.T) {
 		time.Sleep(25 * time.Millisecond) // The clone has polled the voters, but the map does not have its address yet.
 		c.Partition([]string{leader.Address, original.Address}, []string{follower.Address, clone.Address})
 		time.Sleep(time.Minute)
-		var violation error
-		if leader.SendS3Request(http.MethodPut, "/archive/first", nil).Code == http.StatusOK &&
-			follower.SendS3Request(http.MethodPut, "/archive/second", nil).Code == http.StatusOK {
-			violation = fmt.Errorf("both %s and %s have acknowledged a write with the vote of %s", leader.Name, follower.Name, original.Name)
-		}
-		knownissue.ExpectFailure(t, "bug-cloned-node.md", violation)
+		require.False(t, leader.SendS3Request(http.MethodPut, "/archive/first", nil).Code == http.StatusOK &&
+			follower.SendS3Request(http.MethodPut, "/archive/second", nil).Code == http.StatusOK,
+			"both %s and %s have acknowledged a write with the vote of %s", leader.Name, follower.Name, original.Name)
 	})
 }
 
-func TestKnownIssueCloneWithAnOutdatedAddressDisplacesItsOriginal(t *testing.T) {
-	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+// requireOriginalOutlastsClone starts clone, and requires that it acknowledges no write, stops, and never changes the map.
+func requireOriginalOutlastsClone(c *nodetest.Cluster, original, clone *nodetest.Server) {
+	c.T.Helper()
+	epoch := c.GetAgent().GetMap().Epoch
+	c.StartServers(clone)
+	require.NotEqual(c.T, http.StatusOK, clone.SendS3Request(http.MethodPut, "/archive/cloned", make([]byte, 300_000)).Code)
+	requireStopsAsDuplicate(c, clone)
+	c.PutObjects(3, 300_000)
+	time.Sleep(2 * time.Minute)
+	require.Empty(c.T, original.Failed())
+	require.Equal(c.T, epoch, c.GetAgent().GetMap().Epoch)
+	c.RequireObjectsReadable()
+}
+
+func TestCloneWithAnOutdatedAddressStops(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(_ *testing.T, c *nodetest.Cluster) {
 		original := c.Servers[2]
 		c.CrashServers(original)
 		clone := addClone(c, original)
@@ -125,11 +136,46 @@ func TestKnownIssueCloneWithAnOutdatedAddressDisplacesItsOriginal(t *testing.T) 
 		c.StartServers(original)
 		c.WaitUntil("the map has the new address", func() bool { return c.GetStatus().Nodes[2].Address == original.Address })
 		c.WaitUntilHealthy()
-		err := c.StartServer(clone)
-		time.Sleep(2 * time.Minute)
+		requireOriginalOutlastsClone(c, original, clone)
+	})
+}
+
+func TestCloneWithTheHostNameOfItsOriginalStops(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(_ *testing.T, c *nodetest.Cluster) {
+		original := c.Servers[2]
+		clone := addClone(c, original)
+		clone.AdvertisedAddress = original.Address
+		requireOriginalOutlastsClone(c, original, clone)
+	})
+}
+
+func TestCloneStopsIfOnlyItsPeersReachTheOriginal(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(_ *testing.T, c *nodetest.Cluster) {
+		original := c.Servers[2]
+		clone := addClone(c, original)
+		c.Partition([]string{original.Address}, []string{clone.Address})
+		requireOriginalOutlastsClone(c, original, clone)
+	})
+}
+
+func TestKnownIssueCloneVotesBesideItsOriginalThroughAVoterThatMissedIt(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{5}, func(t *testing.T, c *nodetest.Cluster) {
+		time.Sleep(10 * time.Second) // the preferred leader takes over
+		voters := c.ListCatalogVoters()
+		informed, uninformed, original := voters[:3], voters[3], voters[4]
+		clone := addClone(c, original)
+		c.SetConditions(rpctest.Conditions{Delay: 5 * time.Millisecond})
+		c.Partition([]string{original.Address}, append(nodetest.ListAddresses(informed), clone.Address))
+		c.Partition([]string{uninformed.Address}, []string{clone.Address})
+		c.StartServers(clone)
+		time.Sleep(1600 * time.Millisecond) // The clone has polled three voters, but the map does not have its address yet.
+		c.Heal()
+		c.Partition(nodetest.ListAddresses(voters[2:]), append(nodetest.ListAddresses(voters[:2]), clone.Address))
+		time.Sleep(time.Minute)
 		var violation error
-		if err == nil && len(clone.Failed()) == 0 {
-			violation = fmt.Errorf("the clone runs although its original answered at %s", original.Address)
+		if uninformed.SendS3Request(http.MethodPut, "/archive/first", nil).Code == http.StatusOK &&
+			informed[0].SendS3Request(http.MethodPut, "/archive/second", nil).Code == http.StatusOK {
+			violation = fmt.Errorf("both %s and %s have acknowledged a write with the vote of %s", uninformed.Name, informed[0].Name, original.Name)
 		}
 		knownissue.ExpectFailure(t, "bug-cloned-node.md", violation)
 	})

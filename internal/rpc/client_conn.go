@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,7 @@ type clientConn struct {
 	*stream
 	transport   *Transport
 	destination destination
+	process     *peerProcess // belongs to the read loop
 	// unreachable holds the previous attempt's timeout until this attempt
 	// succeeds. Calls fail at once meanwhile instead of waiting for the dial.
 	unreachable   atomic.Pointer[connFailure]
@@ -79,29 +81,57 @@ func (c *clientConn) runConnection() {
 }
 
 func (c *clientConn) dialPeer() error {
-	ctx, cancel := context.WithTimeout(c.transport.ctx, handshakeTimeout)
+	t := c.transport
+	startSequence := t.processes.sequence.Load()
+	if err := c.checkProcesses(); err != nil {
+		return err
+	}
+	incarnation, err := c.exchangeHellos(t.incarnation, handshakeTimeout)
+	if errors.Is(err, ErrDuplicateNode) {
+		t.recordDuplicate(err)
+	}
+	if err != nil || c.destination.node == 0 {
+		return err
+	}
+	if c.process, err = t.processes.admitProcess(c.destination.node, incarnation, startSequence); errors.Is(err, ErrDuplicateNode) {
+		return errPeerSuperseded
+	}
+	return err
+}
+
+func (c *clientConn) checkProcesses() error {
+	if c.destination.node == 0 {
+		return nil
+	}
+	return c.transport.checkProcesses(c.process)
+}
+
+// exchangeHellos connects, states incarnation, and returns that of the acceptor.
+func (c *clientConn) exchangeHellos(incarnation uint64, timeout time.Duration) (uint64, error) {
+	ctx, cancel := context.WithTimeout(c.transport.ctx, timeout)
 	defer cancel()
 	conn, err := c.transport.network.Dial(ctx, c.destination.address)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	c.attachConn(conn)
 	c.limitSocketBuffers()
 	defer context.AfterFunc(ctx, func() { _ = c.closeWithCause(errPeerUnresponsive) })()
-	if err := c.writeFrame(frame.Header{Kind: frame.Hello, Hint: uint8(c.destination.workClass)}, c.encodeHello()); err != nil {
-		return err
+	header := frame.Header{Kind: frame.Hello, Hint: uint8(c.destination.workClass), CallID: incarnation}
+	if err := c.writeFrame(header, c.encodeHello()); err != nil {
+		return 0, err
 	}
 	header, payload, err := c.readFrame()
 	if err == nil && header.Kind != frame.Reply {
-		return decodeError(payload)
+		return 0, decodeError(payload)
 	}
-	return err
+	return header.CallID, err
 }
 
 func (c *clientConn) readReplies() error {
 	for {
 		header, payload, err := c.readFrame()
-		if err != nil {
+		if err := cmp.Or(err, c.checkProcesses()); err != nil {
 			return err
 		}
 		switch header.Kind {

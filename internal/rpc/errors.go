@@ -20,6 +20,8 @@ var (
 	ErrWrongNode     = NewError("rpc.wrong_node", "another node listens on this address")
 	ErrUnknownMethod = NewError("rpc.unknown_method", "no handler is registered")
 	ErrOverloaded    = NewError("rpc.overloaded", "request queue is full")
+	// ErrDuplicateNode means that two processes have run with one node ID at the same time.
+	ErrDuplicateNode = NewError("rpc.duplicate_node", "another server has this node's identity")
 )
 
 var (

@@ -35,6 +35,7 @@ type serverConn struct {
 	checkedIdentity *identity
 	checkedMap      *clustermap.Map
 	refusal         error
+	process         *peerProcess
 
 	cancelMutex sync.Mutex
 	cancels     map[uint64]context.CancelFunc
@@ -72,6 +73,7 @@ func (t *Transport) serveConn(conn net.Conn, endHandshake func()) {
 
 func (c *serverConn) acceptHello() error {
 	defer time.AfterFunc(handshakeTimeout, func() { _ = c.closeWithCause(errPeerUnresponsive) }).Stop()
+	startSequence := c.transport.processes.sequence.Load() // The TLS handshake proves that the peer runs after this.
 	header, payload, err := c.readFrame()
 	if err != nil {
 		return err
@@ -82,13 +84,23 @@ func (c *serverConn) acceptHello() error {
 	c.setWorkClass(admission.Class(header.Hint))
 	c.limitSocketBuffers()
 	if c.peer, err = decodeHello(payload); err == nil {
-		err = c.checkPeer()
+		err = cmp.Or(c.checkPeer(), c.checkProcesses())
+	}
+	if err == nil && c.peer.to != 0 {
+		c.process, err = c.transport.admitDialler(c.peer.from, header.CallID, startSequence)
 	}
 	if err != nil {
 		_ = c.writeFrame(frame.Header{Kind: frame.Refusal}, encodeError(err)) // the connection closes in any case
 		return err
 	}
-	return c.writeFrame(frame.Header{Kind: frame.Reply}, nil)
+	return c.writeFrame(frame.Header{Kind: frame.Reply, CallID: c.transport.incarnation}, nil)
+}
+
+func (c *serverConn) checkProcesses() error {
+	if c.peer.to == 0 {
+		return nil
+	}
+	return c.transport.checkProcesses(c.process)
 }
 
 func (c *serverConn) checkPeer() error {
@@ -107,7 +119,7 @@ func (c *serverConn) readRequests() error {
 			return err
 		}
 		header, payload, err := c.readFrame()
-		if err != nil {
+		if err := cmp.Or(err, c.checkProcesses()); err != nil {
 			return err
 		}
 		switch header.Kind {

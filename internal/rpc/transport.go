@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -59,6 +60,10 @@ type Transport struct {
 	link     Link
 	fanIn    fanIn
 
+	incarnation    uint64 // random, and never zero
+	processes      processTable
+	duplicateError atomic.Pointer[error]
+
 	identity    atomic.Pointer[identity]
 	handlers    [methodCount]atomic.Pointer[registration]
 	activeBytes atomic.Int64
@@ -104,6 +109,7 @@ func NewTransport(config Config) (*Transport, error) {
 		metrics:  newMetrics(config.Registerer),
 		tasks:    make(chan func()),
 	}
+	t.incarnation = rand.Uint64() | 1
 	t.link.Gate, t.link.transport = admission.NewGate(linkResource), t
 	registerLinkMetrics(config.Registerer, &t.link)
 	t.HandleAsync(methodProbe, t.link.handleProbe)

@@ -43,6 +43,8 @@ type Server struct {
 	Log           bytes.Buffer // read it only while the node is stopped
 	Drives        []*drivetest.FS
 	SSD           *drivetest.FS // holds the catalogs, unless it is nil
+
+	AdvertisedAddress string // defaults to Address
 }
 
 // Cluster runs complete nodes in simulated time, on an in-memory network and in-memory drives.
@@ -132,7 +134,7 @@ func (c *Cluster) StartServers(servers ...*Server) {
 
 // StartServer returns the error with which s refuses to start.
 func (c *Cluster) StartServer(s *Server) (err error) {
-	config := node.Config{Name: s.Name, Rack: s.Rack, Network: c.NewHost(s.Address),
+	config := node.Config{Name: s.Name, Rack: s.Rack, Network: c.NewHost(s.Address), Address: s.AdvertisedAddress,
 		Join: ListAddresses(c.Servers), Region: "us-east-1", CacheBytes: 1 << 20,
 		ImportTransport: c.ImportSource, TierTransport: &c.Tier, LateUploadWindow: LateUploadWindow, Logger: slog.New(slog.NewTextHandler(io.MultiWriter(c.T.Output(), &s.Log), nil)).With("node", s.Name)}
 	for index, filesystem := range s.Drives {

@@ -1,0 +1,124 @@
+package rpc
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+// Two processes with one node ID, as on a copy of its drives, would cast one vote in two quorums. So both sides
+// of a connection to a node ID state their incarnation, a random number of the process, and a transport exchanges
+// frames with one incarnation of each node. It never returns to an earlier one. Releases before format version 4 state zero.
+//
+// ErrDuplicateNode reaches a process only if another one has run during its lifetime, so a restart is never refused.
+
+// incarnationProbeTimeout covers a dial and a TLS handshake. It delays the first
+// connection of a node that has moved, if its former address drops packets.
+const incarnationProbeTimeout = time.Second
+
+// errStaleHandshake may concern a process that has since been replaced. A running one dials again.
+var errStaleHandshake = errors.New("the handshake began before the node's last restart was noticed")
+
+var errPeerSuperseded = errors.New("another process has connected with the peer's node ID")
+
+// peerProcess is one incarnation of another node.
+type peerProcess struct {
+	incarnation  uint64
+	sequence     uint64 // the value of processTable.sequence after its admission
+	isSuperseded atomic.Bool
+}
+
+// processTable holds the current process of each node. The zero value is ready.
+type processTable struct {
+	sequence   atomic.Uint64 // counts the admissions
+	mutex      sync.Mutex
+	current    map[clustermap.NodeID]*peerProcess
+	superseded map[uint64]bool // by incarnation
+}
+
+// wouldSupersede reports whether admitProcess would replace a known process of node with incarnation.
+func (t *processTable) wouldSupersede(node clustermap.NodeID, incarnation uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	current := t.current[node]
+	return incarnation != 0 && current != nil && current.incarnation != incarnation && !t.superseded[incarnation]
+}
+
+// admitProcess makes incarnation the current one of node. startSequence is t.sequence before the handshake.
+// It returns nil for the incarnation zero.
+func (t *processTable) admitProcess(node clustermap.NodeID, incarnation, startSequence uint64) (*peerProcess, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.current == nil {
+		t.current, t.superseded = map[clustermap.NodeID]*peerProcess{}, map[uint64]bool{}
+	}
+	switch current := t.current[node]; {
+	case incarnation == 0:
+		return nil, nil
+	case t.superseded[incarnation]:
+		return nil, fmt.Errorf("%w: a second process has connected as node %d; run only one of them", ErrDuplicateNode, node)
+	case current == nil:
+	case current.incarnation == incarnation:
+		return current, nil
+	case current.sequence > startSequence:
+		return nil, errStaleHandshake
+	default:
+		t.superseded[current.incarnation] = true
+		current.isSuperseded.Store(true)
+	}
+	t.current[node] = &peerProcess{incarnation: incarnation, sequence: t.sequence.Add(1)}
+	return t.current[node], nil
+}
+
+// admitDialler is admitProcess, except that a process which answers at the node's address takes precedence.
+func (t *Transport) admitDialler(node clustermap.NodeID, incarnation, startSequence uint64) (*peerProcess, error) {
+	if t.processes.wouldSupersede(node, incarnation) {
+		if address, running := t.probeIncarnation(node); running != 0 && running != incarnation {
+			return nil, fmt.Errorf("%w: node %d is running at %s, as seen from %s; run only one of them",
+				ErrDuplicateNode, node, address, t.address)
+		}
+	}
+	return t.processes.admitProcess(node, incarnation, startSequence)
+}
+
+// probeIncarnation returns the address of node, and the incarnation that answers there or zero.
+func (t *Transport) probeIncarnation(node clustermap.NodeID) (address string, incarnation uint64) {
+	address, err := t.identity.Load().resolveAddress(node)
+	if err != nil {
+		return "", 0
+	}
+	probe := &clientConn{stream: newStream(t), transport: t, destination: destination{address: address, node: node}}
+	incarnation, _ = probe.exchangeHellos(0, incarnationProbeTimeout) // zero causes no probe in return
+	_ = probe.closeWithCause(errIdle)
+	return address, incarnation
+}
+
+// recordDuplicate ends all traffic to node IDs for good, and makes the directory's owner notice.
+func (t *Transport) recordDuplicate(refusal error) {
+	if t.duplicateError.CompareAndSwap(nil, &refusal) {
+		t.identity.Load().directory.RequestRefresh()
+	}
+}
+
+// GetDuplicateError returns the ErrDuplicateNode with which a peer has refused this process, or nil. The process must then exit.
+func (t *Transport) GetDuplicateError() error {
+	if refusal := t.duplicateError.Load(); refusal != nil {
+		return *refusal
+	}
+	return nil
+}
+
+// checkProcesses returns the reason to end a connection to a node ID, whose other side is peer. peer may be nil.
+func (t *Transport) checkProcesses(peer *peerProcess) error {
+	if t.duplicateError.Load() != nil {
+		return errClosed // not ErrDuplicateNode, which would make the peer exit
+	}
+	if peer != nil && peer.isSuperseded.Load() {
+		return errPeerSuperseded
+	}
+	return nil
+}
