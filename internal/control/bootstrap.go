@@ -31,7 +31,10 @@ func (e *enrollment) createCluster(ctx context.Context, request controlstate.Req
 	if err := settings.AddKey(key); err != nil {
 		return err
 	}
-	isMember, _ := e.announceServer(ctx, e.config.Join)
+	isMember, announceErrs := e.announceServer(ctx, e.config.Join)
+	for index, err := range announceErrs {
+		isMember[index] = isMember[index] || errors.Is(err, errMemberWithoutLeader)
+	}
 	if index := slices.Index(isMember, true); index >= 0 {
 		return fmt.Errorf("server %s is waiting to join the running cluster of %s; send `poolstore pool add` to a node of that "+
 			"cluster or, for a separate one, restart the servers without its nodes in --join", e.config.Name, e.config.Join[index])
@@ -75,19 +78,20 @@ func (e *enrollment) createCluster(ctx context.Context, request controlstate.Req
 
 // deliverFirstMap gives the first map to a founding server that missed it. No
 // leader can do so yet, because the control group forms only when all its voters run.
+// For any other server, a member returns errMemberWithoutLeader.
 func (e *enrollment) deliverFirstMap(ctx context.Context, address string) error {
 	view := e.agent.view.Load()
-	if !e.agent.hasJoined() || view.stamp.Version != 0 {
+	if !e.agent.hasJoined() {
 		return nil
 	}
 	for _, node := range view.active.value.Nodes {
-		if node.Address == address {
+		if node.Address == address && view.stamp.Version == 0 {
 			_, err := callNode[clusterhealth.NodeReport](ctx, e.config.Transport, address, methodPublish,
 				view.buildPublication(node.ID, controlstate.Stamp{}))
 			return err
 		}
 	}
-	return nil
+	return errMemberWithoutLeader
 }
 
 // buildFirstCommand returns the entry that puts the first map and settings into an empty log.

@@ -1,7 +1,9 @@
 package control_test
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,5 +40,24 @@ func TestPoolAddExplainsServersOfASecondCluster(t *testing.T) {
 		require.Regexp(t, "`cluster init`.*erase", operation.Message)
 		c.CrashServers(added...)
 		c.RequireObjectsReadable()
+	})
+}
+
+func TestClusterInitIsRefusedWhileTheClusterToJoinHasNoLeader(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		survivor := c.GetLeader()
+		c.CrashServers(slices.DeleteFunc(slices.Clone(c.Servers), func(s *nodetest.Server) bool { return s == survivor })...)
+		time.Sleep(10 * time.Second)
+		added := c.AddServers(3)
+		for _, phase := range []string{"with the former leader's address", "after a restart"} {
+			operation, err := added[0].GetAgent().Execute(t.Context(), control.Request{ID: "second", Kind: control.KindClusterInit,
+				Pool: control.PoolRequest{NodeCount: 3}, Key: clustermap.AccessKey{ID: nodetest.AccessKey, Secret: nodetest.SecretKey}})
+			require.NoError(t, err)
+			require.Equal(t, control.OperationRefused, operation.State, phase)
+			require.Contains(t, operation.Message, survivor.Address)
+			c.CrashServers(survivor)
+			c.StartServers(survivor)
+			time.Sleep(time.Second)
+		}
 	})
 }

@@ -21,6 +21,9 @@ import (
 // joinWarningInterval outlasts an election, and the start of the other servers of a new cluster.
 const joinWarningInterval = 10 * time.Second
 
+// errMemberWithoutLeader answers an announcement. It proves that a cluster exists.
+var errMemberWithoutLeader = rpc.NewError("control.member_without_leader", "the node belongs to a cluster, but reaches no control leader")
+
 // enrollment brings waiting servers into a cluster: this one, or those that a command names.
 type enrollment struct {
 	agentPart
@@ -115,7 +118,12 @@ func (e *enrollment) handleAnnounce(ctx context.Context, address string) (bool, 
 	if leader == nil {
 		return false, e.deliverFirstMap(ctx, address)
 	}
-	return callNode[bool](ctx, e.config.Transport, *leader, methodRegisterWaiting, address)
+	ctx, cancel := context.WithTimeout(ctx, announceInterval*3/4) // The caller must get the error before its own timeout.
+	defer cancel()
+	if _, err := callNode[bool](ctx, e.config.Transport, *leader, methodRegisterWaiting, address); err != nil {
+		return false, fmt.Errorf("%w: %w", errMemberWithoutLeader, err)
+	}
+	return true, nil
 }
 
 // handleDescribe describes a waiting server. A claim also reserves it.
