@@ -122,3 +122,30 @@ func TestReusedMachinesAreNotTakenForTheirRetiredNodes(t *testing.T) {
 		c.RequireRefused(control.Request{Kind: control.KindDriveReplace, Name: "node-1:/d1"}, "no spare drive")
 	})
 }
+
+func TestReportDoesNotCallReusedMachinesSafeToPowerOff(t *testing.T) {
+	for _, isPoolRemoved := range []bool{false, true} {
+		t.Run(fmt.Sprint("removed=", isPoolRemoved), func(t *testing.T) {
+			nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+				c.RequireApplied(startDecommission)
+				retireFirstPool(c)
+				if isPoolRemoved {
+					c.RequireApplied(control.Request{Kind: control.KindPoolRemove, Name: "pool-1"})
+				}
+				require.True(t, c.GetStatus().Run.SafeToPowerOff)
+				for _, s := range c.Servers[:3] {
+					s.Drives[0] = drivetest.NewFS()
+				}
+				c.Servers[0].Name, c.Servers[1].Address = "renamed", "moved:9001"
+				c.StartServers(c.Servers[:2]...)
+				c.AddServers(1)
+				c.RequireApplied(control.Request{Kind: control.KindPoolAdd, Pool: control.PoolRequest{NodeCount: 3}})
+				runs, err := c.GetAgent().ListRuns(t.Context(), control.RunQuery{Pool: "pool-1"})
+				require.NoError(t, err)
+				require.False(t, runs[0].SafeToPowerOff)
+				require.Regexp(t, "node-2.*renamed", runs[0].Message)
+				require.NotContains(t, runs[0].Message, "node-7")
+			})
+		})
+	}
+}

@@ -70,6 +70,13 @@ func (r *runSupervisor) describeRun(m *clustermap.Map, run *controlstate.RunReco
 		SafeToPowerOff: run.Kind == clustermap.RunDecommission && run.State == controlstate.RunCompleted && run.IsBalanced() &&
 			!run.IsPoolNameReused(m),
 	}
+	if status.SafeToPowerOff {
+		if reused := run.ListReusedNodes(m); len(reused) > 0 {
+			status.SafeToPowerOff = false
+			status.Message = fmt.Sprintf("%s is empty and retired, but machines of it have joined another pool as %s; keep those running",
+				run.PoolName, phrase.FormatList(reused))
+		}
+	}
 	if status.SafeToPowerOff && r.isPoolRead(m, run.PoolName) {
 		status.SafeToPowerOff = false
 		status.Message = fmt.Sprintf("%s is empty and retired, but a GET is still reading a deleted version from it; "+

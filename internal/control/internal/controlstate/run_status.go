@@ -2,6 +2,7 @@ package controlstate
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -64,6 +65,35 @@ type FlowStatus struct {
 func (r *RunRecord) IsPoolNameReused(m *clustermap.Map) bool {
 	pool := m.GetPoolByName(r.PoolName)
 	return pool != nil && pool.ID != r.Pool
+}
+
+// Machine is what a server keeps when its drives are erased.
+type Machine struct{ Name, Address string }
+
+// ListPoolMachines returns the machines of the nodes of pool that are not evicted.
+func ListPoolMachines(m *clustermap.Map, pool clustermap.PoolID) (machines []Machine) {
+	for _, node := range m.Nodes {
+		if node.Pool == pool && !node.Evicted {
+			machines = append(machines, Machine{node.Name, node.Address})
+		}
+	}
+	return machines
+}
+
+// ListReusedNodes returns the names of the members of other pools that have the name or the address of a node of the run's pool.
+func (r *RunRecord) ListReusedNodes(m *clustermap.Map) (names []string) {
+	machines := r.PoolMachines
+	if m.GetPool(r.Pool) != nil {
+		machines = ListPoolMachines(m, r.Pool)
+	}
+	for _, node := range m.ListMemberNodes() {
+		if node.Pool != r.Pool && slices.ContainsFunc(machines, func(machine Machine) bool {
+			return strings.EqualFold(machine.Name, node.Name) || machine.Address == node.Address
+		}) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
 }
 
 // IsActive reports whether the run has not ended.
