@@ -22,6 +22,7 @@ type MembershipDecision struct {
 func ListMembershipDecisions() []MembershipDecision {
 	return []MembershipDecision{
 		{controlstate.KindAddressChange, updateNodeLocations},
+		{controlstate.KindAddressChange, updateDrivePaths},
 		{controlstate.KindDriveReplace, adoptEmptyDrives},
 		{controlstate.KindVoterChange, MoveControlVotes},
 		{controlstate.KindCatalogVoterChange, moveCatalogVotes},
@@ -39,6 +40,18 @@ func updateNodeLocations(s *clusterhealth.Snapshot, next *clustermap.Map) (names
 		if location := s.Nodes[node.ID].Location; location.Address != "" && location != GetNodeLocation(node) {
 			node.Address, node.Endpoint, node.Rack = location.Address, location.Endpoint, location.Rack
 			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+// updateDrivePaths records where the drives are mounted. Once a drive has gone missing, only the map can tell.
+func updateDrivePaths(s *clusterhealth.Snapshot, next *clustermap.Map) (names []string) {
+	for index := range next.Drives {
+		drive := &next.Drives[index]
+		if path := s.FindDrivePath(drive); path != drive.Path && s.Map.IsMember(drive.Node) {
+			drive.Path = path
+			names = append(names, formatDriveName(next, drive.Node, path))
 		}
 	}
 	return names
