@@ -39,7 +39,7 @@ func (h *Handler) checkNodes(ctx context.Context, query NodeQuery) (NodeCheck, e
 	if len(query.Nodes)+len(query.Racks) == 0 {
 		return NodeCheck{}, errors.New("name at least one node or rack to check")
 	}
-	status, err := h.config.Agent.GetStatus(ctx)
+	status, err := h.config.Agent.GetCurrentStatus(ctx)
 	if err != nil {
 		return NodeCheck{}, err
 	}

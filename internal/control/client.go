@@ -112,7 +112,16 @@ func (a *Agent) PlanPool(ctx context.Context, pool controlstate.PoolRequest) (Po
 
 // GetStatus returns the state of every pool, set, node and drive.
 func (a *Agent) GetStatus(ctx context.Context) (clusterhealth.ClusterStatus, error) {
-	return queryLeader[clusterhealth.ClusterStatus](ctx, a, methodGetStatus, struct{}{})
+	return queryLeader[clusterhealth.ClusterStatus](ctx, a, methodGetStatus, statusQuery{})
+}
+
+type statusQuery struct {
+	NeedsNewPoll bool `json:",omitempty"`
+}
+
+// GetCurrentStatus is GetStatus from a poll of the nodes that begins after the call, also in a large cluster.
+func (a *Agent) GetCurrentStatus(ctx context.Context) (clusterhealth.ClusterStatus, error) {
+	return queryLeader[clusterhealth.ClusterStatus](ctx, a, methodGetStatus, statusQuery{NeedsNewPoll: true})
 }
 
 // ListRuns returns the runs that match query, newest first.

@@ -90,9 +90,9 @@ func (h *healthMonitor) checkSetsWithSwappedDrives() {
 // measureHealth returns a snapshot in which every set has answered anew. It allows time for
 // an election, and for the new leader's check of the drives that are up.
 func (h *healthMonitor) measureHealth(ctx context.Context) *clusterhealth.Snapshot {
-	sets := h.getState().Map.ListLiveSets()
+	sets, startTime := h.getState().Map.ListLiveSets(), time.Now()
 	for deadline := time.Now().Add(setApplyTimeout); ; {
-		pollNumber := h.pollNodes(ctx)
+		pollNumber := h.pollNodesWithin(ctx, min(time.Since(startTime), getStatusPollAge(h.getState().Map)))
 		h.checkSets(ctx, sets, clusterhealth.SetCallTimeout)
 		snapshot := h.takeSnapshot(pollNumber)
 		sets = nil

@@ -58,17 +58,25 @@ func (h *healthMonitor) getPollNumber() uint64 {
 func (h *healthMonitor) requestNodePoll(maxAge time.Duration) uint64 {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if len(h.nodes) <= largeClusterNodeCount || time.Since(h.nodePollTime) > maxAge {
+	if len(h.nodes) <= largeClusterNodeCount || time.Since(h.nodePollTime) >= maxAge {
 		h.nodePollNumber, h.nodePollTime = h.nodePollNumber+1, time.Now()
 		h.nodeWakeup.notifyAll()
 	}
 	return h.nodePollNumber
 }
 
-// pollNodes polls every node, waits briefly for the answers, and returns the poll's number.
+// pollNodes is pollNodesWithin for callers that tolerate a recent poll.
 func (h *healthMonitor) pollNodes(ctx context.Context) uint64 {
-	nodes := h.getState().Map.ListMemberNodes()
-	pollNumber := h.requestNodePoll(time.Duration(len(nodes)) * statusPollSpacing)
+	return h.pollNodesWithin(ctx, getStatusPollAge(h.getState().Map))
+}
+
+func getStatusPollAge(m *clustermap.Map) time.Duration {
+	return time.Duration(len(m.ListMemberNodes())) * statusPollSpacing
+}
+
+// pollNodesWithin polls every node as requestNodePoll does, waits briefly for the answers, and returns the poll's number.
+func (h *healthMonitor) pollNodesWithin(ctx context.Context, maxAge time.Duration) uint64 {
+	nodes, pollNumber := h.getState().Map.ListMemberNodes(), h.requestNodePoll(maxAge)
 	waitForAll := func(timeout time.Duration, isAwaited func(clusterhealth.Contact) bool) {
 		h.observed.waitUntil(ctx, timeout, func() bool {
 			return !slices.ContainsFunc(nodes, func(node clustermap.Node) bool {

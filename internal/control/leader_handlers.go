@@ -49,8 +49,12 @@ func (c *coordinator) executeCommand(
 
 // handleGetStatus polls the nodes, whose replies include the state of their replicas. It asks
 // only the sets that have a problem or have changed, so a healthy set costs it no message.
-func (c *coordinator) handleGetStatus(ctx context.Context, _ struct{}) (clusterhealth.ClusterStatus, error) {
-	pollNumber := c.monitor.pollNodes(ctx)
+func (c *coordinator) handleGetStatus(ctx context.Context, query statusQuery) (clusterhealth.ClusterStatus, error) {
+	maxAge := getStatusPollAge(c.getState().Map)
+	if query.NeedsNewPoll {
+		maxAge = 0
+	}
+	pollNumber := c.monitor.pollNodesWithin(ctx, maxAge)
 	c.monitor.checkSets(ctx, c.monitor.takeSnapshot(pollNumber).ListUnsettledSets(), statusTimeout)
 	status := c.describeCluster(pollNumber)
 	ctx, cancel := context.WithTimeout(ctx, waitingListTimeout)
