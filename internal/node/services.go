@@ -49,7 +49,9 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	s.Replicas = replica.NewHost(replica.HostConfig{
 		Transport: transport, Logger: logger, Registerer: registry, IsDriveLost: n.isReplicaDriveLost,
 	})
-	s.Catalog = catalogclient.NewClient(catalogclient.ClientConfig{Transport: transport, View: view, Logger: logger, Registerer: registry})
+	s.Catalog = catalogclient.NewClient(catalogclient.ClientConfig{
+		Transport: transport, View: view, Faults: &n.faults, Logger: logger, Registerer: registry,
+	})
 	s.ExtentServer = drivestore.NewServer(drivestore.ServerConfig{
 		Transport: transport, OnDriveFailure: n.failSetDrive, DriveCount: len(config.Drives), Faults: &n.faults,
 		Logger: logger, Registerer: registry,

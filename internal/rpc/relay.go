@@ -51,7 +51,12 @@ type fanIn struct {
 
 // HandleRelayable is HandleAsync for a method that may be called with CallThroughRelay. Its handler gets the relay as from.
 func (t *Transport) HandleRelayable(method Method, handler AsyncHandler) {
-	t.handlers[method].Store(&registration{async: handler, isRelayable: true})
+	t.handlers[method].Store(&registration{async: handler, isRelayable: true, allowsRelay: true})
+}
+
+// HandleWithFallbackRelay is Handle for a method that is relayed only when a link has failed. Its handler then gets the relay as from.
+func (t *Transport) HandleWithFallbackRelay(method Method, handler Handler) {
+	t.handlers[method].Store(&registration{blocking: handler, allowsRelay: true})
 }
 
 // AlwaysAskForRelays lets tests use relays under any load.
@@ -97,7 +102,7 @@ func (t *Transport) handleRelay(from clustermap.NodeID, request []byte, respond 
 	}
 	node, method := clustermap.NodeID(binary.LittleEndian.Uint32(request)), Method(binary.LittleEndian.Uint16(request[4:]))
 	t.fanIn.relayedCount.Add(1)
-	if method != methodProbe && (!t.getHandler(method).isRelayable || from != t.GetNodeID() && t.link.isSlowerThanPeers()) {
+	if method != methodProbe && (!t.getHandler(method).allowsRelay || from != t.GetNodeID() && t.link.isSlowerThanPeers()) {
 		respond(nil, errNotRelayed)
 		return
 	}

@@ -91,7 +91,8 @@ type registration struct {
 	blocking    Handler
 	async       AsyncHandler
 	message     MessageHandler
-	isRelayable bool
+	isRelayable bool // the node asks for relays if it gets many such requests
+	allowsRelay bool
 }
 
 // NewTransport starts listening. Handlers may be registered at any time; until

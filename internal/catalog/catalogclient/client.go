@@ -17,6 +17,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog/listing"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/replica"
 	"github.com/poolstore/poolstore/internal/rpc"
@@ -38,6 +39,7 @@ const (
 type ClientConfig struct {
 	Transport  *rpc.Transport
 	View       clustermap.View
+	Faults     *fault.Registry       // may be nil
 	Logger     *slog.Logger          // may be nil
 	Registerer prometheus.Registerer // may be nil
 }
@@ -81,6 +83,9 @@ type router struct {
 	routes    sync.Map // of *route by clustermap.SetID
 	leaders   clustermap.LeaderCache
 
+	failedLinks sync.Map // of *failedLink by clustermap.NodeID
+	faults      *fault.Registry
+
 	keyHedge, listHedge hedgeEstimator // for the sealed reads of one key, and of a page
 	majorityHedge       hedgeEstimator
 
@@ -100,6 +105,7 @@ func NewClient(config ClientConfig) *Client {
 		transport: config.Transport,
 		view:      config.View,
 		logger:    config.Logger,
+		faults:    config.Faults,
 		retries: catalog.NewCounter(config.Registerer, "retries_total",
 			"Catalog requests sent again after a transient failure."),
 		resolvedRequests: catalog.NewCounter(config.Registerer, "resolved_requests_total",

@@ -102,14 +102,6 @@ func (c *router) getRoute(set clustermap.SetID) *route {
 	return existing.(*route)
 }
 
-// send starts a call. results must have room for its result.
-func (r *route) send(
-	results chan<- callResult, node clustermap.NodeID, class rpc.Class, method rpc.Method, parts ...[]byte,
-) {
-	r.client.transport.CallAsync(node, class, method,
-		func(reply []byte, err error) { results <- callResult{node, reply, err} }, parts...)
-}
-
 // callLeader makes one call to the probable leader. If that node does not lead or
 // does not answer, it looks for the leader before it returns the error.
 func (r *route) callLeader(ctx context.Context, call leaderCall, parts ...[]byte) ([]byte, error) {

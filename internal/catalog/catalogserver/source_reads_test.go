@@ -185,7 +185,10 @@ func TestDeposedLeaderDoesNotMissAVersionThatMovesAfterItsBarrier(t *testing.T) 
 				if fence := f.moveKey("key"); isReleased {
 					f.releaseSlots(fence)
 				}
-				require.ErrorIs(t, <-result, catalog.ErrUnavailable)
+				// Through a relay, a retry can get the version from the new leader.
+				if err := <-result; err != nil || format == clustermap.BaseFormatVersion {
+					require.ErrorIs(t, err, catalog.ErrUnavailable)
+				}
 			})
 		}
 	}
