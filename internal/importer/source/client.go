@@ -283,9 +283,9 @@ func (c *Client) sendTo(ctx context.Context, e *endpoint, r *request) (*http.Res
 		outgoing.Header.Set(clustermap.ImportIDHeader, id)
 	}
 	response, err := c.httpClient.Transport.RoundTrip(outgoing.WithContext(ctx))
-	if err == nil {
+	if err == nil && response.StatusCode < http.StatusInternalServerError {
 		e.setAnswerTime(time.Now())
-	} else if ctx.Err() == nil {
+	} else if err != nil && ctx.Err() == nil {
 		e.setAnswerTime(time.Time{})
 	}
 	return response, err

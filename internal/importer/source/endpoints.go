@@ -67,7 +67,7 @@ func (c *Client) listAnsweringEndpoints() (answering []*endpoint, isProbing bool
 	return answering, isProbing
 }
 
-// probeEndpoint sends HeadBucket. A response of any status counts as an answer.
+// probeEndpoint sends HeadBucket. Any status below 500 counts as an answer.
 func (c *Client) probeEndpoint(e *endpoint) {
 	ctx, cancel := context.WithTimeout(c.probeContext, responseTimeout)
 	defer cancel()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/url"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -61,4 +62,21 @@ func TestRequestsAvoidAURLUntilItAnswers(t *testing.T) {
 			require.EqualValues(t, 1, transport.getCount.Load())
 		})
 	}
+}
+
+func TestCommandPrefersASlowURLToAProxyWithoutABackend(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := newTestClient(t, func(writer http.ResponseWriter, request *http.Request) {
+			if request.Host == "faulty.invalid" {
+				writer.WriteHeader(http.StatusBadGateway)
+			} else if wait.Sleep(request.Context(), time.Second) == nil {
+				writeNoSuchVersion(writer, request)
+			}
+		})
+		defer client.Close()
+		client.config.MaxAttempts = 3
+		client.endpoints = append(client.endpoints, &endpoint{address: &url.URL{Scheme: "http", Host: "faulty.invalid"}})
+		_, err := client.FindVersion(t.Context(), "k", "1")
+		require.NoError(t, err)
+	})
 }
