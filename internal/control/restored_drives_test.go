@@ -118,6 +118,12 @@ func TestOriginalDrivesRegainTheStagedBodiesAfterTheSetHasRunFromOlderCopies(t *
 			c.RequireObjectsReadable()
 			require.NoError(t, c.GetGateway().GetServices().Repair.ReleaseKeptExtents(t.Context(), 1))
 			waitForJournalRelease(c)
+			leader := c.ListCatalogVoters()[0]
+			c.CrashServers(leader)
+			time.Sleep(10 * time.Second)
+			c.StartServers(leader)
+			time.Sleep(time.Minute)
+			require.NotContains(t, fmt.Sprint(c.GetStatus().ProblemDetails), fault.ExtentsKept)
 			c.CrashServers(c.Servers...)
 			c.StartServers(c.Servers...)
 			c.WaitUntilHealthy()

@@ -37,7 +37,8 @@ func (s *Set) checkDrivesNotRestored(ctx context.Context) error {
 // keepStagedBodies keeps the journals' pieces of the open extents if more than m drives are older copies. Repair
 // would write those bodies to the copies and release the pieces, which the original drives need when they return.
 func (s *Set) keepStagedBodies(ctx context.Context) error {
-	if !s.isFirstTermAfterColdStart() || !s.group.HasRestoredDrives() || s.store.GetFormatVersion() < clustermap.FormatVersion4 {
+	if !s.isFirstTermAfterColdStart() || !s.group.HasRestoredDrives() || s.store.GetFormatVersion() < clustermap.FormatVersion4 ||
+		s.store.HasReleasedExtentsAfter(s.group.GetColdStartIndex()) {
 		return nil
 	}
 	s.logger.Warn("keeping the staged bodies, because most voters' drives were restored from a copy")
