@@ -118,12 +118,13 @@ func TestOriginalDrivesRegainTheStagedBodiesAfterTheSetHasRunFromOlderCopies(t *
 			c.RequireObjectsReadable()
 			require.NoError(t, c.GetGateway().GetServices().Repair.ReleaseKeptExtents(t.Context(), 1))
 			waitForJournalRelease(c)
+			c.PutObjects(5, 50_000)
 			leader := c.ListCatalogVoters()[0]
 			c.CrashServers(leader)
 			time.Sleep(10 * time.Second)
 			c.StartServers(leader)
 			time.Sleep(time.Minute)
-			require.NotContains(t, fmt.Sprint(c.GetStatus().ProblemDetails), fault.ExtentsKept)
+			require.NotContains(t, fmt.Sprint(c.GetStatus().ProblemDetails), "release-extents")
 			c.CrashServers(c.Servers...)
 			c.StartServers(c.Servers...)
 			c.WaitUntilHealthy()
@@ -144,6 +145,6 @@ func TestColdStartWithOneRestoredDriveKeepsNoExtents(t *testing.T) {
 			c.StartServers(c.Servers...)
 		}
 		time.Sleep(time.Minute)
-		require.NotContains(t, fmt.Sprint(c.GetStatus().ProblemDetails), fault.ExtentsKept)
+		require.NotContains(t, fmt.Sprint(c.GetStatus().ProblemDetails), "release-extents")
 	})
 }
