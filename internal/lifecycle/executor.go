@@ -31,6 +31,7 @@ type executor struct {
 type job struct {
 	name, key, tier string
 	bodyBytes       int64
+	uploads         *uploadLimiter // nil unless the job uploads its body
 	run             func(context.Context) error
 }
 
@@ -41,14 +42,21 @@ func (s *Service) newExecutor(ctx context.Context) *executor {
 	}
 }
 
+func computeWeight(bodyBytes int64) int64 { return min(1+bodyBytes>>20, maxActionWeight) }
+
 // startJob blocks until the job can start, and reports whether it has.
 func (e *executor) startJob(j job) bool {
-	weight := min(1+j.bodyBytes>>20, maxActionWeight)
-	if e.isTierDown(j.tier) || e.weights.Acquire(e.ctx, weight) != nil {
+	weight := computeWeight(j.bodyBytes)
+	if e.isTierDown(j.tier) || j.uploads.acquireWeight(e.ctx, weight) != nil {
+		return false
+	}
+	if e.weights.Acquire(e.ctx, weight) != nil {
+		j.uploads.releaseWeight(weight)
 		return false
 	}
 	e.group.Go(func() error {
 		defer e.weights.Release(weight)
+		defer j.uploads.releaseWeight(weight)
 		err, result := e.runJob(j), "done"
 		if isObsolete(err) {
 			err, result = nil, "obsolete"

@@ -163,8 +163,9 @@ func (h *historyScan) applyRules(version *versionState) {
 		}})
 	} else if !version.isBodyElsewhere {
 		intent := catalog.Task{Target: target, Version: version.sequence, Remote: record.Remote{Tier: due.tier}}
-		h.startJob(job{name: "transition", key: target.Key, tier: due.tier, bodyBytes: version.size, run: func(ctx context.Context) error {
-			return h.transitionVersion(ctx, decided, &catalog.Transition{Intent: intent, Selector: selector, Conditions: conditions})
+		uploads := h.getUploadLimiter(h.set.ID(), due.tier)
+		h.startJob(job{name: "transition", key: target.Key, tier: due.tier, bodyBytes: version.size, uploads: uploads, run: func(ctx context.Context) error {
+			return h.transitionVersion(ctx, decided, uploads, &catalog.Transition{Intent: intent, Selector: selector, Conditions: conditions})
 		}})
 	}
 }

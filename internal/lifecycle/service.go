@@ -47,6 +47,7 @@ type Service struct {
 	actions        *prometheus.CounterVec
 	scans          prometheus.Counter
 	scannedRecords prometheus.Counter
+	uploadLimiters sync.Map // of *uploadLimiter, by uploadLimiterKey
 }
 
 // New returns a Service.

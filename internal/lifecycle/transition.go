@@ -27,7 +27,7 @@ func (s *Service) abandonUpload(ctx context.Context, intent *catalog.Task) error
 
 // transitionVersion logs an intent, uploads and verifies the body, and commits the remote pointer.
 // Only that commit gives up the local body, after the tier has confirmed its copy.
-func (s *Service) transitionVersion(ctx context.Context, d decision, transition *catalog.Transition) error {
+func (s *Service) transitionVersion(ctx context.Context, d decision, uploads *uploadLimiter, transition *catalog.Transition) error {
 	intent, service := &transition.Intent, s.config.Objects
 	client, err := s.config.Tiers.GetClient(intent.Remote.Tier)
 	if err != nil {
@@ -37,7 +37,7 @@ func (s *Service) transitionVersion(ctx context.Context, d decision, transition 
 	if err != nil {
 		return err
 	}
-	timeout := uploadBaseTimeout + time.Duration(version.Size/minUploadBytesPerSecond)*time.Second
+	startTime, timeout := time.Now(), uploads.getTimeout(version.Size)
 	uploadCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	intent.Remote.Object = client.NewObjectName(s.config.View.GetMap().ClusterID, version.Size)
@@ -53,6 +53,7 @@ func (s *Service) transitionVersion(ctx context.Context, d decision, transition 
 			return service.OpenBody(uploadCtx, version, offset, length)
 		},
 	})
+	uploads.recordUpload(version.Size, startTime, timeout, err)
 	if err != nil {
 		return errors.Join(err, s.abandonUpload(ctx, intent))
 	}

@@ -39,6 +39,10 @@ const (
 	uploadBaseTimeout       = 20 * time.Second
 	minUploadBytesPerSecond = 64 << 10
 	intentGracePeriod       = 10 * time.Second
+	// maxUploadTimeoutFactor lowers that rate to 4 KiB/s for a set whose uploads are too slow even one at a time.
+	maxUploadTimeoutFactor = 16
+	// uploadIncreaseInterval lets a slow upload show an overload before fast, small ones add much to it.
+	uploadIncreaseInterval = 10 * time.Second
 )
 
 // Queued tasks.

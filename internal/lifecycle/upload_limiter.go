@@ -1,0 +1,111 @@
+package lifecycle
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+// uploadLimiter adapts the transitions of one set to the bandwidth of one tier. An upload's timeout is fixed by its
+// intent, so too many uploads on one link would all be cancelled. The limiter lowers their concurrency and,
+// if a single one is still too slow, raises the timeout of the next.
+type uploadLimiter struct {
+	mutex         sync.Mutex
+	released      chan struct{} // closed and replaced when activeWeight falls
+	activeWeight  int64
+	maxWeight     int64
+	timeoutFactor time.Duration
+	changeTime    time.Time // of maxWeight or timeoutFactor
+	decreaseTime  time.Time // of the last decreaseLoad
+}
+
+type uploadLimiterKey struct {
+	set  clustermap.SetID
+	tier string
+}
+
+// getUploadLimiter returns the same limiter for every scan of a set.
+func (s *Service) getUploadLimiter(set clustermap.SetID, tierName string) *uploadLimiter {
+	limiter, _ := s.uploadLimiters.LoadOrStore(uploadLimiterKey{set, tierName}, newUploadLimiter())
+	return limiter.(*uploadLimiter)
+}
+
+func newUploadLimiter() *uploadLimiter {
+	return &uploadLimiter{released: make(chan struct{}), maxWeight: maxTotalWeight, timeoutFactor: 1}
+}
+
+// acquireWeight waits until weight fits below maxWeight, or no upload is active. A nil limiter admits everything.
+func (l *uploadLimiter) acquireWeight(ctx context.Context, weight int64) error {
+	if l == nil {
+		return nil
+	}
+	for {
+		l.mutex.Lock()
+		if l.activeWeight == 0 || l.activeWeight+weight <= l.maxWeight {
+			l.activeWeight += weight
+			l.mutex.Unlock()
+			return nil
+		}
+		released := l.released
+		l.mutex.Unlock()
+		select {
+		case <-released:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (l *uploadLimiter) releaseWeight(weight int64) {
+	if l == nil {
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.activeWeight -= weight
+	close(l.released)
+	l.released = make(chan struct{})
+}
+
+// getTimeout returns the timeout for the upload and the read-back of size bytes.
+func (l *uploadLimiter) getTimeout(size int64) time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return uploadBaseTimeout + l.timeoutFactor*time.Duration(size/minUploadBytesPerSecond)*time.Second
+}
+
+// recordUpload adapts the limits to an upload of size bytes that has just ended with err.
+func (l *uploadLimiter) recordUpload(size int64, startTime time.Time, timeout time.Duration, err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if startTime.Before(l.decreaseTime) { // it has measured the previous limits
+		return
+	}
+	switch duration := time.Since(startTime); {
+	case duration > timeout/2:
+		l.decreaseLoad(computeWeight(size), duration >= timeout)
+	case err == nil && duration < timeout/4 && time.Since(l.changeTime) >= uploadIncreaseInterval:
+		l.changeTime = time.Now()
+		// A body whose timeout is mostly uploadBaseTimeout is too small to measure the bandwidth.
+		if l.timeoutFactor > 1 && timeout >= 2*uploadBaseTimeout {
+			l.timeoutFactor /= 2
+		} else {
+			l.maxWeight = min(l.maxWeight+max(l.maxWeight/4, computeWeight(size)), maxTotalWeight)
+		}
+	}
+}
+
+// decreaseLoad follows a slow upload of the given weight. The caller holds mutex.
+func (l *uploadLimiter) decreaseLoad(weight int64, hasTimedOut bool) {
+	if l.activeWeight <= weight {
+		l.timeoutFactor = min(2*l.timeoutFactor, maxUploadTimeoutFactor)
+	}
+	divisor := int64(2)
+	if hasTimedOut {
+		divisor = 4
+	}
+	l.maxWeight = max(min(l.maxWeight, l.activeWeight)/divisor, 1)
+	l.decreaseTime, l.changeTime = time.Now(), time.Now()
+}
