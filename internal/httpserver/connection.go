@@ -32,6 +32,8 @@ type connection struct {
 	request   activeRequest
 
 	isReading atomic.Bool
+	// readIdleTimeout is the time.Duration of SetReadIdleTimeout.
+	readIdleTimeout atomic.Int64
 	// headBytes counts the received bytes of the next request's head. It is noHead until the current request has ended.
 	headBytes atomic.Int64
 	// isCharged is set before the budget is charged, so that a connection without a charge takes no lock.
@@ -90,6 +92,11 @@ func (c *connection) resetHead(headBytes int64) {
 	}
 }
 
+// SetReadIdleTimeout implements socket.SetReadIdleTimeout.
+func (c *connection) SetReadIdleTimeout(timeout time.Duration) {
+	c.readIdleTimeout.Store(int64(timeout))
+}
+
 // Read charges the bytes of a head only when it needs more of them. It can
 // run beside markActive, because net/http watches for a disconnect by reading.
 func (c *connection) Read(buffer []byte) (int, error) {
@@ -103,6 +110,9 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	c.isReading.Store(true)
 	count, err := c.Conn.Read(buffer)
 	c.isReading.Store(false)
+	if timeout := c.readIdleTimeout.Load(); timeout != 0 && count > 0 {
+		_ = c.SetReadDeadline(time.Now().Add(time.Duration(timeout))) // the next read reports a closed socket
+	}
 	if headBytes != noHead {
 		c.headBytes.CompareAndSwap(headBytes, headBytes+int64(count))
 	}

@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"os"
 	"time"
+
+	"github.com/poolstore/poolstore/internal/socket"
 )
 
 // Connection deadlines use the real clock. A ResponseWriter without deadlines, as in tests, needs none.
@@ -57,6 +59,9 @@ func (c *connectionReader) Read(buffer []byte) (int, error) {
 	}
 	if !c.isDeadlineFixed {
 		c.request.extendReadDeadline()
+		// One Read of a chunked body lasts until buffer is full or the chunk ends.
+		socket.SetReadIdleTimeout(c.request.Context(), transferIdleTimeout)
+		defer socket.SetReadIdleTimeout(c.request.Context(), 0)
 	}
 	count, err := c.ReadCloser.Read(buffer)
 	c.request.receivedBytes += int64(count)

@@ -3,6 +3,7 @@ package socket
 import (
 	"context"
 	"errors"
+	"time"
 )
 
 // ErrClientDisconnected means that the client has closed the connection on which it sent a request.
@@ -33,4 +34,12 @@ func CheckClient(ctx context.Context) error {
 		return ErrClientDisconnected
 	}
 	return ctx.Err()
+}
+
+// SetReadIdleTimeout makes each arrival of bytes on the connection of ctx set its read deadline to timeout from then.
+// A timeout of zero ends that, and leaves the deadline as it is. A ClientConn supports it with a method of this name.
+func SetReadIdleTimeout(ctx context.Context, timeout time.Duration) {
+	if conn, isSupported := ctx.Value(clientConnKey{}).(interface{ SetReadIdleTimeout(time.Duration) }); isSupported {
+		conn.SetReadIdleTimeout(timeout)
+	}
 }
