@@ -27,8 +27,21 @@ func HasQueryHeaders(query url.Values) bool {
 
 // MergeQueryHeaders returns a copy of header with the headers that a URL carries as query parameters.
 // Every form of signature covers them. A parameter that differs from its header becomes a further value,
-// except for Content-Type, which many HTTP clients set by themselves.
+// except for Content-Type, which many HTTP clients set by themselves. Metadata values are trimmed, as in a header.
 func MergeQueryHeaders(header http.Header, query url.Values) http.Header {
+	trimmed := make(url.Values, len(query))
+	for name, values := range query {
+		for _, value := range values {
+			if strings.HasPrefix(http.CanonicalHeaderKey(name), "X-Amz-Meta-") { // a copy source's key may end with a space
+				value = strings.Trim(value, " \t")
+			}
+			trimmed.Add(name, value)
+		}
+	}
+	return mergeUntrimmedHeaders(header, trimmed)
+}
+
+func mergeUntrimmedHeaders(header http.Header, query url.Values) http.Header {
 	merged := header.Clone()
 	for _, parameter := range slices.Sorted(maps.Keys(query)) {
 		name := http.CanonicalHeaderKey(parameter)

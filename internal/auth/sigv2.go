@@ -108,10 +108,20 @@ func (v *Verifier) verifySignatureV2(keyID, signature string, stringsToSign ...s
 	return Identity{}, ErrSignatureMismatch
 }
 
-// formatStringsToSignV2 returns the string to sign. For the path "/bucket" it also
-// returns the one for "/bucket/", which botocore signs in its place.
+// formatStringsToSignV2 returns the equivalent strings to sign. botocore trims a metadata
+// value that it signs, but not the copy in the query. Other clients trim neither.
 func formatStringsToSignV2(request *http.Request, query url.Values, hostBucket, date string) []string {
-	header := MergeQueryHeaders(request.Header, query)
+	candidates := formatPathVariantsV2(request, MergeQueryHeaders(request.Header, query), query, hostBucket, date)
+	if HasQueryHeaders(query) {
+		header := mergeUntrimmedHeaders(request.Header, query)
+		candidates = append(candidates, formatPathVariantsV2(request, header, query, hostBucket, date)...)
+	}
+	return candidates
+}
+
+// formatPathVariantsV2 returns the string to sign. For the path "/bucket" it also
+// returns the one for "/bucket/", which botocore signs in its place.
+func formatPathVariantsV2(request *http.Request, header http.Header, query url.Values, hostBucket, date string) []string {
 	// A version stores all values of Content-Type, and a browser uses the last.
 	prefix := appendLines(nil, request.Method, getHeader(header, "Content-Md5"), strings.Join(header["Content-Type"], ","), date)
 	for _, name := range listAmzHeaders(header) {

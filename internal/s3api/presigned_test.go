@@ -128,3 +128,23 @@ func TestSigV2SignsEveryContentType(t *testing.T) {
 		require.Equal(t, "SignatureDoesNotMatch", send("?Content-Type=image/png&content-type=text/html"))
 	})
 }
+
+func TestSigV2URLMaySignATrimmedHeaderParameter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateway, _ := newStorageGateway(t, Config{})
+		sendPut := func(signedValue, parameter string, headerValues ...string) string {
+			signature := presignV2("writer", "PUT", "x-amz-meta-a:"+signedValue+"\n/videos/key")
+			request := newTestRequest(http.MethodPut, "/videos/key?x-amz-meta-a="+url.QueryEscape(parameter)+"&"+signature, "")
+			for _, value := range headerValues {
+				request.Header.Add("X-Amz-Meta-A", value)
+			}
+			return getErrorCode(t, gateway.sendRequest(request))
+		}
+		require.Equal(t, "SignatureDoesNotMatch", sendPut("b c", "b  c"))
+		require.Empty(t, sendPut(" b ", " b "))
+		require.Empty(t, sendPut("b", " b ", "b"))
+		require.Empty(t, sendPut("b", " b "))
+		header := map[string][]string(gateway.requireSuccess(t, http.MethodHead, "/videos/key", "").Header())
+		require.Equal(t, []string{"b"}, header["x-amz-meta-a"], "unsigned spaces must not be stored")
+	})
+}
