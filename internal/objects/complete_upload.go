@@ -29,6 +29,9 @@ func (s *Service) CompleteUpload(ctx context.Context, request *catalog.CompleteR
 			return result, err
 		}
 		if attempt == maxPullAttempts {
+			if IsFull(pullErr) {
+				return result, fmt.Errorf("copy the parts to the set that owns the key: %w", pullErr)
+			}
 			return result, fmt.Errorf("%w: %w", catalog.ErrUnavailable, errors.Join(err, pullErr))
 		}
 		// A pull also fails if the walk moves the part meanwhile, so the next commit decides.

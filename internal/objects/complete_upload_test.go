@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -14,6 +16,8 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/checksum"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -176,5 +180,31 @@ func TestCompleteIsRepeatedAfterManyUnmovedVersionsWereDeleted(t *testing.T) {
 			require.Equal(t, expected.Sequence, actual.Sequence)
 			c.HandOff(catalogtest.GetAllSlots(), 1)
 		}
+	})
+}
+
+func TestCompletionReportsThatTheOwnerHasNoSpaceForItsParts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, body := newTestCluster(t), generateBody(1, catalog.MinPartBytes)
+		request := c.uploadParts("key", body)
+		c.HandOff(catalogtest.GetAllSlots(), 2)
+		for _, node := range c.Nodes {
+			node.FS.SetFaultHook(func(operation drivetest.Operation, name string) error {
+				if operation == drivetest.OperationWrite && !strings.HasPrefix(name, "catalog") {
+					return syscall.ENOSPC
+				}
+				return nil
+			})
+		}
+		_, err := c.CompleteUpload(t.Context(), &request)
+		require.ErrorIs(t, err, extent.ErrNoSpace)
+		require.NotErrorIs(t, err, catalog.ErrUnavailable)
+		require.NotErrorIs(t, err, extent.ErrUnavailable)
+		for _, node := range c.Nodes {
+			node.FS.SetFaultHook(nil)
+		}
+		time.Sleep(time.Minute)
+		_, err = c.CompleteUpload(t.Context(), &request)
+		require.NoError(t, err)
 	})
 }
