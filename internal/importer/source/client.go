@@ -337,7 +337,8 @@ func (r *retrier) waitForRetry(ctx context.Context, cause error) error {
 	if err := r.backoff.Sleep(ctx); err != nil {
 		return err
 	}
-	isThrottled := strings.HasPrefix(answer.Code, "SlowDown") || answer.status == http.StatusTooManyRequests
+	// SlowDownRead is MinIO's code for an object without a read quorum.
+	isThrottled := strings.HasPrefix(answer.Code, "SlowDown") && answer.Code != "SlowDownRead" || answer.status == http.StatusTooManyRequests
 	if r.isForVersion && !isThrottled && time.Since(r.startTime) > versionFailureTimeout {
 		_, err := r.client.sendListing(ctx, newListingRequest(listingQuery{maxVersions: 1}))
 		r.isSourceUp = err == nil

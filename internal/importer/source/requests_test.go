@@ -128,3 +128,20 @@ func TestImportingBucketAmongTheSourceURLsAnswersNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestVersionWithoutAReadQuorumFails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		recoveryTime := time.Now().Add(2 * versionFailureTimeout)
+		client := newTestClient(t, func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Query().Has("versions") {
+				_, _ = fmt.Fprint(writer, formatPage("", "k 1*"))
+			} else if time.Now().Before(recoveryTime) {
+				if writer.WriteHeader(http.StatusServiceUnavailable); request.Method == http.MethodGet {
+					_, _ = fmt.Fprint(writer, "<Error><Code>SlowDownRead</Code></Error>")
+				}
+			}
+		})
+		_, err := client.HasMissingMetadata(t.Context(), "k", "1")
+		require.ErrorIs(t, err, ErrUnreadable)
+	})
+}
