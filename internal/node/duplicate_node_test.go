@@ -171,6 +171,7 @@ func TestKnownIssueCloneVotesBesideItsOriginalThroughAVoterThatMissedIt(t *testi
 		time.Sleep(1600 * time.Millisecond) // The clone has polled three voters, but the map does not have its address yet.
 		c.Heal()
 		c.Partition(nodetest.ListAddresses(voters[2:]), append(nodetest.ListAddresses(voters[:2]), clone.Address))
+		c.Partition([]string{original.Address}, []string{informed[2].Address}) // which would refuse the original
 		time.Sleep(time.Minute)
 		var violation error
 		if uninformed.SendS3Request(http.MethodPut, "/archive/first", nil).Code == http.StatusOK &&
