@@ -127,3 +127,20 @@ func TestRestoredPoolThatHasLoggedMoreThanItLostStopsWhenTheControlGroupReturns(
 		})
 	}
 }
+
+func TestDivergedPoolNeverServesAfterARestart(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		path, _ := startRestoredPool(t, c)
+		laterPath := listPathsOwnedBy(c, 2, 1)[0]
+		for range 200 {
+			require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, laterPath, nil).Code)
+		}
+		c.StartServers(c.Servers[:5]...)
+		time.Sleep(30 * time.Second)
+		for range 3 {
+			c.CrashServers(c.Servers[5:]...)
+			c.StartServers(c.Servers[5:]...)
+			require.Equal(t, http.StatusServiceUnavailable, c.GetGateway().SendS3Request(http.MethodGet, path, nil).Code)
+		}
+	})
+}

@@ -90,10 +90,30 @@ func (s *supervisor) verifyColdStart() {
 }
 
 func (s *supervisor) stopIfRolledBack(summary coldStart) {
-	if g := s.group; summary.isRolledBack() {
-		g.host.missingCommits.Store(g.config.ID, s.witnessed)
-		g.Fail(fmt.Errorf("every voter was rolled back: %s", summary.describeRollback()))
+	if summary.isRolledBack() {
+		s.group.Fail(s.group.recordRollback(s.witnessed, summary))
 	}
+}
+
+// recordRollback makes the replica's next cold start wait for missing, and returns the error that stops it.
+func (g *Group) recordRollback(missing clustermap.CommitMark, summary coldStart) error {
+	g.host.missingCommits.Store(g.config.ID, missing)
+	return fmt.Errorf("every voter was rolled back: %s", summary.describeRollback())
+}
+
+// checkColdStartMark fails if the applied entries contradict the mark that the witness gave to this replica's cold start.
+// A leader serves only after it has applied an entry of its own term, and so never before this comparison.
+func (a *applier) checkColdStartMark() error {
+	g := a.group
+	mark := g.coldStartMark.Load()
+	if mark == nil || a.applied.Index < mark.Index {
+		return nil
+	}
+	if g.coldStartMark.Store(nil); a.membership.Generation != mark.Generation || !g.config.ContradictsMark(*mark) {
+		return nil
+	}
+	missing := clustermap.CommitMark{Generation: mark.Generation, Index: divergedIndex}
+	return g.recordRollback(missing, coldStart{generation: mark.Generation, commit: missing})
 }
 
 // compareWithWitness needs a report that is newer than s.witnessed.

@@ -54,6 +54,7 @@ type Group struct {
 	published         atomic.Pointer[publishedStatus]
 	heartbeatSender   atomic.Uint64 // the last one while the replica was polling
 	coldStartIndex    atomic.Uint64
+	coldStartMark     atomic.Pointer[clustermap.CommitMark] // the witness's, until checkColdStartMark has compared it
 	hasRestoredDrives atomic.Bool
 	commitIndex       atomic.Uint64
 	appliedIndex      atomic.Uint64

@@ -271,6 +271,9 @@ func (s *supervisor) recoverCold(p poll) (waitReason string) {
 	if waitReason == "" {
 		s.group.hasRestoredDrives.CompareAndSwap(false, summary.restoredDriveCount >= summary.quorum)
 		s.group.coldStartIndex.CompareAndSwap(0, max(summary.floor.last.Index, bootstrapIndex))
+		if s.group.config.ContradictsMark != nil && s.witnessed.Generation == summary.generation {
+			s.group.coldStartMark.Store(new(s.witnessed))
+		}
 		s.setFloor(p.self, summary.floor)
 	}
 	return waitReason
