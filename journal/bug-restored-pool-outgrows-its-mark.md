@@ -13,6 +13,6 @@ The Raft term was no use as that identity: a copy and its original choose the sa
 
 **Cost.** A field in the catalog's state, the summary and the control state, from format version 4.
 
-**Limits.** After 16 cold starts without the control group, only the index is compared. If all of such a set's nodes restart, it can answer for about half a second before it stops again.
+**Limits.** After 16 cold starts without the control group, only the index is compared.
 
 **Test.** `TestRestoredPoolThatHasLoggedMoreThanItLostStopsWhenTheControlGroupReturns`.

@@ -2,16 +2,21 @@ package control_test
 
 import (
 	"errors"
+	"cmp"
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
+	"github.com/poolstore/poolstore/internal/tier/tiertest"
 )
 
 // startRestoredPool stops the cluster, and starts only pool-2, which has no control voter, from a copy of its drives.
@@ -142,5 +147,67 @@ func TestDivergedPoolNeverServesAfterARestart(t *testing.T) {
 			c.StartServers(c.Servers[5:]...)
 			require.Equal(t, http.StatusServiceUnavailable, c.GetGateway().SendS3Request(http.MethodGet, path, nil).Code)
 		}
+	})
+}
+
+func TestRunMovesNothingIntoARestoredPoolBeforeTheControlGroupReturns(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{5, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.RequireApplied(startRebalance)
+		c.RequireRunCompletes()
+		for _, path := range listPathsOwnedBy(c, 2, 300) {
+			c.Objects[path] = make([]byte, 5000)
+			require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, path, c.Objects[path]).Code)
+		}
+		c.SetThrottle(10_000)
+		c.RequireApplied(control.Request{Kind: control.KindDecommissionStart, Name: "pool-2"})
+		time.Sleep(10 * time.Second)
+		target, unmounted := c.Servers[8:], map[*nodetest.Server]*drivetest.FS{}
+		for _, s := range target {
+			unmounted[s] = s.Drives[0].CrashClone(nil)
+		}
+		swapDrives := func() {
+			for _, s := range target {
+				s.Drives[0], unmounted[s] = unmounted[s], s.Drives[0]
+			}
+		}
+		time.Sleep(time.Minute)
+		c.CrashServers(c.Servers...)
+		swapDrives()
+		c.StartServers(c.Servers[5:]...)
+		time.Sleep(2 * time.Minute)
+		c.CrashServers(c.Servers...)
+		swapDrives()
+		c.StartServers(c.Servers...)
+		c.RequireRunCompletes()
+		c.RequireObjectsReadable()
+	})
+}
+
+func TestRestoredPoolDeletesNoRemoteObjectBeforeTheControlGroupReturns(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.PutObjects(30, 100)
+		c.RequireApplied(control.Request{Kind: control.KindTierAdd, Tier: *tiertest.NewConfig("COLD")})
+		require.NoError(t, c.GetAgent().UpdateBucket(t.Context(), nodetest.BucketName, func(bucket *clustermap.Bucket) error {
+			bucket.Lifecycle = []clustermap.LifecycleRule{{Enabled: true, Transitions: []clustermap.LifecycleAction{{Tier: "COLD"}}}}
+			return nil
+		}))
+		time.Sleep(time.Minute)
+		_, swapDrives := startRestoredPool(t, c)
+		expected, deletedCount := c.Tier.ListKeys(), 0
+		bucket := c.GetAgent().GetSettings().Buckets[nodetest.BucketName]
+		for path := range c.Objects {
+			if _, owner := c.GetGateway().GetServices().Catalog.GetOwner(bucket.ID, strings.TrimPrefix(path, "/"+bucket.Name+"/")); owner == 2 {
+				versionID := cmp.Or(c.GetGateway().SendS3Request(http.MethodHead, path, nil).Header().Get("X-Amz-Version-Id"), "null")
+				require.Equal(t, http.StatusNoContent, c.GetGateway().SendS3Request(http.MethodDelete, path+"?versionId="+versionID, nil).Code)
+				deletedCount++
+			}
+		}
+		require.Positive(t, deletedCount)
+		time.Sleep(5 * time.Minute)
+		require.ElementsMatch(t, expected, c.Tier.ListKeys())
+		swapDrives()
+		c.StartServers(c.Servers[:5]...)
+		c.WaitUntilHealthy()
+		c.RequireObjectsReadable()
 	})
 }

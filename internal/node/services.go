@@ -99,7 +99,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 		AuditLog: n.auditLog, Faults: &n.faults, Logger: logger, Registerer: registry,
 		SourceTransport: config.ImportTransport,
 	})
-	s.leaderTasks = append(s.leaderTasks, walker.RunSet, s.Repair.RunSet, scanner.RunSet)
+	s.leaderTasks = append(s.leaderTasks, delayUntilLogConfirmed(walker.RunSet), s.Repair.RunSet, delayUntilLogConfirmed(scanner.RunSet))
 	n.services.Store(s)
 	for _, local := range n.drives {
 		n.workers.Go(local.superviseDrive)
@@ -116,6 +116,14 @@ func (n *Node) getDataServices() admin.DataServices {
 	s := n.services.Load()
 	return admin.DataServices{Catalog: s.Catalog.ControlClient, Reports: s.Catalog.ReportClient, Objects: s.Objects, Repair: s.Repair,
 		Importer: s.Importer}
+}
+
+func delayUntilLogConfirmed(task func(context.Context, *catalogserver.Set)) func(context.Context, *catalogserver.Set) {
+	return func(ctx context.Context, set *catalogserver.Set) {
+		if set.WaitUntilLogConfirmed(ctx) == nil {
+			task(ctx, set)
+		}
+	}
 }
 
 func (s *Services) leadSet(ctx context.Context, set *catalogserver.Set) {

@@ -82,10 +82,21 @@ func (s *supervisor) verifyColdStart() {
 			slices.Contains(members.Voters, self.ID) && len(p.getRecoveredVoters())+1 >= members.getQuorum() {
 			summary := coldStart{generation: members.Generation, floor: p.summarizeColdStart().floor}
 			summary.addWitness(s.witnessed, 1)
-			if s.stopIfRolledBack(summary); hasApplied || !isComparable {
+			if s.stopIfRolledBack(summary); g.ctx.Err() == nil && (hasApplied || !isComparable) {
+				close(g.logConfirmed)
 				return
 			}
 		}
+	}
+}
+
+// WaitUntilLogConfirmed returns nil once the witness, if there is one, has shown that the log is no restored copy.
+func (g *Group) WaitUntilLogConfirmed(ctx context.Context) error {
+	select {
+	case <-g.logConfirmed:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 }
 

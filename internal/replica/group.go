@@ -53,6 +53,7 @@ type Group struct {
 
 	published         atomic.Pointer[publishedStatus]
 	heartbeatSender   atomic.Uint64 // the last one while the replica was polling
+	logConfirmed      chan struct{} // closed by verifyColdStart
 	coldStartIndex    atomic.Uint64
 	coldStartMark     atomic.Pointer[clustermap.CommitMark] // the witness's, until checkColdStartMark has compared it
 	hasRestoredDrives atomic.Bool
@@ -83,6 +84,7 @@ func newGroup(host *Host, config GroupConfig) (*Group, error) {
 		applied:    storage.getPosition(storage.appliedIndex),
 		membership: storage.state.membership,
 	}
+	g.logConfirmed = make(chan struct{})
 	g.loop.publishStatus()
 	return g, nil
 }
@@ -94,6 +96,8 @@ func (g *Group) start() {
 	g.goroutines.Go((&supervisor{group: g, startTime: time.Now()}).run)
 	if g.config.GetWitnessedCommit != nil {
 		g.goroutines.Go((&supervisor{group: g, startTime: time.Now()}).verifyColdStart)
+	} else {
+		close(g.logConfirmed)
 	}
 }
 

@@ -63,6 +63,11 @@ func (s *Set) serveAsLeader(ctx context.Context, op catalog.Opcode, payload []by
 	if op == catalog.OpList && s.group.IsLeader() && s.isAcquiringAnySlot() {
 		s.waitForHandoff(ctx, s.isAcquiringAnySlot)
 	}
+	if (op == catalog.OpImport || op == catalog.OpImportCompressed || op == catalog.OpReadReceipts) && s.group.IsLeader() {
+		if err := s.checkLogConfirmed(ctx); err != nil {
+			return nil, err
+		}
+	}
 	handler, kind := getHandler(op)
 	switch {
 	case !s.group.IsLeader():
