@@ -25,6 +25,7 @@ type raftLoop struct {
 	appender        *appender
 	dispatchedIndex uint64 // the last index given to the applier
 	dispatchTime    time.Time
+	hasDispatched   bool // the applier has been given entries, perhaps of a log that was discarded since
 	resigned        bool
 	restoring       bool // a snapshot is being fetched
 

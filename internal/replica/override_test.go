@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -125,5 +126,30 @@ func TestOverrideIsRefusedIfTheBestLogIsOnALearnerOfThePreviousRelease(t *testin
 		time.Sleep(time.Second)
 		c.overrideAndCommit(3, 1, 1, 2)
 		require.EqualValues(t, 26, c.acknowledgedCount.Load())
+	})
+}
+
+func TestFencedReplicaThatStillReplaysItsLogAppliesNoCommandTwice(t *testing.T) {
+	runCluster(t, 3, 3, func(t *testing.T, c *testCluster) {
+		c.commitCommands(3) // too few for a flush or a truncation
+		c.waitUntilSettled()
+		c.crash(2, 3)
+		time.Sleep(5 * time.Second)
+		require.NoError(t, c.getReplica(1).host.ForceRecovery(t.Context(), 7, c.getNodes(), 2, 3))
+		c.commitCommands(1)
+
+		var isReplayDelayed atomic.Bool
+		c.observeApply.Store(new(func(commands []Command) {
+			if len(commands) > 0 && !isReplayDelayed.Swap(true) {
+				time.Sleep(5 * time.Second)
+			}
+		}))
+		c.start(3)
+		time.Sleep(10 * time.Second)
+		require.True(t, isReplayDelayed.Load())
+		require.NoError(t, c.getReplica(3).Err())
+		c.start(2)
+		c.waitUntilSettled()
+		require.Equal(t, c.getReplica(1).machine.getState().Hash, c.getReplica(3).machine.getState().Hash)
 	})
 }

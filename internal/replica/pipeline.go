@@ -209,7 +209,7 @@ func (l *raftLoop) dispatchEntries(m *raftpb.Message) {
 	if l.dispatchedIndex == l.storage.appliedIndex {
 		l.stalls.applyStartTime = l.now
 	}
-	l.dispatchedIndex = m.Entries[len(m.Entries)-1].GetIndex()
+	l.dispatchedIndex, l.hasDispatched = m.Entries[len(m.Entries)-1].GetIndex(), true
 	for entries := m.Entries; len(entries) > 0; {
 		count := l.countEntriesOfTask(entries)
 		var responses []*raftpb.Message

@@ -20,7 +20,8 @@ func (l *raftLoop) receiveSnapshotOffer(m *raftpb.Message) {
 	if l.restoring {
 		return
 	}
-	if base.Index == bootstrapIndex && l.storage.getLast().Index == 0 && g.appliedIndex.Load() == 0 {
+	isStateMachineEmpty := !l.hasDispatched && g.appliedIndex.Load() == 0
+	if base.Index == bootstrapIndex && l.storage.getLast().Index == 0 && isStateMachineEmpty {
 		l.installSnapshot(snapshotHeader{Position: base, Membership: readMembership(codec.NewReader(m.Context))})
 	}
 	if base.Index <= l.state.commit || l.storage.contains(base) {
