@@ -105,11 +105,13 @@ func Open(config Config) (*Log, error) {
 	if err := files.prepareFile(); err != nil {
 		return nil, fmt.Errorf("audit-log: %w", err)
 	}
+	losses := openLossCounter(config.Path)
+	l.lostCount = losses.storedCount
 	l.encoder = json.NewEncoder(&l.pending)
 	l.encoder.SetEscapeHTML(false) // so that grep finds a key with "&"
 	ctx, cancel := context.WithCancel(context.Background())
 	l.stop = cancel
-	go l.runWriter(ctx, files)
+	go l.runWriter(ctx, files, losses)
 	return l, nil
 }
 
@@ -152,14 +154,23 @@ func (l *Log) recordLossLocked(entryCount int, cause string) {
 	})
 }
 
-func (l *Log) runWriter(ctx context.Context, files *rotatingFile) {
+func (l *Log) runWriter(ctx context.Context, files *rotatingFile, losses *lossCounter) {
 	defer close(l.stopped)
 	var batch bytes.Buffer
 	for isLast := false; !isLast; {
 		isLast = wait.Sleep(ctx, flushInterval) != nil
 		l.writeBatch(files, &batch)
+		if lostCount := l.getLostCount(); lostCount != losses.storedCount {
+			losses.storeCount(lostCount)
+		}
 		files.syncIfDue(isLast)
 	}
+}
+
+func (l *Log) getLostCount() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.lostCount
 }
 
 // writeBatch exchanges batch with the pending lines, and writes those.

@@ -115,6 +115,27 @@ func TestDroppedEntriesAreCountedReportedAndLogged(t *testing.T) {
 	})
 }
 
+func TestGapIsLoggedOnceAfterARestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := filepath.Join(t.TempDir(), "audit.log")
+		log := openLog(t, path, MinBytes)
+		require.NoError(t, os.Remove(path))
+		require.NoError(t, os.Mkdir(path, 0o700), "makes every write fail")
+		for range 3 {
+			log.WriteEntry(Entry{})
+		}
+		require.NoError(t, log.Close())
+
+		require.NoError(t, os.Remove(path))
+		for range 2 {
+			require.NoError(t, openLog(t, path, MinBytes).Close())
+			entries := readEntries(t, path)
+			require.Len(t, entries, 1)
+			require.Equal(t, "AuditLogGap dropped=3", entries[0].Operation+" "+entries[0].Detail)
+		}
+	})
+}
+
 func BenchmarkWriteEntry(b *testing.B) {
 	log, err := Open(Config{Path: filepath.Join(b.TempDir(), "audit.log"), MaxBytes: 64 << 20})
 	require.NoError(b, err)
