@@ -21,6 +21,8 @@ const (
 	expiryWarningDivisor = 10
 	maxExpiryWarning     = 21 * 24 * time.Hour
 	expiryCheckInterval  = time.Minute
+	// maxIssuerClockSkew admits a new certificate from an issuer whose clock is ahead.
+	maxIssuerClockSkew = 5 * time.Minute
 )
 
 // serverCertificate is the certificate of the S3 port. A nil one means plain HTTP.
@@ -52,9 +54,17 @@ func (c *serverCertificate) readFiles() error {
 	if err != nil {
 		return fmt.Errorf("tls-cert %s and tls-key %s: %w", c.certificateFile, c.keyFile, err)
 	}
+	if current := c.current.Load(); current != nil && isInValidityPeriod(current) && !isInValidityPeriod(&certificate) {
+		return fmt.Errorf("tls-cert %s is valid only from %s to %s", c.certificateFile,
+			display.FormatTime(certificate.Leaf.NotBefore), display.FormatTime(certificate.Leaf.NotAfter))
+	}
 	c.current.Store(&certificate)
 	c.logger.Info("loaded the TLS certificate", "expiry", certificate.Leaf.NotAfter)
 	return nil
+}
+
+func isInValidityPeriod(certificate *tls.Certificate) bool {
+	return time.Until(certificate.Leaf.NotBefore) <= maxIssuerClockSkew && time.Until(certificate.Leaf.NotAfter) >= 0
 }
 
 func (c *serverCertificate) getTLSConfig() *tls.Config {
