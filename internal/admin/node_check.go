@@ -28,7 +28,9 @@ type NodeCheck struct {
 // checkShardsComplete returns an error while a drive of the set is up but may lack shards.
 func (h *Handler) checkShardsComplete(ctx context.Context, set clustermap.SetID) error {
 	status, err := h.config.GetDataServices().Repair.GetStatus(ctx, set)
-	if err == nil && (status.IsChecking || status.PendingExtents > 0) {
+	// An unrecoverable extent stays pending for good, but its members are complete once they hold all that can be restored.
+	isRebuilding := status.PendingExtents > status.UnrecoverableCount || status.PendingExtents > 0 && len(status.IncompleteMembers) > 0
+	if err == nil && (status.IsChecking || isRebuilding) {
 		return fmt.Errorf("set %d is checking or rebuilding the shards of a drive; "+
 			"`poolstore scrub status` shows when that has ended", set)
 	}

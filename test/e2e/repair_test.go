@@ -179,3 +179,20 @@ func TestDeletesFreeDiskSpace(t *testing.T) {
 	require.Eventually(t, func() bool { return f.sumShardBytes() < 2*liveBytes }, repairTimeout, 200*time.Millisecond)
 	f.requireBodiesWithout(0, 1)
 }
+
+func TestUnrecoverableExtentDoesNotBlockNodeCheck(t *testing.T) {
+	f := startRepairFixture(t)
+	f.putObjects("large", 1, 10<<20)
+	require.NoError(t, f.Down())
+	for node := range 3 {
+		for _, path := range f.listShardFiles(node) {
+			require.NoError(t, os.Remove(path))
+		}
+	}
+	require.NoError(t, f.StartNodes(t.Context(), f.Nodes...))
+	f.awaitStatus(func(status admin.ScrubStatus) bool { return status.UnrecoverableExtents > 0 })
+	require.EventuallyWithT(t, func(attempt *assert.CollectT) {
+		result := f.RunCLI("node", "check", f.Nodes[0].Name)
+		require.Zero(attempt, result.ExitCode, result.Stderr)
+	}, repairTimeout, 200*time.Millisecond)
+}
