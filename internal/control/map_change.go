@@ -57,6 +57,7 @@ func (c *mapChanger) executeMapChange(ctx context.Context, request controlstate.
 func (c *mapChanger) decideMapChange(ctx context.Context, request controlstate.Request, operation controlstate.Operation) error {
 	var input policy.CommandInput
 	if _, isRetry := c.getState().FindOperation(request.ID); !isRetry {
+		c.waitForRebuiltHandoffs(ctx, request.Kind)
 		input = c.gatherInput(ctx, request)
 	}
 	if !c.mapLock.lockBefore(ctx) {
@@ -106,22 +107,30 @@ func (c *mapChanger) newMapChange(operation controlstate.Operation) *controlstat
 	return &controlstate.MapChange{Map: s.Map.Derive(s.LastEpoch + 1), Operation: operation}
 }
 
+// waitForRebuiltHandoffs precedes a start or a stop. The caller must not hold mapLock, which rebuildHandoffs needs.
+func (c *mapChanger) waitForRebuiltHandoffs(ctx context.Context, kind controlstate.OperationKind) {
+	if slices.Contains([]controlstate.OperationKind{controlstate.KindRebalanceStart, controlstate.KindRebalanceStop,
+		controlstate.KindDecommissionStart, controlstate.KindDecommissionStop}, kind) {
+		c.monitor.observed.waitUntil(ctx, clusterhealth.SetCallTimeout, func() bool { return !c.getState().AreHandoffsLost })
+	}
+}
+
 // waitForHandoffs serializes changes of ownership. Other changes need not wait,
 // and must not, since a replacement may be what a handoff is waiting for.
 func (c *mapChanger) waitForHandoffs(next *clustermap.Map) error {
 	if err := c.checkAlignable(next); err != nil {
 		return err
 	}
-	var s *controlstate.State
+	s := c.getState()
+	if s.AreHandoffsLost && !slices.Equal(s.Map.Assignments, next.Assignments) {
+		return errors.New("the recovered control group must first hear from every set; " +
+			"`poolstore status` names those that are unavailable")
+	}
 	if c.monitor.observed.waitUntil(c.ctx, clusterhealth.SetCallTimeout, func() bool {
 		s = c.getState()
 		return s.IsOwnershipSettled() || slices.Equal(s.Map.Assignments, next.Assignments)
 	}) {
 		return nil
-	}
-	if s.AreHandoffsLost {
-		return errors.New("the recovered control group must first hear from every set; " +
-			"`poolstore status` names those that are unavailable")
 	}
 	blockingSet := s.Handoffs[0].ID.Target
 	if s.Handoffs[0].Output == nil {

@@ -85,3 +85,20 @@ func TestForcedRecoveryFromAnOldLogKeepsTheNewerMapAndSettings(t *testing.T) {
 		require.True(t, c.RequireRunCompletes().SafeToPowerOff)
 	})
 }
+
+func TestStartIsAcceptedDirectlyAfterAControlOverride(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		time.Sleep(5 * time.Second)
+		names := listVoterNames(c)
+		names = names[:len(names)/2+1]
+		fenced := slices.DeleteFunc(slices.Clone(c.Servers), func(s *nodetest.Server) bool {
+			return !slices.Contains(names, s.Name)
+		})
+		c.CrashServers(fenced...)
+		time.Sleep(5 * time.Second)
+		require.NoError(t, c.GetAgent().ForceRecovery(t.Context(), 0, "operator", names...))
+		c.StartServers(fenced...)
+		c.RequireApplied(startDecommission)
+		require.True(t, c.RequireRunCompletes().SafeToPowerOff)
+	})
+}
