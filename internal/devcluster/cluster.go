@@ -18,6 +18,7 @@ import (
 	"sync"
 
 	"github.com/poolstore/poolstore/internal/admin"
+	"github.com/poolstore/poolstore/internal/control"
 )
 
 const (
@@ -68,9 +69,17 @@ type Cluster struct {
 	Nodes     []*Node `json:"nodes"`
 	// PendingPool is set while the last pool's nodes exist but may not have joined.
 	PendingPool *PoolShape `json:"pending_pool,omitempty"`
+	// PendingCreation is set until Up has added every pool and rebalanced them.
+	PendingCreation *CreationPlan `json:"pending_creation,omitempty"`
 
 	config           Config
 	portReservations []net.PacketConn
+}
+
+// CreationPlan holds the arguments of the first call of Up.
+type CreationPlan struct {
+	PoolCount int       `json:"pools"`
+	Shape     PoolShape `json:"shape"`
 }
 
 // Load reads the cluster in config.Directory. If there is none, the error matches fs.ErrNotExist.
@@ -104,7 +113,7 @@ func newCluster(config Config) (c *Cluster, err error) {
 }
 
 // Up creates a cluster of poolCount pools that share the writes equally, or starts
-// the stopped nodes of the cluster in config.Directory. It returns when the nodes serve.
+// the stopped nodes of the cluster in config.Directory and completes an interrupted creation. It returns when the nodes serve.
 func Up(ctx context.Context, config Config, poolCount int, shape PoolShape) (*Cluster, error) {
 	c, err := Load(config)
 	if err == nil {
@@ -123,21 +132,36 @@ func Up(ctx context.Context, config Config, poolCount int, shape PoolShape) (*Cl
 		return nil, err
 	}
 	c.AccessKey, c.SecretKey = admin.GenerateCredentials()
-	if err := c.createPools(ctx, poolCount, shape); err != nil {
+	c.PendingCreation = &CreationPlan{PoolCount: poolCount, Shape: shape}
+	if err := c.createPools(ctx); err != nil {
 		return nil, errors.Join(err, c.Down())
 	}
 	return c, nil
 }
 
 // createPools ends with a rebalance of the empty cluster, because an added pool owns no slots.
-func (c *Cluster) createPools(ctx context.Context, poolCount int, shape PoolShape) error {
-	for range poolCount {
-		if _, err := c.AddPool(ctx, shape); err != nil || poolCount == 1 {
+func (c *Cluster) createPools(ctx context.Context) error {
+	for c.countPools() < c.PendingCreation.PoolCount {
+		if _, err := c.AddPool(ctx, c.PendingCreation.Shape); err != nil {
 			return err
 		}
 	}
+	if c.PendingCreation.PoolCount > 1 {
+		if err := c.runFirstRebalance(ctx); err != nil {
+			return err
+		}
+	}
+	c.PendingCreation = nil
+	return c.saveState()
+}
+
+// runFirstRebalance does nothing if an interrupted call or the user has started a run, which continues by itself.
+func (c *Cluster) runFirstRebalance(ctx context.Context) error {
 	client, err := c.NewAdminClient()
 	if err != nil {
+		return err
+	}
+	if runs, err := client.ListRuns(ctx, control.RunQuery{}); err != nil || len(runs) > 0 {
 		return err
 	}
 	operation, err := client.StartRebalance(ctx)
@@ -156,7 +180,10 @@ func (c *Cluster) restartNodes(ctx context.Context) error {
 			return err
 		}
 	}
-	return waitForNodes(ctx, c.Nodes, readinessPath)
+	if err := waitForNodes(ctx, c.Nodes, readinessPath); err != nil || c.PendingCreation == nil {
+		return err
+	}
+	return c.createPools(ctx)
 }
 
 // Down stops every node and keeps the data.

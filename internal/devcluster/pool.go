@@ -64,13 +64,17 @@ func (c *Cluster) AddPool(ctx context.Context, shape PoolShape) (string, error) 
 	return pool, waitForNodes(ctx, nodes, readinessPath)
 }
 
-func (c *Cluster) defineNodes(shape PoolShape) error {
-	if err := shape.Validate(); err != nil {
-		return err
-	}
+func (c *Cluster) countPools() int {
 	pools := map[string]bool{}
 	for _, node := range c.Nodes {
 		pools[node.Pool] = true
+	}
+	return len(pools)
+}
+
+func (c *Cluster) defineNodes(shape PoolShape) error {
+	if err := shape.Validate(); err != nil {
+		return err
 	}
 	firstPort, err := c.findPorts(2 * shape.NodeCount)
 	if err != nil {
@@ -84,9 +88,10 @@ func (c *Cluster) defineNodes(shape PoolShape) error {
 	if err != nil {
 		return err
 	}
+	pool := fmt.Sprintf("pool-%d", c.countPools()+1)
 	for index := range shape.NodeCount {
 		node := &Node{
-			Name: fmt.Sprintf("node-%d", len(c.Nodes)+1), Pool: fmt.Sprintf("pool-%d", len(pools)+1),
+			Name: fmt.Sprintf("node-%d", len(c.Nodes)+1), Pool: pool,
 			Endpoint: formatAddress(firstPort + 2*index), Address: formatAddress(firstPort + 2*index + 1),
 			Drives: make([]string, shape.DriveCount), HasExternalDrives: len(driveDirectories) > 0,
 		}

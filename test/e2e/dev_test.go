@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/devcluster"
 	"github.com/poolstore/poolstore/test/harness"
 )
@@ -54,5 +55,27 @@ func TestDevCommandsManageALocalCluster(t *testing.T) {
 	require.Contains(t, output, "3 nodes are serving")
 	for _, removed := range loadNodes()[:3] {
 		require.NotContains(t, output, removed.Endpoint)
+	}
+}
+
+func TestRepeatedDevUpCompletesTheCreation(t *testing.T) {
+	directory := t.TempDir()
+	result := harness.RunCLI(t, nil, "dev", "up", "--dir", directory, "--base-port=0", "--pools=2", "--nodes=3", "--set-size=3",
+		"--parity=1", "--drive-dirs", strings.Join([]string{t.TempDir(), t.TempDir(), t.TempDir()}, ","))
+	require.Contains(t, result.Stderr, "0 unused directories", "the creation must end after the first pool")
+	loadCluster := func() *devcluster.Cluster {
+		cluster, err := devcluster.Load(devcluster.Config{Directory: directory})
+		require.NoError(t, err)
+		return cluster
+	}
+	t.Cleanup(func() { require.NoError(t, devcluster.KillNodes(loadCluster().Nodes...)) })
+	for range 2 {
+		result = harness.RunCLI(t, nil, "dev", "up", "--dir", directory)
+		require.Contains(t, result.Stdout, "6 nodes are serving", result.Stderr)
+		client, err := loadCluster().NewAdminClient()
+		require.NoError(t, err)
+		run, err := client.FollowRun(t.Context(), control.RunQuery{}, nil)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, run.RunID, "expected exactly one rebalance")
 	}
 }
