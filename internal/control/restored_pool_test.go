@@ -1,8 +1,8 @@
 package control_test
 
 import (
-	"errors"
 	"cmp"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
