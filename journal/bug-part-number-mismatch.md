@@ -17,6 +17,6 @@ The S3 reference does not say what AWS does with gaps. Two simpler rules failed:
 For an imported version, number 1 always selects the first part, as on MinIO. A first fix refused that GET if no part had the number, and `test/independent/run-import.sh` reported the difference.
 With parts 2 and 3, a client that downloads parts 1 and 2 would then receive the first twice, so number 2 is refused there.
 
-**Cost.** A version no longer shows the numbers of its upload. A download by parts of an imported version with gaps fails, and must use ranges.
+**Cost.** A version no longer shows the numbers of its upload. A download by parts of an imported version [with an ambiguous number](bug-imported-parts-with-gaps.md) fails, and must use ranges.
 
 **Tests.** `TestListedPartNumbersSelectTheListedParts`, `TestImportedVersionKeepsThePartNumbersOfItsSource`, `TestNoPartOfAnImportedVersionIsTakenForAnother`.

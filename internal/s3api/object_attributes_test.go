@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -98,4 +99,31 @@ func TestNoPartOfAnImportedVersionIsTakenForAnother(t *testing.T) {
 		}
 		require.True(t, hasDownloadFailed || isDownloadCorrect, "parts %v", version.Parts)
 	}
+}
+
+// selectImportedPartsByPosition requests the numbers from 1 to the parts count, and returns the first refusal.
+func selectImportedPartsByPosition(t *testing.T, numbers ...uint16) error {
+	version := &catalog.Version{}
+	version.Foreign.ID = "source-id"
+	for _, number := range numbers {
+		version.Parts = append(version.Parts, record.Part{Number: number, Size: 1})
+	}
+	for index := range numbers {
+		selected, err := selectPart(&request{query: url.Values{"partNumber": {fmt.Sprint(index + 1)}}}, version)
+		if err != nil {
+			return err
+		}
+		require.EqualValues(t, index, selected.offset, "parts %v", numbers)
+	}
+	return nil
+}
+
+func TestImportedVersionWithGapsIsDownloadedByPosition(t *testing.T) {
+	for _, numbers := range [][]uint16{{1, 3}, {3, 5}, {1, 4, 5}, {10, 20, 30}, {1, 2, 9999, 10000}} {
+		require.NoError(t, selectImportedPartsByPosition(t, numbers...), "parts %v", numbers)
+	}
+}
+
+func TestKnownIssueImportedVersionWithAnAmbiguousNumberIsDownloadedByPosition(t *testing.T) {
+	knownissue.ExpectFailure(t, "bug-imported-parts-with-gaps.md", selectImportedPartsByPosition(t, 1, 3, 5))
 }

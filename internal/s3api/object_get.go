@@ -153,6 +153,16 @@ func getPartNumber(version *catalog.Version, index int) uint16 {
 	return uint16(index + 1)
 }
 
+// hasAmbiguousPartNumber reports whether one part's number is another part's position.
+func hasAmbiguousPartNumber(version *catalog.Version) bool {
+	for index := range version.Parts {
+		if number := int(getPartNumber(version, index)); number != index+1 && number <= len(version.Parts) {
+			return true
+		}
+	}
+	return false
+}
+
 func selectPart(r *request, version *catalog.Version) (selection, error) {
 	number, err := parsePartNumber(r.query.Get("partNumber"))
 	if err != nil {
@@ -162,9 +172,9 @@ func selectPart(r *request, version *catalog.Version) (selection, error) {
 	for index >= 0 && getPartNumber(version, index) != number {
 		index--
 	}
-	// Number 1 always selects the first part. A client that counts from 1 must not receive that part again as number 2.
-	if number == 1 {
-		index = 0
+	// A client that counts from 1 gets every part by its position or, if a number is ambiguous, an error at one of them.
+	if number == 1 || int(number) <= len(version.Parts) && !hasAmbiguousPartNumber(version) {
+		index = int(number) - 1
 	} else if number == 2 && index == 0 && len(version.Parts) > 1 {
 		return selection{}, errInvalidPart.withMessage("Part number 2 is ambiguous, because it is the version's first part. Request it as number 1.")
 	}
