@@ -24,7 +24,7 @@ test-upgrade:
 	CGO_ENABLED=0 go test -tags released -count 1 -timeout 30m ./test/upgrade -run LastRelease
 
 # Simulates SEEDS seeds, each in a single-threaded process, in which a seed repeats exactly.
-# The other scenarios run the first fifth of them.
+# The power loss with full journals runs the first two thirds of them, and the other scenarios the first fifth.
 FIRST_SEED ?= 1
 SEEDS ?= 300
 JOBS ?= $(shell getconf _NPROCESSORS_ONLN)
@@ -33,7 +33,9 @@ simulate:
 	seq $(FIRST_SEED) $$(($(FIRST_SEED) + $(SEEDS) - 1)) | GOMAXPROCS=1 xargs -n 1 -P $(JOBS) \
 		bin/simulation.test -test.run TestSeeds -test.timeout 5m -seeds 1 -first-seed
 	seq $(FIRST_SEED) $$(($(FIRST_SEED) + ($(SEEDS) - 1) / 5)) | GOMAXPROCS=1 xargs -n 1 -P $(JOBS) \
-		bin/simulation.test -test.run 'TestSettingsChanges|AfterFullReplicas|WithFullJournals' -test.timeout 5m -seeds 1 -first-seed
+		bin/simulation.test -test.run 'TestSettingsChanges|AfterFullReplicas|WithFullJournals' -test.skip PowerLossWithFullJournals -test.timeout 5m -seeds 1 -first-seed
+	seq $(FIRST_SEED) $$(($(FIRST_SEED) + ($(SEEDS) - 1) * 2 / 3)) | GOMAXPROCS=1 xargs -n 1 -P $(JOBS) \
+		bin/simulation.test -test.run PowerLossWithFullJournals -test.timeout 5m -seeds 1 -first-seed
 
 # Shows that the simulation's checkers, and the unit tests of each check that guards a removal, catch broken builds.
 test-mutations:
