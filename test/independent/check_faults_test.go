@@ -64,25 +64,36 @@ func TestOnlyFaultsDuringMovesAreCounted(t *testing.T) {
 	require.Empty(t, checkCoverage(&f.history, []string{"kill"}))
 }
 
-func TestFaultNeedsANewMoveAndTimeBeforeTheStop(t *testing.T) {
-	buildStatus := func(runID, movedCount int64, elapsedSeconds float64) runStatus {
-		return runStatus{
-			RunID: runID, State: "running", MovedVersions: movedCount, ElapsedSeconds: elapsedSeconds,
-			Account: runAccount{Remaining: versionCounts{Versions: 1}},
-		}
+func TestFaultNeedsANewMoveOfTheHeldRun(t *testing.T) {
+	buildStatus := func(runID, movedCount int64) runStatus {
+		return runStatus{RunID: runID, State: "running", MovedVersions: movedCount, Account: runAccount{Remaining: versionCounts{Versions: 1}}}
 	}
 	for name, test := range map[string]struct {
 		previous, current runStatus
+		heldRunID         int64
 		isAllowed         bool
 	}{
-		"early move":                 {buildStatus(1, 5, 3), buildStatus(1, 6, 3.4), true},
-		"late first move":            {buildStatus(1, 0, 7), buildStatus(1, 6, 7.2), true},
-		"late further move":          {buildStatus(1, 5, 3.4), buildStatus(1, 6, 3.6), false},
-		"first move of unknown age":  {buildStatus(1, 0, 5), buildStatus(1, 6, 7), false},
-		"late status of another run": {buildStatus(1, 0, 7), buildStatus(2, 6, 7.2), false},
-		"no new move":                {buildStatus(1, 5, 1), buildStatus(1, 5, 1.2), false},
-		"no previous status":         {runStatus{}, buildStatus(1, 5, 1), false},
+		"move of the held run": {buildStatus(1, 5), buildStatus(1, 6), 1, true},
+		"move of a new run":    {buildStatus(1, 5), buildStatus(2, 1), 2, true},
+		"no hold":              {buildStatus(1, 5), buildStatus(1, 6), 0, false},
+		"hold of another run":  {buildStatus(1, 0), buildStatus(2, 6), 1, false},
+		"no new move":          {buildStatus(1, 5), buildStatus(1, 5), 1, false},
+		"no previous status":   {runStatus{}, buildStatus(1, 5), 1, false},
 	} {
-		require.Equal(t, test.isAllowed, test.current.allowsFault(test.previous), name)
+		require.Equal(t, test.isAllowed, test.current.allowsFault(test.previous, test.heldRunID), name)
+	}
+}
+
+func TestHoldIsGrantedOnlyBetweenItsRequestAndItsRelease(t *testing.T) {
+	hold, run := newRunHold(t.TempDir()), runStatus{RunID: 7, State: "running"}
+	for range 2 {
+		hold.grant(run)
+		require.False(t, hold.isRequested())
+		require.NoError(t, hold.request())
+		hold.grant(runStatus{RunID: 6, State: "stopped"})
+		require.Zero(t, hold.getRunID())
+		hold.grant(run)
+		require.Equal(t, run.RunID, hold.getRunID())
+		require.NoError(t, hold.release())
 	}
 }

@@ -34,11 +34,16 @@ trap stop_cluster EXIT
 wait_until_stoppable() {
   until poolstore node check "server-$1" --endpoint "$(list_endpoints 1)" &>/dev/null; do kill -0 "$recorder_pid"; sleep 1; done
 }
+# Returns when versions are moving. The recorder does not stop that run until release_run.
+hold_run() { independent wait --output "$output_directory" --endpoints "$(list_endpoints 1)"; }
+release_run() { rm "$output_directory/hold-run"; }
 # Calls control_node once the cluster can lose that server and versions are moving.
 inject_fault() {
   wait_until_stoppable "$1"
-  independent wait --output "$output_directory" --endpoints "$(list_endpoints 1)"
-  control_node "$@"
+  hold_run
+  control_node "$1" "$2"
+  release_run
+  control_node "$1" "${@:3}"
 }
 # require_refusal EXPECTED_TEXT ARGUMENT...
 require_refusal() {

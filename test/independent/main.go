@@ -63,7 +63,7 @@ func main() {
 	}
 	auditTier.Flags().StringVar(&o.tierEndpoint, "tier", "", "URL of the S3 store that the recorder has used as the tier")
 	wait := &cobra.Command{
-		Use: "wait", Args: cobra.NoArgs, Short: "Return when versions are moving and no stop is due; call it before a fault",
+		Use: "wait", Args: cobra.NoArgs, Short: "Return when versions are moving; no stop follows until you remove the file hold-run from the output directory",
 		RunE: func(*cobra.Command, []string) error { return runRecorded(o, waitForMove) },
 	}
 	pause := &cobra.Command{

@@ -26,8 +26,9 @@ restart_nodes 0 3 6 1 4 7 2 5
 require_refusal server-8 cluster upgrade
 restart_nodes 8
 wait_until_stoppable 7
-independent wait --output "$output_directory" --endpoints "$(list_endpoints 1)"
+hold_run
 poolstore cluster upgrade --endpoint "$(list_endpoints 1)"
+release_run
 sleep 10
 inject_fault 6 kill
 run_with_old_release control_node 6 'refuse-start=format version'

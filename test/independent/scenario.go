@@ -18,12 +18,12 @@ const (
 	finalStart     = "decommission start pool-1"
 	finalReport    = "migration report pool-1"
 	runDuration    = 5 * time.Second
-	// faultMargin is the least time between the return of waitForMove and the next stop.
-	faultMargin = 1500 * time.Millisecond
+	// minMovingDuration is the least time between a run's first moved version and its stop.
+	minMovingDuration = 3 * time.Second
 	// moveTimeout bounds the wait for a moved version. Under a fixed rate, a run's first batches can share it for over runDuration.
 	moveTimeout  = 18 * time.Second
 	pollInterval = 100 * time.Millisecond
-	// One run in earlyStopOdds is stopped during its first copies, before waitForMove can see a moved version.
+	// One run in earlyStopOdds is stopped during its first copies, unless a fault is waiting for a moved version.
 	earlyStopOdds     = 5
 	maxEarlyStopDelay = 300 * time.Millisecond
 )
@@ -43,6 +43,7 @@ var phases = []struct {
 type scenario struct {
 	operator
 	workload *workload
+	hold     runHold
 }
 
 // runScenario stores data on two pools. Under load it then rebalances onto a third, repeatedly
@@ -54,7 +55,7 @@ func runScenario(o options, c *client) error {
 	if o.tierEndpoint == "" {
 		return errors.New("--tier is required")
 	}
-	s := scenario{operator{o.executable, c}, newWorkload(c, o.prefixCount)}
+	s := scenario{operator{o.executable, c}, newWorkload(c, o.prefixCount), newRunHold(o.outputDirectory)}
 	listServers := func(index int) string { return strings.ReplaceAll(o.pools[index], ",", " ") }
 	err := s.requireCommands("cluster init "+listServers(0), "pool add "+listServers(1), rebalanceStart, "rebalance status --wait",
 		"pool add "+listServers(2), "migration throttle 1MiB/s")
@@ -126,46 +127,65 @@ func (s scenario) cycleRuns(starts []string, hasEnded func() bool) {
 		}
 		index++
 		stopTime := time.Now().Add(runDuration)
-		if rand.IntN(earlyStopOdds) == 0 {
+		if rand.IntN(earlyStopOdds) == 0 && !s.hold.isRequested() {
 			if time.Sleep(rand.N(maxEarlyStopDelay)); s.runCommand("status").parseOutput().Run.MovedVersions == 0 {
 				s.stopRun()
 				continue
 			}
 		}
 		s.waitForFirstMove()
-		// The second faultMargin is for waitForMove to see the same status.
-		time.Sleep(max(time.Until(stopTime), 2*faultMargin))
+		s.keepRun(max(time.Until(stopTime), minMovingDuration))
 	}
 }
 
 // waitForFirstMove returns when the run has moved a version or has ended, or after moveTimeout.
 func (s scenario) waitForFirstMove() {
 	for startTime := time.Now(); time.Since(startTime) < moveTimeout; time.Sleep(pollInterval) {
-		if run := s.runCommand("status").parseOutput().Run; run.MovedVersions > 0 || run.State == "completed" || run.State == "failed" {
+		run := s.runCommand("status").parseOutput().Run
+		if s.hold.grant(run); run.MovedVersions > 0 || run.hasEnded() {
 			return
 		}
 	}
 }
 
-// waitForMove returns when a run has just moved versions, early enough that a fault can begin before cycleRuns stops it.
+// keepRun returns after duration, but not while the run is active and held.
+func (s scenario) keepRun(duration time.Duration) {
+	for startTime := time.Now(); ; time.Sleep(pollInterval) {
+		if s.hold.isRequested() {
+			if run := s.runCommand("status").parseOutput().Run; !run.hasEnded() {
+				s.hold.grant(run)
+				continue
+			}
+		}
+		if time.Since(startTime) >= duration {
+			return
+		}
+	}
+}
+
+func (r runStatus) hasEnded() bool { return r.State == "completed" || r.State == "failed" }
+
+// waitForMove returns when a run has just moved versions. cycleRuns does not stop that run until the caller removes holdFileName.
 func waitForMove(o options, c *client) error {
+	hold := newRunHold(o.outputDirectory)
+	if err := hold.request(); err != nil {
+		return err
+	}
 	var previous runStatus
 	for startTime := time.Now(); time.Since(startTime) < moveTimeout; time.Sleep(pollInterval) {
 		run := operator{o.executable, c}.runCommand("status").parseOutput().Run
-		if run.allowsFault(previous) {
+		if run.allowsFault(previous, hold.getRunID()) {
+			log.Printf("run %d is held and moving after %d ms", run.RunID, time.Since(startTime).Milliseconds())
 			return nil
 		}
 		previous = run
 	}
-	return fmt.Errorf("no new run moved a version within %s; last status: %+v", moveTimeout, previous)
+	return errors.Join(fmt.Errorf("no held run moved a version within %s; last status: %+v", moveTimeout, previous), hold.release())
 }
 
-// allowsFault reports whether r has moved a version since the status previous, and cycleRuns sends no stop within faultMargin.
-// That holds early in a run, and just after its first moved version.
-func (r runStatus) allowsFault(previous runStatus) bool {
-	isEarly := r.ElapsedSeconds < (runDuration - faultMargin).Seconds()
-	isFirstMove := previous.RunID == r.RunID && previous.MovedVersions == 0 && r.ElapsedSeconds-previous.ElapsedSeconds < faultMargin.Seconds()
-	return previous.RunID != 0 && r.hasMovedSince(previous) && (isEarly || isFirstMove)
+// allowsFault reports whether r is the held run and has moved a version since the status previous.
+func (r runStatus) allowsFault(previous runStatus, heldRunID int64) bool {
+	return previous.RunID != 0 && r.hasMovedSince(previous) && r.RunID == heldRunID
 }
 
 // stopRun reports whether no run is active afterwards.
