@@ -121,6 +121,7 @@ func TestImportFromStoresThatDifferFromAWS(t *testing.T) {
 		"changed-metadata":  {run: testChangedMetadata},
 		"other-row":         {run: testRowOfAnotherVersion},
 		"proxied-markers":   {sourcetest.Behavior{FillsPagesByDirectory: true, MaxPageVersions: 20}, testSkippedMarkerOfUnknownStore},
+		"skipped-prefixes":  {sourcetest.Behavior{FillsPagesByDirectory: true, MaxPageVersions: 20}, testSkippedKeysWithPrefixListings},
 		"always-hidden":     {sourcetest.Behavior{HidesChildren: true}, testKeyThatNoListingShows},
 		"empty-etag":        {run: testEmptyVersionListedWithoutETag},
 		"refused-prefix":    {sourcetest.Behavior{MaxPageVersions: 20}, testRefusedPrefix},
@@ -305,13 +306,24 @@ func testSkippedKeys(e *emulatedImport) {
 		return request.URL.Query().Has("prefix") && request.URL.Query().Has("delimiter") &&
 			writeS3Error(writer, http.StatusNotImplemented, "NotImplemented")
 	})
+	e.putSkippedKey()
+	e.runPass()
+	e.runPass()
+	require.Contains(e.t, e.runCommand(1, "finish"), "film-2019/skipped")
+}
+
+func testSkippedKeysWithPrefixListings(e *emulatedImport) {
+	e.putSkippedKey()
+	e.finishImport()
+	e.requireBody("film-2019/skipped", "body")
+}
+
+// putSkippedKey stores a key, and enough others that the pages of a listing omit it.
+func (e *emulatedImport) putSkippedKey() {
 	e.putBody("film-2019/skipped", "body")
 	for index := range 60 {
 		e.putBody(fmt.Sprint("film/", index), "body")
 	}
-	e.runPass()
-	e.runPass()
-	require.Contains(e.t, e.runCommand(1, "finish"), "film-2019/skipped")
 }
 
 func testCompareAfterFinish(e *emulatedImport) {

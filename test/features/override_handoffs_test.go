@@ -196,6 +196,7 @@ func TestOverriddenTargetLosesNoVersionThatItsSourceStillHas(t *testing.T) {
 
 	source.overrideFromCopy()
 	require.Subset(t, listSurviving(), surviving)
+	target.requireAnswers(surviving, nil)
 }
 
 // The stop's seal waits for the override, after which set 1 owns the slots at an old epoch, without set 2 as their source.

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -50,6 +51,7 @@ func TestPoolIsNotSafeToPowerOffWhileADeletedVersionIsRead(t *testing.T) {
 	require.False(t, run.SafeToPowerOff)
 	require.Contains(t, run.Message, "still reading")
 	require.NotRegexp(t, "(?i)safe to power off", a.MustRunCLI("status"))
+	waitUntil(t, "status reports the read", func() bool { return strings.Contains(a.MustRunCLI("status"), "pool still read") })
 	require.True(t, readResponse(reply, nil).body == body)
 	waitUntil(t, "the pool is safe to power off", func() bool { return a.getRunStatus().SafeToPowerOff })
 }
