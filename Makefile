@@ -1,6 +1,6 @@
 GO_TOOL := go tool -modfile=tools/go.mod
 
-.PHONY: build test test-race test-clients test-upgrade simulate test-mutations fuzz format-fixture lint dist clean
+.PHONY: build test test-race test-clients test-upgrade test-independent simulate test-mutations fuzz format-fixture lint dist clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -22,6 +22,12 @@ test-clients:
 # Builds the releases with format versions 2 and 3 from the repository's history, and upgrades a cluster from each.
 test-upgrade:
 	CGO_ENABLED=0 go test -tags released -count 1 -timeout 30m ./test/upgrade -run LastRelease
+
+# Checks the history of 13 local servers under faults, on 26 ports from BASE_PORT. A failed run keeps its directory.
+BASE_PORT ?= 19000
+test-independent:
+	directory=$$(mktemp -d) && echo "output in $$directory" && \
+		test/independent/run-local.sh "$$directory/run" $(BASE_PORT) && rm -r "$$directory"
 
 # Simulates SEEDS seeds, each in a single-threaded process, in which a seed repeats exactly.
 # The power loss with full journals runs the first two thirds of them, and the other scenarios the first fifth.
