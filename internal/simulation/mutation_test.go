@@ -179,10 +179,11 @@ func checkMutationsAreCaught(t *testing.T, scenario string, mutations []mutation
 			t.Parallel()
 			buildSimulation(t, overlay, binary)
 			seedStride := max(mutationSeedStrides[m.name], 1)
-			for first, batchSize := 0, 1; first < maxMutationSeed; first, batchSize = first+batchSize, min(4*batchSize, runtime.NumCPU()) {
+			seedCount := (maxMutationSeed-1)/seedStride + 1
+			for first, batchSize := 0, 1; first < seedCount; first, batchSize = first+batchSize, min(4*batchSize, runtime.NumCPU()) {
 				var runs sync.WaitGroup
 				var isCaught atomic.Bool
-				for index := first; index < min(first+batchSize, maxMutationSeed); index++ {
+				for index := first; index < min(first+batchSize, seedCount); index++ {
 					runs.Go(func() {
 						seed := 1 + index*seedStride
 						output, err := simulateSeed(t, binary, scenario, directory, seed)
@@ -198,7 +199,7 @@ func checkMutationsAreCaught(t *testing.T, scenario string, mutations []mutation
 					return
 				}
 			}
-			t.Fatalf("none of %d seeds failed with %s", maxMutationSeed, m.symptom)
+			t.Fatalf("no seed up to %d failed with %s", maxMutationSeed, m.symptom)
 		})
 	}
 }
