@@ -141,7 +141,10 @@ func (r *refresher) getLocation() clusterhealth.NodeLocation {
 
 func (r *refresher) fetchView() error {
 	view := r.agent.view.Load()
-	request := syncRequest{Node: r.agent.GetNodeID(), Held: view.stamp, Incarnation: r.agent.reporter.incarnation}
+	request := syncRequest{Node: r.agent.GetNodeID(), Held: view.stamp}
+	if view.active.value.GetFormatVersion() >= clustermap.FormatVersion4 { // an earlier release refuses the unknown field
+		request.Incarnation = r.agent.reporter.incarnation
+	}
 	if err := r.agent.addresses.checkAddressVacated(view.active.value, request.Node); err != nil {
 		return err
 	}

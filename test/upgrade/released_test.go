@@ -16,6 +16,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/bench"
@@ -62,6 +63,22 @@ func (c *mixedCluster) waitForMovedVersions(stage string, expectedFormat cluster
 	}, 2*time.Minute, 100*time.Millisecond, "%s: the run does not advance from %+v", stage, before.Run)
 	c.t.Logf("%s: moved %d versions in %s, after %d of %d", stage, versionCount, time.Since(startTime),
 		before.Run.MovedVersions, before.Run.TotalVersions)
+	c.requireBucketRequests(stage)
+}
+
+// requireBucketRequests sends each node requests that it can answer only with the control leader.
+func (c *mixedCluster) requireBucketRequests(stage string) {
+	for _, node := range c.Nodes {
+		client := c.ConnectS3(node)
+		require.EventuallyWithT(c.t, func(t *assert.CollectT) {
+			_, err := client.PutBucketTagging(c.t.Context(), &s3.PutBucketTaggingInput{
+				Bucket: new("poolbench"), Tagging: &types.Tagging{TagSet: []types.Tag{{Key: new("node"), Value: &node.Name}}},
+			})
+			require.NoError(t, err)
+			_, err = client.GetBucketVersioning(c.t.Context(), &s3.GetBucketVersioningInput{Bucket: new("poolbench")})
+			require.NoError(t, err)
+		}, time.Minute, 100*time.Millisecond, "%s: %s", stage, node.Name)
+	}
 }
 
 func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
@@ -90,6 +107,9 @@ func checkRollingUpgrade(t *testing.T, releasedFormat clustermap.FormatVersion) 
 		halves[index%2] = append(halves[index%2], node)
 	}
 
+	leaderName := c.waitForStatus().ControlLeader
+	c.restartNodes(newBinary, halves[0][slices.IndexFunc(halves[0], func(node *devcluster.Node) bool { return node.Name != leaderName })])
+	c.requireBucketRequests("one node upgraded")
 	c.restartNodes(newBinary, halves[0]...)
 	c.waitForStatus()
 	c.MustRunCLI("decommission", "start", "pool-1")
