@@ -6,11 +6,21 @@
 
 **Cause.** The leader had its quorum, so nothing replaced it, and calls went only directly to their node.
 
-**Fix.** After a failed catalog call, the caller probes that node directly and then through up to four others. While only a relay reaches it, calls go through one,
+**Fix.** After a failed catalog call, the caller probes that node directly and then through up to seven others. While only a relay reaches it, calls go through one,
 and after 15 s `status` reports `link_down`. Relays already sent each request at most once, and now accept all three catalog methods. Those of format version 3 accept only key operations.
 Handing leadership over was rejected: two gateways with different failed links would pass it back and forth.
 
-**Cost.** A node that calls a dead one sends up to four more probes a second. The first requests after a link fails still wait 5 s for its connection's timeout.
+A model testing the fix found three gaps:
+
+| Gap | Fix | Test |
+|---|---|---|
+| Read leases were not relayed, so a GET of an overwritten version could be cut short | They take the same path | `TestReadLeaseReachesTheLeaderThroughARelay` |
+| A paused relay forwarded an abandoned PUT 70 s later, over the client's next write | The gateway resolves that request in the background, after which the leader refuses it | `TestAbandonedPutDoesNotCommitWhenItsRelayForwardsItLate` |
+| Between two pools, each check forgot the working relay and often found none | It stays a candidate, beside random members | `TestGatewayKeepsItsRelayIfFewNodesReachTheLeader` |
+
+With two whole pools cut from each other, it then saw no 503, but still stalls of up to 10 s, which are not traced.
+
+**Cost.** A node that calls a dead one sends up to six more probes a second. The first requests after a link fails still wait 5 s for its connection's timeout.
 
 **Tests.** `TestGatewayServesWithoutItsLinkToTheLeader`, `TestOwnerServesWithoutItsLeadersLinksToTheSource`, `TestStatusNamesAFailedLinkToALeader`.
 In `TestDeposedLeaderDoesNotMissAVersionThatMovesAfterItsBarrier` the deposed node can now reach its successor, so from format version 3 the test also accepts the version. A false 404 still fails it.

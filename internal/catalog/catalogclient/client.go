@@ -305,6 +305,10 @@ func (c *router) attemptKeyCall(
 	case isRead:
 		return nil, err
 	case ctx.Err() != nil:
+		if _, mayBeRelayed := c.failedLinks.Load(route.leader.Load().node); mayBeRelayed {
+			// A paused relay would forward the request when it resumes. Resolving it makes the leader refuse it.
+			go func() { _, _ = c.resolveRequest(context.Background(), route.set, header.ID) }()
+		}
 		return nil, fmt.Errorf("%w: %w", catalog.ErrOutcomeUnknown, ctx.Err())
 	case isOutcomeUnknown(err):
 		return c.resolveRequest(ctx, route.set, header.ID)

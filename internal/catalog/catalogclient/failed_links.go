@@ -19,7 +19,7 @@ import (
 const (
 	// linkCheckInterval separates the checks of a failed link, and is the timeout of their probes.
 	linkCheckInterval = time.Second
-	// A check tries relayCandidateCount voters of the called set, and as many nodes with an open connection.
+	// A check tries the current relay, and relayCandidateCount each of the set's voters, the connected nodes and all members.
 	relayCandidateCount = 2
 	// linkReportDelay exceeds the time in which a connection is dialled again after its node has returned.
 	linkReportDelay = 15 * time.Second
@@ -86,13 +86,17 @@ func (l *failedLink) checkLink() {
 // findRelay returns the first of a few random nodes through which l.node answers, or zero.
 func (l *failedLink) findRelay(clusterMap *clustermap.Map) clustermap.NodeID {
 	transport := l.client.transport
-	var connected, candidates []clustermap.NodeID
+	var members, connected, candidates []clustermap.NodeID
+	if current := clustermap.NodeID(l.relay.Load()); current != 0 {
+		candidates = append(candidates, current)
+	}
 	for _, member := range clusterMap.ListMemberNodes() {
+		members = append(members, member.ID)
 		if !transport.NeedsDial(member.ID) {
 			connected = append(connected, member.ID)
 		}
 	}
-	for _, nodes := range [][]clustermap.NodeID{slices.Clone(catalog.GetVoters(clusterMap, l.set)), connected} {
+	for _, nodes := range [][]clustermap.NodeID{slices.Clone(catalog.GetVoters(clusterMap, l.set)), connected, members} {
 		nodes = slices.DeleteFunc(nodes, func(node clustermap.NodeID) bool {
 			_, hasFailed := l.client.failedLinks.Load(node)
 			return hasFailed || node == transport.GetNodeID() || slices.Contains(candidates, node)

@@ -19,9 +19,9 @@ const minorityLeaseTimeout = 250 * time.Millisecond
 func (c *ObjectClient) SendReadLease(set clustermap.SetID, lease catalog.ReadLease) (awaitReplies func(context.Context)) {
 	payload, _ := json.Marshal(lease) // it has only integers and a flag
 	voters := catalog.GetVoters(c.view.GetMap(), set)
-	replies := make(chan struct{}, len(voters))
+	replies := make(chan callResult, len(voters))
 	for _, voter := range voters {
-		c.transport.CallAsync(voter, rpc.ClassInteractive, catalog.MethodSetOperation, func([]byte, error) { replies <- struct{}{} },
+		c.getRoute(set).send(replies, voter, rpc.ClassInteractive, catalog.MethodSetOperation,
 			catalog.AppendRequestHeader(nil, catalog.OpLeaseExtents, set), payload)
 	}
 	return func(ctx context.Context) {
