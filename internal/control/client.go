@@ -121,7 +121,9 @@ type statusQuery struct {
 
 // GetCurrentStatus is GetStatus from a poll of the nodes that begins after the call, also in a large cluster.
 func (a *Agent) GetCurrentStatus(ctx context.Context) (clusterhealth.ClusterStatus, error) {
-	return queryLeader[clusterhealth.ClusterStatus](ctx, a, methodGetStatus, statusQuery{NeedsNewPoll: true})
+	// Releases before format version 4 refuse a request with an unknown field.
+	query := statusQuery{NeedsNewPoll: a.hasJoined() && a.GetMap().GetFormatVersion() >= clustermap.FormatVersion4}
+	return queryLeader[clusterhealth.ClusterStatus](ctx, a, methodGetStatus, query)
 }
 
 // ListRuns returns the runs that match query, newest first.
