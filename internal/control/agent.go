@@ -237,6 +237,7 @@ func (a *Agent) adoptPublication(p *publication) error {
 	if p.LeaderAddress != "" {
 		a.leaderAddress.Store(&p.LeaderAddress)
 		a.refresher.isContacted.Store(true)
+		a.refresher.wasContacted.Store(true)
 		a.refresher.hasFailed.Store(false)
 		a.isClusterFull.Store(p.IsClusterFull)
 	}

@@ -32,6 +32,8 @@ type refresher struct {
 	mutex       sync.Mutex
 	next        *fetchResult
 	hasFailed   atomic.Bool // the last fetch failed, and the leader has not published since
+
+	wasContacted atomic.Bool // a leader has published to this process, or answered its fetch
 }
 
 type fetchResult struct {
@@ -103,6 +105,8 @@ func (r *refresher) runRefreshLoop() {
 		isUrgent := r.agent.undecided.Load() != nil || !r.isLocationCurrent(r.agent.GetMap())
 		if isUrgent {
 			timeout = minNodePollInterval
+		} else if !r.wasContacted.Load() {
+			timeout = firstFetchRetryInterval
 		}
 		if !waitForSignal(r.ctx, r.wakeup, timeout) {
 			return

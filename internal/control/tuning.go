@@ -43,6 +43,9 @@ const (
 	// leaderPollTimeout is how late the leader's poll may be before a node asks by itself. It is long,
 	// because all nodes notice together.
 	leaderPollTimeout = 30 * time.Second
+	// firstFetchRetryInterval spaces the fetches of a process that no leader has reached. Its map may be
+	// outdated, and the leader may then poll another address.
+	firstFetchRetryInterval = 5 * time.Second
 	// ScrubInterval is the least time between two checks of a node's control files. They hold at
 	// most a few MiB, and nothing else reads them before the next restart.
 	ScrubInterval = 30 * time.Second

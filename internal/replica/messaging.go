@@ -91,6 +91,10 @@ func (l *raftLoop) receiveMessage(m *raftpb.Message) {
 		if l.leadership != nil && m.GetTerm() == l.state.term && l.state.membership.contains(m.GetFrom()) {
 			l.followers.recordResponse(m, l.now)
 			l.leadership.readQuorum.recordResponse(m, l.state.membership)
+			if m.GetReject() && m.GetIndex() <= l.followers.getMatchIndex(m.GetFrom()) {
+				// Raft would resend the same append without a delay. The next heartbeat reaches checkAcknowledgedEntry.
+				return
+			}
 		}
 		l.step(m)
 	case raftpb.MsgPreVote, raftpb.MsgVote:
