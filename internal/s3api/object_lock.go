@@ -95,7 +95,11 @@ func (h *Handler) parseLockHeaders(r *request, mutable *record.Mutable) error {
 		if mutable.LegalHold, err = parseLegalHold(status, errInvalidArgument); err != nil {
 			return err
 		}
-		mutable.IsLegalHoldReleased = !mutable.LegalHold && r.bucket.ObjectLock.Enabled
+		if !mutable.LegalHold {
+			if mutable.IsLegalHoldReleased, err = h.isObjectLockEnabled(r); err != nil {
+				return err
+			}
+		}
 	}
 	if mutable.LegalHold || mutable.RetentionMode != clustermap.RetentionNone {
 		return h.requireObjectLock(r)
@@ -103,19 +107,24 @@ func (h *Handler) parseLockHeaders(r *request, mutable *record.Mutable) error {
 	return nil
 }
 
-// requireObjectLock fails unless the bucket has Object Lock. That is never
-// disabled again, so only a negative answer needs current settings.
+// requireObjectLock fails unless the bucket has Object Lock.
 func (h *Handler) requireObjectLock(r *request) error {
-	if r.bucket.ObjectLock.Enabled {
-		return nil
-	}
-	if err := h.syncSettings(r, syncTimeout); err != nil {
-		return err
-	}
-	if bucket, err := h.findBucket(r, r.bucketName); err != nil || bucket.ObjectLock.Enabled {
+	if isEnabled, err := h.isObjectLockEnabled(r); err != nil || isEnabled {
 		return err
 	}
 	return catalog.ErrObjectLockDisabled
+}
+
+// isObjectLockEnabled needs current settings only for a negative answer, because Object Lock is never disabled again.
+func (h *Handler) isObjectLockEnabled(r *request) (bool, error) {
+	if r.bucket.ObjectLock.Enabled {
+		return true, nil
+	}
+	if err := h.confirmSettings(r, r.identity.Key.ID); err != nil {
+		return false, err
+	}
+	bucket, err := h.findBucket(r, r.bucketName)
+	return err == nil && bucket.ObjectLock.Enabled, err
 }
 
 // parseGovernanceBypass reports whether the request asks to bypass governance retention and may do so.

@@ -1,0 +1,61 @@
+package node_test
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/auth"
+	"github.com/poolstore/poolstore/internal/knownissue"
+	"github.com/poolstore/poolstore/internal/node/nodetest"
+)
+
+func requireS3Success(t *testing.T, s *nodetest.Server, method, path, body string) http.Header {
+	t.Helper()
+	response := s.SendS3Request(method, path, []byte(body))
+	require.Less(t, response.Code, http.StatusMultipleChoices, response.Body.String())
+	return response.Header()
+}
+
+func TestStaleGatewayStoresALegalHoldThatIsOff(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		time.Sleep(10 * time.Second)
+		gateway, leader := c.Servers[5], c.GetLeader()
+		requireS3Success(t, leader, http.MethodPut, "/archive?versioning",
+			"<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+		cutLink(c, gateway, leader)
+		requireS3Success(t, leader, http.MethodPut, "/archive?object-lock",
+			"<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled></ObjectLockConfiguration>")
+		require.False(t, gateway.GetAgent().GetSettings().Buckets[nodetest.BucketName].ObjectLock.Enabled)
+
+		request, response := httptest.NewRequest(http.MethodPut, "/archive/key", nil), httptest.NewRecorder()
+		request.Header.Set("Content-Length", "0")
+		request.Header.Set("X-Amz-Object-Lock-Legal-Hold", "OFF")
+		auth.NewSigner(nodetest.AccessKey, nodetest.SecretKey, "us-east-1").Sign(request, auth.HashPayload(nil), time.Now())
+		gateway.ServeHTTP(response, request)
+		require.Equal(t, http.StatusOK, response.Code, response.Body.String())
+		require.Equal(t, "OFF", requireS3Success(t, leader, http.MethodHead, "/archive/key", "").Get("X-Amz-Object-Lock-Legal-Hold"))
+	})
+}
+
+func TestKnownIssueStaleGatewayPredictsExpirationFromFormerRules(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		time.Sleep(10 * time.Second)
+		gateway, leader := c.Servers[5], c.GetLeader()
+		requireS3Success(t, gateway, http.MethodPut, "/archive?lifecycle", "<LifecycleConfiguration><Rule><ID>former</ID><Filter/>"+
+			"<Status>Enabled</Status><Expiration><Days>30</Days></Expiration></Rule></LifecycleConfiguration>")
+		require.NotEmpty(t, requireS3Success(t, gateway, http.MethodPut, "/archive/key", "").Get("X-Amz-Expiration"))
+		cutLink(c, gateway, leader)
+		requireS3Success(t, leader, http.MethodDelete, "/archive?lifecycle", "")
+
+		var violation error
+		if expiration := requireS3Success(t, gateway, http.MethodHead, "/archive/key", "").Get("X-Amz-Expiration"); expiration != "" {
+			violation = fmt.Errorf("x-amz-expiration is %s after the rule was deleted", expiration)
+		}
+		knownissue.ExpectFailure(t, "bug-stale-expiration-header.md", violation)
+	})
+}
