@@ -108,6 +108,8 @@ func MoveControlVotes(s *clusterhealth.Snapshot, next *clustermap.Map) (names []
 			return isVoting(member) && s.Now.Sub(observation.DownSince) < VoterDownTimeout
 		case s.GetNodeState(member.Node) != clusterhealth.HealthUp: // not contacted yet
 			return slices.Contains(s.Map.ControlVoters, member)
+		case hasHungControlReplica(s, member.Node):
+			return false
 		case observation.Report.IsVoterStopped && s.Now.Sub(observation.VoterStopTime) >= VoterDownTimeout:
 			return false
 		default:
@@ -121,6 +123,20 @@ func MoveControlVotes(s *clusterhealth.Snapshot, next *clustermap.Map) (names []
 		names = append(names, next.GetNode(voter.Node).Name)
 	}
 	return names
+}
+
+// hasHungControlReplica reports whether the control replica of node runs on a hung drive.
+// It cannot stop, so no other drive of node can take its vote.
+func hasHungControlReplica(s *clusterhealth.Snapshot, node clustermap.NodeID) bool {
+	observation := s.Nodes[node]
+	index := slices.IndexFunc(s.Map.ControlVoters, func(voter clustermap.Member) bool { return voter.Node == node })
+	if index < 0 || observation.Report.IsVoterStopped {
+		return false
+	}
+	report := observation.FindDriveReport(s.Map.GetDrive(s.Map.ControlVoters[index].Drive))
+	return report != nil && report.Failed && slices.ContainsFunc(observation.Report.Faults, func(found fault.Report) bool {
+		return found.Kind == fault.DriveHung && found.Subject == report.Path
+	})
 }
 
 // moveCatalogVotes keeps a set able to survive a restart. A restarted voter needs a quorum of
