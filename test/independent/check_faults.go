@@ -74,6 +74,9 @@ func (o *operation) listBlamedSets() (ids []int) {
 func checkAvailability(h *history) (found violations) {
 	const markDelay = 3_000_000 // microseconds until an external fault is logged
 	nodeNames, sets := parseTopology(h.commands)
+	if h.requiresAvailableSets {
+		clear(sets) // so that none excuses a failure
+	}
 	outages := h.listOutages()
 	for _, o := range h.operations {
 		if !o.isFailure() {

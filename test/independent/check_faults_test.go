@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -34,6 +35,9 @@ func TestFailureNeedsAFaultOfItsNodeOrOfMoreNodesThanTheParity(t *testing.T) {
 		f.time += test.secondsSinceRecovery * 1_000_000
 		f.addOperation("", operation{Kind: kindGet, Endpoint: "http://a:9000", Status: 503, Message: test.message})
 		require.Len(t, checkAvailability(&f.history), test.expectedViolationCount, "case %d", index)
+		f.requiresAvailableSets = true
+		isOwnNodeFaulty := slices.Contains(test.faultyNodes, "a") && test.secondsSinceRecovery == 0
+		require.Equal(t, isOwnNodeFaulty, len(checkAvailability(&f.history)) == 0, "case %d with requiresAvailableSets", index)
 	}
 }
 

@@ -149,8 +149,8 @@ func TestCorrectHistoryPassesAfterARoundTrip(t *testing.T) {
 		recorder.appendEvent(event{Outage: mark})
 	}
 	require.NoError(t, recorder.close())
-	require.NoError(t, runCheck(directory, nil))
-	require.Error(t, runCheck(t.TempDir(), nil), "an empty history must not pass")
+	require.NoError(t, runCheck(directory, nil, false))
+	require.Error(t, runCheck(t.TempDir(), nil, false), "an empty history must not pass")
 }
 
 func TestEachWrongListingIsFound(t *testing.T) {

@@ -175,6 +175,8 @@ type history struct {
 	operations []*operation
 	commands   []*command
 	marks      []*outageMark
+	// requiresAvailableSets means that `node check` has allowed every fault, so no set may have stopped serving.
+	requiresAvailableSets bool
 }
 
 func getTime() int64 { return time.Now().UnixMicro() }

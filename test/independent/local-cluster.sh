@@ -77,7 +77,7 @@ finish_scenario() {
   control_node 4 start sleep=3
   independent scrub --output "$output_directory" --endpoints "$(list_endpoints "$@")"
   local exit_status=0
-  independent check --output "$output_directory" --faults "${required_faults:-}" || exit_status=$?
+  independent check --output "$output_directory" --faults "${required_faults:-}" --require-available-sets="${requires_available_sets:-false}" || exit_status=$?
   independent audit-tier --output "$output_directory" --endpoints "$(list_endpoints "$@")" --tier "$(list_endpoints 10)"
   return $exit_status
 }

@@ -29,6 +29,8 @@ type options struct {
 	rate            int
 	preloadCount    int
 	prefixCount     int
+
+	requiresAvailableSets bool
 }
 
 func main() {
@@ -96,9 +98,12 @@ func main() {
 	}
 	check := &cobra.Command{
 		Use: "check", Args: cobra.NoArgs, Short: "Check the history; exit with 1 on any violation",
-		RunE: func(*cobra.Command, []string) error { return runCheck(o.outputDirectory, o.requiredFaults) },
+		RunE: func(*cobra.Command, []string) error {
+			return runCheck(o.outputDirectory, o.requiredFaults, o.requiresAvailableSets)
+		},
 	}
 	check.Flags().StringSliceVar(&o.requiredFaults, "faults", nil, "faults that must have begun while versions were moving, in every phase")
+	check.Flags().BoolVar(&o.requiresAvailableSets, "require-available-sets", false, "excuse a failed request only by a fault of its own node")
 	root.AddCommand(record, wait, pause, audit, auditTier, scrub, check, fill, importAll, compare)
 	if root.Execute() != nil {
 		os.Exit(1)

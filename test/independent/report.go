@@ -16,11 +16,12 @@ const examplesPerRule = 5
 
 // runCheck prints the counts and the violations of the history in directory.
 // It writes timeline.txt, and evidence.txt with the operations on each violating key.
-func runCheck(directory string, requiredFaults []string) error {
+func runCheck(directory string, requiredFaults []string, requiresAvailableSets bool) error {
 	h, err := loadHistory(directory)
 	if err != nil {
 		return err
 	}
+	h.requiresAvailableSets = requiresAvailableSets
 	printCounts(h)
 	if err := os.WriteFile(filepath.Join(directory, "timeline.txt"), formatTimeline(h), 0o644); err != nil {
 		return err

@@ -9,6 +9,7 @@ old_executable=${3:+$(realpath "$3")}
 source "$(dirname "$0")/local-cluster.sh"
 
 required_faults=kill
+if [[ ! $old_executable ]]; then requires_available_sets=true; fi # `node check` precedes every fault
 executable=$output_directory/bin/poolstore
 if [[ $old_executable ]]; then mv "$executable" "$executable.new"; cp "$old_executable" "$executable"; fi
 start_scenario
