@@ -8,7 +8,8 @@
 A restored source could likewise import deleted versions again, and a restored set could delete remote objects that its originals need.
 
 **Fix.** Until its replica has been compared with the control group's mark, a leader gives no receipt, and runs neither the walk nor lifecycle actions. Clients and repair do not wait.
+A model testing the fix stalled a run by restarting a preferred leader without its link to the control leader, so a confirmed leader no longer hands over to an unconfirmed one. Such a replica can still win an election.
 
 **Cost.** Those start up to a second later after a restart. If the control group is down as well, they wait for it, and so do restores from a tier.
 
-**Tests.** `TestRunMovesNothingIntoARestoredPoolBeforeTheControlGroupReturns`, `TestRestoredPoolDeletesNoRemoteObjectBeforeTheControlGroupReturns`.
+**Tests.** `TestRunMovesNothingIntoARestoredPoolBeforeTheControlGroupReturns`, `TestRestoredPoolDeletesNoRemoteObjectBeforeTheControlGroupReturns`, `TestRunContinuesAfterItsSourcesLeaderRestartsWithoutALinkToTheControlLeader`.

@@ -211,3 +211,30 @@ func TestRestoredPoolDeletesNoRemoteObjectBeforeTheControlGroupReturns(t *testin
 		c.RequireObjectsReadable()
 	})
 }
+
+func TestKnownIssuePoolThatIsRestoredWithTheControlVotersIsNotDetected(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3, 5}, func(t *testing.T, c *nodetest.Cluster) {
+		c.PutObjects(300, 5000)
+		c.SetThrottle(10_000)
+		c.RequireApplied(startDecommission)
+		time.Sleep(20 * time.Second) // The control votes move to the target.
+		target, copies := c.Servers[3:], map[*nodetest.Server]*drivetest.FS{}
+		for _, s := range target {
+			copies[s] = s.Drives[0].CrashClone(nil)
+		}
+		time.Sleep(time.Minute)
+		c.CrashServers(target...)
+		for s, drive := range copies {
+			s.Drives[0] = drive
+		}
+		c.StartServers(target...)
+		time.Sleep(time.Minute)
+		var violation error
+		for path := range c.Objects {
+			if c.GetGateway().SendS3Request(http.MethodGet, path, nil).Code == http.StatusNotFound {
+				violation = fmt.Errorf("%s was acknowledged, and gets 404", path)
+			}
+		}
+		knownissue.ExpectFailure(t, "bug-pool-restored-with-the-control-voters.md", violation)
+	})
+}

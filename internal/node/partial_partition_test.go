@@ -58,3 +58,24 @@ func TestKnownIssueSetIsShownAsUnavailableWithoutALinkToTheControlLeader(t *test
 		knownissue.ExpectFailure(t, "bug-partial-partition-of-the-control-leader.md", violation)
 	})
 }
+
+func TestRunContinuesAfterItsSourcesLeaderRestartsWithoutALinkToTheControlLeader(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3, 5}, func(t *testing.T, c *nodetest.Cluster) {
+		c.PutObjects(300, 5000)
+		c.SetThrottle(5000)
+		c.RequireApplied(control.Request{Kind: control.KindDecommissionStart, Name: "pool-1"})
+		time.Sleep(20 * time.Second) // The control votes move to the target.
+		leader, controlLeader := c.ListCatalogVoters()[0], c.GetLeader()
+		c.CrashServers(leader)
+		cutLink(c, leader, controlLeader)
+		time.Sleep(10 * time.Second)
+		c.StartServers(leader)
+		getMovedCount := func() int64 {
+			time.Sleep(time.Minute)
+			status, err := controlLeader.GetAgent().GetStatus(t.Context())
+			require.NoError(t, err)
+			return status.Run.MovedVersions
+		}
+		require.Less(t, getMovedCount(), getMovedCount())
+	})
+}

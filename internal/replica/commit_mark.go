@@ -100,6 +100,15 @@ func (g *Group) WaitUntilLogConfirmed(ctx context.Context) error {
 	}
 }
 
+func (g *Group) isLogConfirmed() bool {
+	select {
+	case <-g.logConfirmed:
+		return true
+	default:
+		return false
+	}
+}
+
 func (s *supervisor) stopIfRolledBack(summary coldStart) {
 	if summary.isRolledBack() {
 		s.group.Fail(s.group.recordRollback(s.witnessed, summary))

@@ -50,6 +50,9 @@ func (s *supervisor) reconcileMembership(self report) {
 		return
 	}
 	mayTransfer := time.Since(s.roleTime) > preferredTransferInterval && time.Now().After(s.nextTransferTime)
+	if mayTransfer && !self.IsLogUnconfirmed && !slices.Contains(unresponsive, nodes[0]) {
+		mayTransfer = !s.pollPeers(self, nodes[:1], 0).reports[nodes[0]].IsLogUnconfirmed
+	}
 	if mayTransfer {
 		s.nextTransferTime = time.Now().Add(preferredTransferInterval)
 	}

@@ -150,6 +150,8 @@ type report struct {
 	StoredCommit clustermap.CommitMark `json:",omitzero"`
 	// IsDriveRestored is from GroupConfig.IsDriveRestored.
 	IsDriveRestored bool `json:",omitempty"`
+	// IsLogUnconfirmed means that WaitUntilLogConfirmed would wait.
+	IsLogUnconfirmed bool `json:",omitempty"`
 
 	fenced []clustermap.NodeID // only in the local replica's report
 }
@@ -166,7 +168,8 @@ func (l *raftLoop) getReport() report {
 		IsRecovered: l.isRecovered(), IsLeader: l.getRole() == RoleLeader,
 		IsOverridden: l.now.Before(l.recovery.overrideDeadline), fenced: l.recovery.fenced,
 		IsRestoring: l.state.restoring.Index != 0, StoredCommit: stored, MayRecoverAsLearner: true,
-		IsDriveRestored: l.group.config.IsDriveRestored != nil && l.group.config.IsDriveRestored(),
+		IsDriveRestored:  l.group.config.IsDriveRestored != nil && l.group.config.IsDriveRestored(),
+		IsLogUnconfirmed: !l.group.isLogConfirmed(),
 	}
 }
 
