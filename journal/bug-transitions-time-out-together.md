@@ -7,7 +7,7 @@
 **Cause.** An upload must end before its intent, so its timeout is fixed and assumes 64 KiB/s. Each set started 64 uploads, in every scan.
 They shared the link, and most were cancelled shortly before their end.
 
-**Fix.** `uploadLimiter` keeps a limit for each set and tier between scans. An upload that takes over half of its timeout halves it, and a timeout divides it by 4.
+**Fix.** `uploadLimiter` keeps a limit for each set and tier between scans. An upload that [fails](bug-latency-lowers-transition-concurrency.md) after over half of its timeout halves it, and a timeout divides it by 4.
 If a single upload is too slow, later ones get longer intents. Extending a logged intent would have needed a new log entry, and so would not have helped before `cluster upgrade`.
 Restores do not have the mistake: by their code, they have no total timeout.
 

@@ -43,6 +43,8 @@ const (
 	maxUploadTimeoutFactor = 16
 	// uploadIncreaseInterval lets a slow upload show an overload before fast, small ones add much to it.
 	uploadIncreaseInterval = 10 * time.Second
+	// While uploads succeed slowly, which may be latency, the interval is this many times their duration.
+	slowUploadIncreaseRatio = 4
 )
 
 // Queued tasks.

@@ -2,6 +2,8 @@ package lifecycle
 
 import (
 	"context"
+	"math/bits"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,6 +21,8 @@ type uploadLimiter struct {
 	timeoutFactor time.Duration
 	changeTime    time.Time // of maxWeight or timeoutFactor
 	decreaseTime  time.Time // of the last decreaseLoad
+	// fastStartTimes has the start of the latest fast upload, by bits.Len64 of its size.
+	fastStartTimes [64]time.Time
 }
 
 type uploadLimiterKey struct {
@@ -83,13 +87,22 @@ func (l *uploadLimiter) recordUpload(size int64, startTime time.Time, timeout ti
 	if startTime.Before(l.decreaseTime) { // it has measured the previous limits
 		return
 	}
-	switch duration := time.Since(startTime); {
-	case duration > timeout/2:
-		l.decreaseLoad(computeWeight(size), duration >= timeout)
-	case err == nil && duration < timeout/4 && time.Since(l.changeTime) >= uploadIncreaseInterval:
+	duration, sizeClass := time.Since(startTime), bits.Len64(uint64(size))
+	isFast := err == nil && duration < timeout/4
+	increaseInterval := slowUploadIncreaseRatio * duration
+	if isFast {
+		l.fastStartTimes[sizeClass], increaseInterval = startTime, uploadIncreaseInterval
+	}
+	switch {
+	case err != nil && duration > timeout/2:
+		// If a later upload of a similar or larger size was fast, the link is not the cause.
+		if !slices.ContainsFunc(l.fastStartTimes[sizeClass:], startTime.Before) {
+			l.decreaseLoad(computeWeight(size), duration >= timeout)
+		}
+	case err == nil && time.Since(l.changeTime) >= increaseInterval:
 		l.changeTime = time.Now()
 		// A body whose timeout is mostly uploadBaseTimeout is too small to measure the bandwidth.
-		if l.timeoutFactor > 1 && timeout >= 2*uploadBaseTimeout {
+		if isFast && l.timeoutFactor > 1 && timeout >= 2*uploadBaseTimeout {
 			l.timeoutFactor /= 2
 		} else {
 			l.maxWeight = min(l.maxWeight+max(l.maxWeight/4, computeWeight(size)), maxTotalWeight)
@@ -97,7 +110,7 @@ func (l *uploadLimiter) recordUpload(size int64, startTime time.Time, timeout ti
 	}
 }
 
-// decreaseLoad follows a slow upload of the given weight. The caller holds mutex.
+// decreaseLoad follows a slow, failed upload of the given weight. The caller holds mutex.
 func (l *uploadLimiter) decreaseLoad(weight int64, hasTimedOut bool) {
 	if l.activeWeight <= weight {
 		l.timeoutFactor = min(2*l.timeoutFactor, maxUploadTimeoutFactor)

@@ -82,3 +82,58 @@ func TestUploadLimitsRecover(t *testing.T) {
 		require.Equal(t, initialTimeout, limiter.getTimeout(size))
 	})
 }
+
+func TestLatencyDoesNotLowerTransitionConcurrency(t *testing.T) {
+	for name, test := range map[string]struct {
+		versionCount                      int
+		latency, outlierLatency, deadline time.Duration
+	}{
+		"constant latency":       {300, 12 * time.Second, 12 * time.Second, 90 * time.Second},
+		"slow outliers":          {1500, 3 * time.Second, 11 * time.Second, 110 * time.Second},
+		"outliers that time out": {1500, 3 * time.Second, time.Minute, 150 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := newTestCluster(t, clustermap.FormatVersion4)
+				for index := range test.versionCount {
+					c.putBody(fmt.Sprint(index), make([]byte, 3000))
+				}
+				var putCount atomic.Int64
+				c.beforeRequest.Store(new(func(request *http.Request) {
+					if request.Method != http.MethodPut {
+						return
+					}
+					latency := test.latency
+					if putCount.Add(1)%100 == 80 {
+						latency = test.outlierLatency
+					}
+					select {
+					case <-time.After(latency):
+					case <-request.Context().Done():
+					}
+				}))
+				c.putRules(newTransitionRule("", testTier))
+				c.startLifecycle()
+				time.Sleep(test.deadline)
+				for index := range test.versionCount {
+					require.True(t, c.getLatest(fmt.Sprint(index)).IsTiered(), "version %d", index)
+				}
+			})
+		})
+	}
+}
+
+func TestUploadConcurrencyRecoversAtHighLatency(t *testing.T) {
+	const size = 3000
+	synctest.Test(t, func(t *testing.T) {
+		limiter := newUploadLimiter()
+		limiter.decreaseLoad(computeWeight(size), true)
+		require.EqualValues(t, 1, limiter.maxWeight)
+		for range 100 {
+			startTime := time.Now()
+			time.Sleep(12 * time.Second)
+			limiter.recordUpload(size, startTime, limiter.getTimeout(size), nil)
+		}
+		require.EqualValues(t, maxTotalWeight, limiter.maxWeight)
+	})
+}
