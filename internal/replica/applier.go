@@ -88,6 +88,17 @@ func (a *applier) runTask(task applyTask) error {
 	if task.exclusive != nil {
 		return task.exclusive()
 	}
+	// Raft goes on dispatching entries while a snapshot is fetched, and after it starts again from the snapshot's index.
+	for len(task.entries) > 0 && task.entries[0].GetIndex() <= a.applied.Index {
+		task.entries = task.entries[1:]
+	}
+	if len(task.entries) == 0 {
+		a.group.events.push(task.onApplied)
+		return nil
+	}
+	if first := task.entries[0].GetIndex(); first > max(a.applied.Index, bootstrapIndex)+1 {
+		return fmt.Errorf("entry %d does not continue the state machine at index %d", first, a.applied.Index)
+	}
 	if err := a.decodeCommands(task); err != nil {
 		return err
 	}

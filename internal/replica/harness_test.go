@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -132,6 +133,7 @@ type testCluster struct {
 	restoreCount         atomic.Int64
 	snapshotPaddingBytes int
 	initialVoterCount    int
+	logBytes             int64 // of the replicas that start from now on, unless zero
 }
 
 // runCluster runs body in a synctest bubble, with nodes 1 to voterCount as the voters.
@@ -180,7 +182,7 @@ func (c *testCluster) start(nodes ...nodeID) {
 		require.NoError(c.test, machine.load())
 		group, err := NewHost(config).StartGroup(GroupConfig{
 			ID: 7, Node: node, FS: c.disks[node], Directory: "log", StateMachine: machine,
-			MayBootstrap: int(node) <= c.initialVoterCount, LogBytes: 256 << 10,
+			MayBootstrap: int(node) <= c.initialVoterCount, LogBytes: cmp.Or(c.logBytes, 256<<10),
 			GetVoters:   func() []nodeID { return *c.voters.Load() },
 			HasConflict: bytes.Equal,
 			GetWitnessedCommit: func(context.Context) (clustermap.CommitMark, error) {

@@ -249,7 +249,7 @@ func (l *raftLoop) dispatchTask(entries []*raftpb.Entry, responses []*raftpb.Mes
 		batches:    l.popProposedBatches(lastIndex),
 		membership: l.state.membership,
 		onApplied: func() {
-			l.storage.appliedIndex, l.stalls.applyStartTime = min(lastIndex, l.dispatchedIndex), l.now
+			l.storage.appliedIndex, l.stalls.applyStartTime = max(l.storage.appliedIndex, min(lastIndex, l.dispatchedIndex)), l.now
 			if node == l.raft {
 				l.deliverResponses(responses)
 			}

@@ -1,0 +1,42 @@
+package replica
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestReplicaAppliesNoEntryOfItsBacklogAfterASnapshot(t *testing.T) {
+	runCluster(t, 3, 3, func(t *testing.T, c *testCluster) {
+		c.crash(3)
+		c.logBytes = DefaultLogBytes
+		c.start(3)
+		c.waitUntilSettled()
+		commitMegabytes := func(count int) {
+			for range count {
+				c.commitCommand(strings.Repeat("c", 1<<20))
+			}
+		}
+		commitMegabytes(24) // Node 3 flushes none of them, and Raft replays 16 MiB at a time.
+		c.waitUntilSettled()
+		c.crash(3)
+		commitMegabytes(4)
+		time.Sleep(2 * laggingFollowerTimeout) // The leader truncates its log.
+
+		var isReplayDelayed atomic.Bool
+		c.observeApply.Store(new(func([]Command) {
+			if !isReplayDelayed.Swap(true) {
+				time.Sleep(5 * time.Second)
+			}
+		}))
+		c.start(3)
+		time.Sleep(10 * time.Second)
+		require.NoError(t, c.getReplica(3).Err())
+		c.commitCommands(1)
+		c.waitUntilSettled()
+		require.Equal(t, c.getReplica(1).machine.getState().Hash, c.getReplica(3).machine.getState().Hash)
+	})
+}
