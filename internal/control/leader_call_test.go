@@ -1,11 +1,16 @@
 package control_test
 
 import (
+	"errors"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
@@ -18,5 +23,53 @@ func TestLeaderOfAnEarlierReleaseIsNotReportedAsUnavailable(t *testing.T) {
 			require.NotErrorIs(t, err, control.ErrUnavailable)
 			require.ErrorContains(t, err, "earlier release")
 		}
+	})
+}
+
+// returnToEarlierAddress starts a node at the address in its own map, after the cluster's map has
+// received another one and every other node has moved. It reports whether the node rejoins.
+func returnToEarlierAddress(c *nodetest.Cluster, isLeaderInJoin bool) bool {
+	returning, others := c.Servers[0], c.Servers[1:]
+	hasAddress := func(s *nodetest.Server) bool {
+		return slices.ContainsFunc(c.GetAgent().GetMap().Nodes, func(node clustermap.Node) bool { return node.Address == s.Address })
+	}
+	startAtNewAddress := func(s *nodetest.Server) {
+		s.Address = "moved-" + s.Address
+		c.StartServers(s)
+		c.WaitUntil("the map has the new address", func() bool { return hasAddress(s) })
+	}
+	c.WaitUntilHealthy()
+	c.CrashServers(returning)
+	firstAddress, outdatedDrive := returning.Address, returning.Drives[0].CrashClone(nil)
+	startAtNewAddress(returning)
+	c.CrashServers(returning)
+	for _, s := range others {
+		time.Sleep(5 * time.Second)
+		c.CrashServers(s)
+		startAtNewAddress(s)
+	}
+	time.Sleep(time.Minute) // the address claims expire
+	leader := c.GetLeader()
+	c.JoinServers = slices.DeleteFunc(slices.Clone(others), func(s *nodetest.Server) bool { return s == leader && !isLeaderInJoin })
+	returning.Address, returning.Drives[0] = firstAddress, outdatedDrive
+	c.StartServers(returning)
+	time.Sleep(3 * time.Minute)
+	return hasAddress(returning)
+}
+
+func TestNodeAtAnEarlierAddressFindsTheLeaderThroughJoin(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{5}, func(t *testing.T, c *nodetest.Cluster) {
+		require.True(t, returnToEarlierAddress(c, true))
+		c.WaitUntilHealthy()
+	})
+}
+
+func TestKnownIssueNodeAtAnEarlierAddressNeedsTheLeaderInJoin(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{5}, func(t *testing.T, c *nodetest.Cluster) {
+		var violation error
+		if !returnToEarlierAddress(c, false) {
+			violation = errors.New("the node has not rejoined, although --join has running nodes")
+		}
+		knownissue.ExpectFailure(t, "bug-node-at-earlier-address-never-rejoins.md", violation)
 	})
 }
