@@ -149,3 +149,27 @@ func TestReportDoesNotCallReusedMachinesSafeToPowerOff(t *testing.T) {
 		})
 	}
 }
+
+func TestReportNamesAReusedReplacementMachine(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.PutObjects(20, 1000)
+		c.RequireApplied(pauseMigration)
+		require.Equal(t, control.OperationApplied, c.ExecuteCommand(startDecommission).State)
+		c.CrashServers(c.Servers[2])
+		replacement := c.AddServers(1)[0]
+		time.Sleep(time.Minute)
+		c.RequireApplied(control.Request{Kind: control.KindNodeReplace, Name: "node-3"})
+		c.RequireApplied(control.Request{Kind: control.KindResume})
+		c.WaitUntil("the pool is safe to power off", func() bool { return c.GetStatus().Run.SafeToPowerOff })
+		c.CrashServers(c.Servers[0], c.Servers[1], replacement)
+		c.RequireApplied(control.Request{Kind: control.KindPoolRemove, Name: "pool-1"})
+		replacement.Drives[0] = drivetest.NewFS()
+		c.StartServers(replacement)
+		c.AddServers(2)
+		c.RequireApplied(control.Request{Kind: control.KindPoolAdd, Pool: control.PoolRequest{NodeCount: 3}})
+		runs, err := c.GetAgent().ListRuns(t.Context(), control.RunQuery{Pool: "pool-1"})
+		require.NoError(t, err)
+		require.False(t, runs[0].SafeToPowerOff)
+		require.Contains(t, runs[0].Message, replacement.Name)
+	})
+}

@@ -41,7 +41,7 @@ type RunRecord struct {
 	RunningSeconds float64 `json:",omitempty"`
 	// RolledBackMoved has the highest Total.Moved that an override of a source has lowered. It needs format version 4.
 	RolledBackMoved clustermap.Tally `json:",omitzero"`
-	// PoolMachines are the nodes of a decommission's pool at its start, which `pool remove` deletes from the map.
+	// PoolMachines are the nodes of a decommission's pool at its start and at `pool remove`, which deletes them from the map.
 	// It is empty before format version 4.
 	PoolMachines []Machine `json:",omitempty"`
 	// Reports holds the last report of each set, until the next run starts.

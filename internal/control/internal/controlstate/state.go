@@ -155,6 +155,9 @@ func (s *State) GetWitnessedMark(set clustermap.SetID) clustermap.CommitMark {
 func (s *State) activatePending() {
 	change := s.Pending
 	s.Handoffs = slices.Concat(s.Handoffs, listHandoffs(s.Map, change.Map))
+	if change.Operation.Kind == KindPoolRemove && s.GetFormatVersion() >= clustermap.FormatVersion4 {
+		s.recordPoolMachines()
+	}
 	s.Map, s.Pending = change.Map, nil
 	if end := change.RunEnd; end != nil {
 		s.updateLastRun(func(run *RunRecord) {
@@ -168,6 +171,19 @@ func (s *State) activatePending() {
 	operation := change.Operation
 	operation.State = OperationApplied
 	s.recordOperation(operation)
+}
+
+// recordPoolMachines adds to each run the nodes of its pool that were replaced or have moved since its start.
+func (s *State) recordPoolMachines() {
+	s.Runs = slices.Clone(s.Runs)
+	for index := range s.Runs {
+		run := &s.Runs[index]
+		for _, machine := range ListPoolMachines(s.Map, run.Pool) {
+			if !slices.Contains(run.PoolMachines, machine) {
+				run.PoolMachines = append(slices.Clip(run.PoolMachines), machine)
+			}
+		}
+	}
 }
 
 func (s *State) updateLastRun(update func(*RunRecord)) {
