@@ -100,7 +100,7 @@ func (l *raftLoop) observeGeneration(generation uint64, p poll) (isReached bool)
 			return false
 		}
 	}
-	if l.storage.getLast().Index > 0 {
+	if l.storage.getLast().Index > 0 || len(l.state.membership.Voters) > 0 { // a restore adopts voters before it has a log
 		l.rejoin("an override has replaced the membership", false)
 	}
 	l.state.membership.Generation = generation

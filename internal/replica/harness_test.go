@@ -85,6 +85,9 @@ func (m *chainMachine) OpenSnapshot() (Snapshot, error) {
 }
 
 func (m *chainMachine) Restore(stream io.Reader) error {
+	if wrap := m.cluster.wrapNextSnapshot.Swap(nil); wrap != nil {
+		stream = (*wrap)(stream)
+	}
 	data, err := io.ReadAll(stream)
 	if err != nil {
 		return err
@@ -129,6 +132,7 @@ type testCluster struct {
 	witnessedCommit      atomic.Uint64
 	observeApply         atomic.Pointer[func([]Command)]
 	onWitnessQuery       atomic.Pointer[func(nodeID)]
+	wrapNextSnapshot     atomic.Pointer[func(io.Reader) io.Reader]
 	mayDiverge           atomic.Bool
 	restoreCount         atomic.Int64
 	snapshotPaddingBytes int

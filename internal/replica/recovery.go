@@ -41,7 +41,9 @@ func (l *raftLoop) reconcileWithStateMachine() {
 	g, storage, state := l.group, l.storage, l.state
 	applied := g.config.StateMachine.GetAppliedIndex()
 	g.appliedIndex.Store(applied)
-	if snapshot := state.restoring; snapshot.Index != 0 && snapshot.Index == applied && !storage.contains(snapshot) {
+	// Without a log, the state machine may still hold an earlier generation's state with the snapshot's index.
+	mayBeStale := storage.getLast().Index == 0 && state.membership.Generation > 1
+	if snapshot := state.restoring; snapshot.Index != 0 && snapshot.Index == applied && !storage.contains(snapshot) && !mayBeStale {
 		l.appendToLog(snapshot, nil)
 	}
 	state.restoring = position{}
@@ -67,6 +69,7 @@ func (l *raftLoop) reconcileWithStateMachine() {
 // has replaced it. Its files and the state machine stay until the snapshot of a leader is durable.
 func (l *raftLoop) discardLog() {
 	l.appendToLog(position{}, nil)
+	l.state.restoring = position{}
 	l.state.commit, l.storage.appliedIndex, l.dispatchedIndex, l.truncation.flushedIndex = 0, 0, 0, 0
 	l.state.membership = membership{Generation: max(l.state.membership.Generation, 1)}
 }

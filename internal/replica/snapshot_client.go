@@ -117,7 +117,11 @@ func (a *applier) restore(header snapshotHeader, stream io.Reader) error {
 	}
 	a.applied, a.membership = header.Position, header.Membership
 	g.appliedIndex.Store(a.applied.Index)
-	g.events.push(func() { g.loop.installSnapshot(header) })
+	g.events.push(func() {
+		if g.loop.state.restoring == header.Position { // otherwise discardLog has run since prepareRestore
+			g.loop.installSnapshot(header)
+		}
+	})
 	g.host.metrics.restores.Inc()
 	g.logger.Info("restored a snapshot", "index", a.applied.Index)
 	return nil
