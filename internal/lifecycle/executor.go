@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
@@ -57,6 +58,7 @@ func (e *executor) startJob(j job) bool {
 	e.group.Go(func() error {
 		defer e.weights.Release(weight)
 		defer j.uploads.releaseWeight(weight)
+		startTime := time.Now()
 		err, result := e.runJob(j), "done"
 		if isObsolete(err) {
 			err, result = nil, "obsolete"
@@ -64,9 +66,13 @@ func (e *executor) startJob(j job) bool {
 			err, result = fmt.Errorf("%s %q: %w", j.name, j.key, err), "failed"
 		}
 		e.actions.WithLabelValues(j.name, result).Inc()
+		failureCount := 1
+		if j.uploads != nil && time.Since(startTime) >= uploadBaseTimeout {
+			failureCount = j.uploads.getReductionFactor() // so that fewer concurrent uploads do not prolong the pass
+		}
 		e.mutex.Lock()
 		defer e.mutex.Unlock()
-		if e.tierFailures[j.tier]++; err == nil {
+		if e.tierFailures[j.tier] += failureCount; err == nil {
 			e.tierFailures[j.tier] = 0
 		}
 		return err

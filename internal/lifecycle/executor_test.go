@@ -2,6 +2,7 @@ package lifecycle
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
@@ -21,5 +22,22 @@ func TestSilentTierDelaysOtherTransitionsOnlyUntilItsUploadsTimeOut(t *testing.T
 		c.startLifecycle()
 		time.Sleep(2*uploadBaseTimeout + 5*time.Second)
 		require.Len(t, c.stores[oldHost].ListKeys(), versionCount)
+	})
+}
+
+func TestTierWhoseUploadsHangIsSkippedAsSoonAtALowConcurrency(t *testing.T) {
+	runAtEachFormat(t, func(t *testing.T, c *testCluster) {
+		c.putTier("HUNG", newHost)
+		for index := range 2 * maxTotalWeight {
+			c.putObject(fmt.Sprint("hung/", index))
+		}
+		c.putObject("working/key")
+		c.holdRequests(http.MethodPut, newHost)
+		c.putRules(newTransitionRule("hung/", "HUNG"))
+		c.startLifecycle()
+		time.Sleep(10 * time.Minute) // The concurrency falls to 1.
+		c.putRules(newTransitionRule("hung/", "HUNG"), newTransitionRule("working/", testTier))
+		time.Sleep(8 * uploadBaseTimeout)
+		require.Len(t, c.stores[oldHost].ListKeys(), 1)
 	})
 }

@@ -73,6 +73,13 @@ func (l *uploadLimiter) releaseWeight(weight int64) {
 	l.released = make(chan struct{})
 }
 
+// getReductionFactor returns the factor by which the concurrency is below its maximum.
+func (l *uploadLimiter) getReductionFactor() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return int(maxTotalWeight / l.maxWeight)
+}
+
 // getTimeout returns the timeout for the upload and the read-back of size bytes.
 func (l *uploadLimiter) getTimeout(size int64) time.Duration {
 	l.mutex.Lock()
