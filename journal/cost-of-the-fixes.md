@@ -19,3 +19,13 @@ No difference exceeds the spread, which is up to a fifth. The moves last 2 to 3 
 each bug's file names the cost that its fix should have.
 
 The moves were measured again in the same way at commit 6271d95. The rebalance had 189 (171 to 191) against 173 (135 to 189), and the decommission 210 (202 to 233) against 227 (194 to 228).
+
+All five were measured again at commit 4756548, with no difference beyond the spread:
+
+| Thousands a second, median (range) | c2996e1 | 4756548 |
+|---|---|---|
+| GET | 128 (116 to 148) | 132 (127 to 156) |
+| PUT | 80 (75 to 98) | 81 (77 to 92) |
+| Delete marker | 139 (137 to 163) | 140 (125 to 152) |
+| Rebalance, versions | 157 (136 to 187) | 170 (156 to 172) |
+| Decommission, versions | 206 (201 to 215) | 204 (177 to 205) |

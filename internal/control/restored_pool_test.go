@@ -22,6 +22,11 @@ import (
 // startRestoredPool stops the cluster, and starts only pool-2, which has no control voter, from a copy of its drives.
 // It returns the path of an object that the copy lacks, and a function that restarts the pool on the original drives.
 func startRestoredPool(t *testing.T, c *nodetest.Cluster) (path string, swapDrives func()) {
+	return startPoolWithoutWrites(t, c, 50, []byte("body"))
+}
+
+// startPoolWithoutWrites is startRestoredPool for a copy that lacks writeCount writes.
+func startPoolWithoutWrites(t *testing.T, c *nodetest.Cluster, writeCount int, body []byte) (path string, swapDrives func()) {
 	c.RequireApplied(startRebalance)
 	c.RequireRunCompletes()
 	time.Sleep(time.Minute)
@@ -29,8 +34,8 @@ func startRestoredPool(t *testing.T, c *nodetest.Cluster) (path string, swapDriv
 	for _, s := range pool {
 		unmounted[s] = s.Drives[0].CrashClone(nil)
 	}
-	for _, path = range listPathsOwnedBy(c, 2, 50) {
-		require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, path, []byte("body")).Code)
+	for _, path = range listPathsOwnedBy(c, 2, writeCount) {
+		require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, path, body).Code)
 	}
 	time.Sleep(time.Minute)
 	swapDrives = func() {
@@ -236,5 +241,18 @@ func TestKnownIssuePoolThatIsRestoredWithTheControlVotersIsNotDetected(t *testin
 			}
 		}
 		knownissue.ExpectFailure(t, "bug-pool-restored-with-the-control-voters.md", violation)
+	})
+}
+
+func TestKnownIssueRestoredPoolThatLacksOneEntryIsConfirmed(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		path, _ := startPoolWithoutWrites(t, c, 1, nil) // An empty body opens no extent.
+		c.StartServers(c.Servers[:5]...)
+		time.Sleep(time.Minute)
+		var violation error
+		if c.GetGateway().SendS3Request(http.MethodGet, path, nil).Code == http.StatusNotFound {
+			violation = fmt.Errorf("%s was acknowledged, and gets 404", path)
+		}
+		knownissue.ExpectFailure(t, "bug-restored-pool-lacks-one-entry.md", violation)
 	})
 }
