@@ -8,6 +8,6 @@
 
 **Fix.** The applier skips every entry that the state machine already has, and stops the replica at a gap. No test reaches such a gap.
 
-**Cost.** None. A replica that has already diverged is not repaired.
+**Cost.** None. A replica that has already diverged is not repaired, and nothing compares the replicas. After it had led for two minutes, the objects that it lacked were unreadable for good, and emptying its SSD lost the writes that it had acknowledged.
 
 **Test.** `TestReplicaAppliesNoEntryOfItsBacklogAfterASnapshot`.
