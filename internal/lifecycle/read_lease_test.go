@@ -81,9 +81,10 @@ func TestNewOwnerWaitsForLeasesBeforeItDeletesRemoteObjects(t *testing.T) {
 		time.Sleep(catalog.ReadLeaseDuration)
 		c.HandOff(catalog.GetAllSlots(), 2)
 		c.HandOff(catalog.GetAllSlots(), 1)
+		earliestDeleteTime := time.Now().Add(catalogserver.DropGracePeriod)
 		c.SetRun(0) // applies the epoch, as the control leader does after a handoff
 		c.deleteVersion("key", sequence)
-		time.Sleep(catalogserver.DropGracePeriod - time.Millisecond)
+		time.Sleep(time.Until(earliestDeleteTime) - time.Millisecond)
 		require.Len(t, c.stores[oldHost].ListKeys(), 1)
 		time.Sleep(catalog.ReadLeaseInterval)
 		require.Empty(t, c.stores[oldHost].ListKeys())
