@@ -53,6 +53,7 @@ func TestInterruptedRestoreLeavesNoVotersInTheNextGeneration(t *testing.T) {
 				if isRestarted {
 					c.crash(3)
 					c.start(3)
+					time.Sleep(time.Second) // An override is refused until node 3 answers.
 				}
 				interrupted := c.queryReport(3)
 				require.Zero(t, interrupted.Last)
