@@ -1,16 +1,13 @@
-# A node at an earlier address never rejoined
+# Open: a node at an earlier address never rejoins
 
-**Found by** a model reviewing address changes, on real processes. **Partly open.**
+**Found by** a model reviewing address changes, on real processes.
 
 **How it showed.** A node ran briefly at another address, and stopped before it received the map with that address. Every control voter then moved.
 Back at its first address, with a correct `--join`, the node stayed down and answered 503.
 
 **Cause.** Its own map had its address, so it claimed none. The leader polled the other address, and `findLeader` asked only the voters of the outdated map.
 
-**Fix.** After a failed fetch, `findLeader` also probes addresses of `--join`.
+**Tried, and undone.** After a failed fetch, `findLeader` also probed the addresses of `--join`. A model testing that made a member take the leader of three evicted nodes for the control leader, and lose acknowledged commands.
+Accepting such a leader only if its map is newer passed one run of each case, and was not reviewed.
 
-**Still open.** The leader must be in `--join`, and the node [waits 31 s](lead-slow-address-change.md). Another node could supply its map or the leader's address; neither was tried.
-
-**Cost.** A few more probes from a node whose last fetch has failed.
-
-**Tests.** `TestNodeAtAnEarlierAddressFindsTheLeaderThroughJoin`, and the expected failure `TestKnownIssueNodeAtAnEarlierAddressNeedsTheLeaderInJoin`, in `internal/control`.
+**Test.** `TestKnownIssueNodeAtAnEarlierAddressNeverRejoins`, an expected failure.

@@ -65,11 +65,6 @@ func (a *Agent) findLeader(ctx context.Context) (string, error) {
 	if hint := a.leaderAddress.Load(); hint != nil {
 		namesByAddress[*hint] = ""
 	}
-	if a.refresher.hasFailed.Load() { // Every voter of m may have changed its address.
-		for _, address := range selectJoinAddresses(a.config.Join, int(time.Now().Unix())) {
-			namesByAddress[address] = ""
-		}
-	}
 	for _, member := range m.ControlVoters {
 		namesByAddress[a.addresses.resolveAddress(m.GetNode(member.Node))] = m.GetNode(member.Node).Name
 	}

@@ -28,7 +28,7 @@ func TestLeaderOfAnEarlierReleaseIsNotReportedAsUnavailable(t *testing.T) {
 
 // returnToEarlierAddress starts a node at the address in its own map, after the cluster's map has
 // received another one and every other node has moved. It reports whether the node rejoins.
-func returnToEarlierAddress(c *nodetest.Cluster, isLeaderInJoin bool) bool {
+func returnToEarlierAddress(c *nodetest.Cluster) bool {
 	returning, others := c.Servers[0], c.Servers[1:]
 	hasAddress := func(s *nodetest.Server) bool {
 		return slices.ContainsFunc(c.GetAgent().GetMap().Nodes, func(node clustermap.Node) bool { return node.Address == s.Address })
@@ -49,25 +49,17 @@ func returnToEarlierAddress(c *nodetest.Cluster, isLeaderInJoin bool) bool {
 		startAtNewAddress(s)
 	}
 	time.Sleep(time.Minute) // the address claims expire
-	leader := c.GetLeader()
-	c.JoinServers = slices.DeleteFunc(slices.Clone(others), func(s *nodetest.Server) bool { return s == leader && !isLeaderInJoin })
+	c.JoinServers = others
 	returning.Address, returning.Drives[0] = firstAddress, outdatedDrive
 	c.StartServers(returning)
 	time.Sleep(3 * time.Minute)
 	return hasAddress(returning)
 }
 
-func TestNodeAtAnEarlierAddressFindsTheLeaderThroughJoin(t *testing.T) {
-	nodetest.RunWithCluster(t, []int{5}, func(t *testing.T, c *nodetest.Cluster) {
-		require.True(t, returnToEarlierAddress(c, true))
-		c.WaitUntilHealthy()
-	})
-}
-
-func TestKnownIssueNodeAtAnEarlierAddressNeedsTheLeaderInJoin(t *testing.T) {
+func TestKnownIssueNodeAtAnEarlierAddressNeverRejoins(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{5}, func(t *testing.T, c *nodetest.Cluster) {
 		var violation error
-		if !returnToEarlierAddress(c, false) {
+		if !returnToEarlierAddress(c) {
 			violation = errors.New("the node has not rejoined, although --join has running nodes")
 		}
 		knownissue.ExpectFailure(t, "bug-node-at-earlier-address-never-rejoins.md", violation)
