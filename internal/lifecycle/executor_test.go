@@ -1,12 +1,16 @@
 package lifecycle
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/knownissue"
 )
 
 func TestSilentTierDelaysOtherTransitionsOnlyUntilItsUploadsTimeOut(t *testing.T) {
@@ -40,4 +44,15 @@ func TestTierWhoseUploadsHangIsSkippedAsSoonAtALowConcurrency(t *testing.T) {
 		time.Sleep(8 * uploadBaseTimeout)
 		require.Len(t, c.stores[oldHost].ListKeys(), 1)
 	})
+}
+
+func TestKnownIssueOneHungUploadEndsTheConcurrencyOfAnIdleSet(t *testing.T) {
+	limiter := newUploadLimiter()
+	require.NoError(t, limiter.acquireWeight(t.Context(), 1))
+	limiter.recordUpload(1000, time.Now().Add(-uploadBaseTimeout), uploadBaseTimeout, context.DeadlineExceeded)
+	var violation error
+	if limiter.getReductionFactor() == maxTotalWeight {
+		violation = errors.New("one upload that ran alone and timed out has lowered the concurrency to 1")
+	}
+	knownissue.ExpectFailure(t, "bug-hung-upload-slows-later-transitions.md", violation)
 }
