@@ -9,6 +9,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
+	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
 
 func TestUndetectedRollbackAssignsNoVersionIDTwice(t *testing.T) {
@@ -52,5 +53,20 @@ func TestChangeOfLeaderAfterAColdStartSkipsNoPositions(t *testing.T) {
 			require.Len(t, summary.PositionSkips, 1)
 			c.StartServers(s)
 		}
+	})
+}
+
+func TestIdleGatewayResolvesItsFirstWriteAfterAColdStart(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		gateway := c.Servers[5]
+		require.Equal(t, http.StatusOK, gateway.SendS3Request(http.MethodPut, largePath, nil).Code)
+		c.CrashServers(c.Servers[:3]...)
+		c.StartServers(c.Servers[:3]...)
+		time.Sleep(time.Minute)
+		_, err := gateway.GetServices().Catalog.GetSummary(t.Context(), 1) // connects to the leader
+		require.NoError(t, err)
+		c.SetConditions(rpctest.Conditions{Delay: 10 * time.Millisecond})
+		time.AfterFunc(5*time.Millisecond, func() { c.ResetConnections(gateway.Address) })
+		require.Equal(t, http.StatusOK, gateway.SendS3Request(http.MethodPut, largePath, nil).Code)
 	})
 }

@@ -34,10 +34,11 @@ type peerProcess struct {
 
 // processTable holds the current process of each node. The zero value is ready.
 type processTable struct {
-	sequence   atomic.Uint64 // counts the admissions
-	mutex      sync.Mutex
-	current    map[clustermap.NodeID]*peerProcess
-	superseded map[uint64]bool // by incarnation
+	sequence     atomic.Uint64 // counts the admissions
+	restartCount atomic.Uint64
+	mutex        sync.Mutex
+	current      map[clustermap.NodeID]*peerProcess
+	superseded   map[uint64]bool // by incarnation
 }
 
 // wouldSupersede reports whether admitProcess would replace a known process of node with incarnation.
@@ -69,6 +70,7 @@ func (t *processTable) admitProcess(node clustermap.NodeID, incarnation, startSe
 	default:
 		t.superseded[current.incarnation] = true
 		current.isSuperseded.Store(true)
+		t.restartCount.Add(1)
 	}
 	t.current[node] = &peerProcess{incarnation: incarnation, sequence: t.sequence.Add(1)}
 	return t.current[node], nil
@@ -96,6 +98,9 @@ func (t *Transport) probeIncarnation(node clustermap.NodeID) (address string, in
 	_ = probe.closeWithCause(errIdle)
 	return address, incarnation
 }
+
+// CountPeerRestarts returns how often a known node has connected as a new process.
+func (t *Transport) CountPeerRestarts() uint64 { return t.processes.restartCount.Load() }
 
 // recordDuplicate ends all traffic to node IDs for good, and makes the directory's owner notice.
 func (t *Transport) recordDuplicate(refusal error) {

@@ -286,13 +286,16 @@ func (c *router) callKey(ctx context.Context, call *keyCall) ([]byte, error) {
 func (c *router) attemptKeyCall(
 	ctx context.Context, call *keyCall, slot clustermap.Slot, route *route,
 ) ([]byte, error) {
+	isRead := call.op == catalog.OpGetVersion || call.op == catalog.OpReadRecords
+	if !isRead {
+		route.refreshPosition(ctx)
+	}
 	header := catalog.KeyHeader{
 		Target: call.target, Slot: slot, SettingsRevision: c.view.GetSettings().Revision,
 		ID: catalog.RequestID{Nonce: rand.Uint64(), Position: route.position.Load()}, Payload: call.payload,
 	}
 	request := header.AppendTo(catalog.AppendRequestHeader(make([]byte, 0, header.EstimateSize()), call.op, route.set))
 	request = record.AppendLocation(codec.AppendUvarint(request, call.oldestEpoch), call.body.Location)
-	isRead := call.op == catalog.OpGetVersion || call.op == catalog.OpReadRecords
 	reply, err := route.callLeader(ctx, leaderCall{rpc.ClassInteractive, catalog.MethodKeyOperation, isRead}, request,
 		call.body.Data)
 	switch {

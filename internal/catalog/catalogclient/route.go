@@ -52,6 +52,8 @@ type route struct {
 	set      clustermap.SetID
 	leader   atomic.Pointer[leaderHint]
 	position atomic.Uint64 // a position that the set has reached
+	// peerRestartCount is Transport.CountPeerRestarts at the last successful probe.
+	peerRestartCount atomic.Uint64
 
 	pendingCalls        atomic.Int64
 	unansweredIntervals atomic.Int64 // since the last reply or successful probe
@@ -265,8 +267,20 @@ func (r *route) findLeader() {
 	}
 }
 
+// refreshPosition probes the leader if the position is unknown, or a node has restarted since the last probe. A cold start skips
+// positions, and a write with an earlier one could not be resolved after a lost reply.
+func (r *route) refreshPosition(ctx context.Context) {
+	if r.position.Load() == 0 || r.peerRestartCount.Load() != r.client.transport.CountPeerRestarts() {
+		select {
+		case <-r.startProbe():
+		case <-ctx.Done():
+		}
+	}
+}
+
 func (r *route) setLeader(previous *leaderHint, node clustermap.NodeID, position uint64) {
 	r.position.Store(position)
+	r.peerRestartCount.Store(r.client.transport.CountPeerRestarts())
 	r.isUnresponsive.Store(false)
 	r.unansweredIntervals.Store(0)
 	if node != previous.node {
