@@ -208,3 +208,48 @@ func TestCompletionReportsThatTheOwnerHasNoSpaceForItsParts(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+// runForEach calls run concurrently for each of versions.
+func runForEach(t *testing.T, versions []catalog.Selector, run func(*catalog.Selector) error) {
+	var group errgroup.Group
+	group.SetLimit(256)
+	for index := range versions {
+		group.Go(func() error { return run(&versions[index]) })
+	}
+	require.NoError(t, group.Wait())
+}
+
+func TestWritesPassMoreTombstonesOfASourceThanALogEntryHolds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// An entry of format version 3 has the whole key of each tombstone.
+		c, key := newTestClusterAtFormat(t, clustermap.FormatVersion3), strings.Repeat("k", 1024)
+		putVersion := func(version *catalog.Selector) error {
+			result, err := c.Put(t.Context(), newPutRequest(key, nil))
+			version.Sequence = result.Sequence
+			return err
+		}
+		deleteVersion := func(version catalog.Selector, minNewerCount int) error {
+			_, err := c.DeleteVersion(t.Context(), &catalog.DeleteRequest{
+				Target: newTarget(key), Version: version, Conditions: catalog.Conditions{MinNewerCount: minNewerCount},
+			})
+			return err
+		}
+		var oldest catalog.Selector
+		require.NoError(t, putVersion(&oldest))
+		request, deleted := c.uploadParts(key, []byte("part")), make([]catalog.Selector, 17_000)
+		runForEach(t, deleted[:100], putVersion)
+		expected, err := c.CompleteUpload(t.Context(), &request) // Only the owner will have this version between tombstones.
+		require.NoError(t, err)
+		runForEach(t, deleted[100:], putVersion)
+		c.putObject(key, nil)
+		c.HandOff(catalogtest.GetAllSlots(), 2)
+		runForEach(t, deleted, func(version *catalog.Selector) error { return deleteVersion(*version, 0) })
+		c.HandOff(catalogtest.GetAllSlots(), 1)
+
+		actual, err := c.CompleteUpload(t.Context(), &request)
+		require.NoError(t, err)
+		require.Equal(t, expected.Sequence, actual.Sequence)
+		require.ErrorIs(t, deleteVersion(oldest, 3), catalog.ErrPreconditionFailed)
+		require.NoError(t, deleteVersion(oldest, 2))
+	})
+}

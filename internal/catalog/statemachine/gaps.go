@@ -11,7 +11,7 @@ const (
 	// minGapRecords is the number of deleted records that a search for the latest
 	// version must step over before it remembers them.
 	minGapRecords = 32
-	// maxGapsPerKey bounds what a log entry carries, and with maxGapKeys the cache's size, at about 3 MiB.
+	// maxGapsPerKey bounds the cached gaps that a log entry carries, and with maxGapKeys the cache's size, at about 3 MiB.
 	maxGapsPerKey = 16
 	maxGapKeys    = 4096
 )
@@ -33,14 +33,54 @@ func (l gapList) contains(sequence record.Sequence) bool {
 
 // addNewest returns the list with a gap that replaces all those above its floor.
 func (l gapList) addNewest(newest gap) gapList {
+	newest, l = l.absorbInto(newest)
+	// The oldest gaps are kept, because they have absorbed the most deletes.
+	return append(gapList{newest}, l[max(0, len(l)+1-maxGapsPerKey):]...)
+}
+
+// absorbInto extends newest over the gaps that it touches, none of which may have a higher top, and returns the others.
+func (l gapList) absorbInto(newest gap) (extended gap, older gapList) {
 	for len(l) > 0 && l[0].top.Compare(newest.floor) >= 0 {
 		if l[0].floor.Compare(newest.floor) < 0 {
 			newest.floor = l[0].floor
 		}
 		l = l[1:]
 	}
-	// The oldest gaps are kept, because they have absorbed the most deletes.
-	return append(gapList{newest}, l[max(0, len(l)+1-maxGapsPerKey):]...)
+	return newest, l
+}
+
+// mergeGaps returns the union of gaps, which it sorts. The result may exceed maxGapsPerKey.
+func mergeGaps(gaps []gap) (merged gapList) {
+	slices.SortFunc(gaps, func(a, b gap) int { return a.top.Compare(b.top) })
+	for _, g := range gaps {
+		extended, older := merged.absorbInto(g)
+		merged = append(gapList{extended}, older...)
+	}
+	return merged
+}
+
+// findSourceGaps returns a gap for each run of at least minGapRecords entries of page without a live version among
+// them, in any set. k.reader must hold every record that the sources had removed when page was read.
+func (k *keyContext) findSourceGaps(page *sourcePage) (gaps []gap, err error) {
+	if len(page.entries) == 0 || page.entries[0].key.Kind() != record.KindVersion {
+		return nil, nil
+	}
+	start := 0
+	addGap := func(end int) {
+		if end-start >= minGapRecords {
+			gaps = append(gaps, gap{top: page.entries[start].key.Sequence(), floor: page.entries[end-1].key.Sequence()})
+		}
+	}
+	_, err = k.mergeRange(page.lower, page.upper, page.entries, func(live *mergedRecord) bool {
+		addGap(page.findEntry(live.key))
+		start = page.findEntry(record.GetSuccessor(live.key))
+		return true
+	})
+	if err != nil {
+		return nil, err
+	}
+	addGap(len(page.entries))
+	return gaps, nil
 }
 
 // gapCache holds the gaps of a bounded number of keys, by version prefix.

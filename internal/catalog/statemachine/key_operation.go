@@ -103,6 +103,7 @@ func (s *Store) Evaluate(q *KeyOperation, now int64, isCurrent bool) (KeyOutcome
 			prefetch: q.sourceRecords.prefetch,
 		}
 	}
+	q.sourceRecords.hasPassedBarrier = q.sourceRecords.hasPassedBarrier || isCurrent
 	q.hasPassedGap, q.deferredQuery = q.hasPassedGap || k.hasNewGap, k.deferredQuery
 	if k.hasNewGap && isCurrent {
 		s.readerGaps.put(k.getVersionPrefix(), k.gaps)

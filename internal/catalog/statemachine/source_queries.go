@@ -114,6 +114,7 @@ func (s *Store) FetchSourceRecords(
 		}
 		pages[index] = reply.page
 	}
+	e.hasPassedBarrier = false
 	if query.isNullLookup {
 		e.addNullPages(pages)
 	} else {

@@ -30,6 +30,8 @@ type sourceRecords struct {
 	nullSequence record.Sequence
 	// highestReceipt is the highest catalog.ReceiptBound of the slot that came with a page. No proposal carries it.
 	highestReceipt record.Sequence
+	// hasPassedBarrier means that a read barrier has followed the last page. No proposal carries it.
+	hasPassedBarrier bool
 	// omitsKeyPrefixes makes appendTo leave out what all keys of a page start with. It needs format version 4.
 	omitsKeyPrefixes bool
 
@@ -113,13 +115,19 @@ func (e *sourceRecords) appendTo(dst []byte) []byte {
 
 // omitDeletedVersions returns records without the versions that a tombstone of the owner or of a source hides.
 // An operation has the same result without them, because their sources may remove them at any time.
+// Gaps replace the long runs of the sources' tombstones.
 func (s *Store) omitDeletedVersions(records sourceRecords) (sourceRecords, error) {
 	view, err := s.openView()
 	if err != nil {
 		return records, err
 	}
 	records.pages = slices.Clone(records.pages)
+	k, gaps := keyContext{reader: view}, slices.Clone(records.gaps)
 	for index, page := range records.pages {
+		if records.hasPassedBarrier {
+			found, _ := k.findSourceGaps(&page) // The operation reports a record that cannot be merged, if it reads it.
+			gaps = append(gaps, found...)
+		}
 		hasTombstone := map[string]bool{}
 		for _, entry := range page.entries {
 			if entry.key.Kind() == record.KindVersion && (entry.value.IsTombstone() || view.getStored(entry.key).IsTombstone()) {
@@ -130,6 +138,7 @@ func (s *Store) omitDeletedVersions(records sourceRecords) (sourceRecords, error
 			return hasTombstone[string(entry.key)] && !entry.value.IsTombstone()
 		})
 	}
+	records.gaps = mergeGaps(gaps)
 	return records, view.close()
 }
 
