@@ -126,3 +126,30 @@ func TestDeleteIsRepeatedOnlyAfterATransientFailureOfItsHead(t *testing.T) {
 		}
 	})
 }
+
+// repeatingStore adds a marker for each delete, and answers 100 listings with the same truncated page.
+type repeatingStore struct {
+	markers      string
+	listingCount int
+}
+
+func (s *repeatingStore) RoundTrip(request *http.Request) (*http.Response, error) {
+	recorder := httptest.NewRecorder()
+	recorder.Header().Set("X-Amz-Delete-Marker", "true")
+	if request.Method == http.MethodGet {
+		s.listingCount++
+		recorder.Body.WriteString("<Result><IsTruncated>" + strconv.FormatBool(s.listingCount < 100) + "</IsTruncated>" + s.markers + "</Result>")
+	}
+	return recorder.Result(), nil
+}
+
+func TestDeleteFailsIfAListingOfTheTierDoesNotAdvance(t *testing.T) {
+	for _, object := range []string{"object", "object" + multipartSuffix} {
+		for _, markers := range []string{"", "<NextKeyMarker>key</NextKeyMarker>"} {
+			store := &repeatingStore{markers: markers}
+			err := newClient(*tiertest.NewConfig("COLD"), store).Delete(t.Context(), object)
+			require.LessOrEqual(t, store.listingCount, 2)
+			require.ErrorContains(t, err, "does not advance")
+		}
+	}
+}

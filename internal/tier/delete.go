@@ -3,6 +3,7 @@ package tier
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 
@@ -45,10 +46,25 @@ func (c *Client) hasDeleteMarker(ctx context.Context, key *string) (bool, error)
 	return false, err
 }
 
+// listingCursor holds the markers of a listing's page. The SDK's paginators would request the same page for ever.
+type listingCursor struct{ key, id string }
+
+func (c *listingCursor) advanceTo(keyMarker, idMarker *string) error {
+	next := listingCursor{aws.ToString(keyMarker), aws.ToString(idMarker)}
+	if next == *c {
+		return fmt.Errorf("the listing is truncated, but does not advance past key marker %q", c.key)
+	}
+	*c = next
+	return nil
+}
+
 func (c *Client) abortUploads(ctx context.Context, key *string) error {
 	pages := s3.NewListMultipartUploadsPaginator(c.s3, &s3.ListMultipartUploadsInput{Bucket: &c.config.Bucket, Prefix: key})
-	for pages.HasMorePages() {
+	for cursor := (listingCursor{}); pages.HasMorePages(); {
 		page, err := pages.NextPage(ctx)
+		if err == nil && pages.HasMorePages() {
+			err = cursor.advanceTo(page.NextKeyMarker, page.NextUploadIdMarker)
+		}
 		if err != nil {
 			return err
 		}
@@ -65,8 +81,11 @@ func (c *Client) abortUploads(ctx context.Context, key *string) error {
 func (c *Client) deleteVersions(ctx context.Context, key *string) error {
 	var versionIDs []*string
 	pages := s3.NewListObjectVersionsPaginator(c.s3, &s3.ListObjectVersionsInput{Bucket: &c.config.Bucket, Prefix: key})
-	for pages.HasMorePages() {
+	for cursor := (listingCursor{}); pages.HasMorePages(); {
 		page, err := pages.NextPage(ctx)
+		if err == nil && pages.HasMorePages() {
+			err = cursor.advanceTo(page.NextKeyMarker, page.NextVersionIdMarker)
+		}
 		if err != nil {
 			return err
 		}
