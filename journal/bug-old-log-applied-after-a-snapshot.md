@@ -6,8 +6,8 @@
 
 **Cause.** A replica replays its unflushed log in batches of 16 MiB. If a snapshot was offered before the last batch, that batch was queued behind the restore, and nothing compared its indexes with the state machine's.
 
-**Fix.** The applier skips every entry that the state machine already has, and stops the replica at a gap. No test reaches such a gap.
+**Fix.** The applier skips every entry that the state machine already has, and stops the replica at a gap. No known history has one.
 
 **Cost.** None. A replica that has already diverged is not repaired, and nothing compares the replicas. After it had led for two minutes, the objects that it lacked were unreadable for good, and emptying its SSD lost the writes that it had acknowledged.
 
-**Test.** `TestReplicaAppliesNoEntryOfItsBacklogAfterASnapshot`.
+**Test.** `TestReplicaAppliesNoEntryOfItsBacklogAfterASnapshot`. `TestReplicaStopsAtAnEntryThatDoesNotContinueItsStateMachine` injects a gap.

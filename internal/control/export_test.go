@@ -19,3 +19,12 @@ func (a *Agent) SetUpgradeNeeded(isNeeded bool) {
 	defer changer.mapLock.unlock()
 	changer.setUpgradeNeeded(isNeeded)
 }
+
+// DivertFullSetsInTerm serves a request for a diversion on the control leader, with ctx as the context of its term.
+func (a *Agent) DivertFullSetsInTerm(ctx context.Context) error {
+	c := a.voterHost.coordinator.Load()
+	term := *c.leaderTerm
+	term.ctx = ctx
+	_, err := (&slotDiverter{leaderTerm: &term, monitor: c.monitor, maps: c.maps}).handleDivertFullSets(ctx, 1)
+	return err
+}

@@ -1,7 +1,11 @@
 package node_test
 
 import (
+	"bytes"
 	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,6 +14,7 @@ import (
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
 
@@ -64,4 +69,38 @@ func TestCleanShutdownLeavesAnExactCommitMark(t *testing.T) {
 		require.EqualValues(t, 1, reader.Uvarint())
 		require.GreaterOrEqual(t, reader.Uvarint(), expectedIndex)
 	})
+}
+
+func TestSSDThatHangsInTheWriteOfTheMirroredMarkBlocksNothingElse(t *testing.T) {
+	for voterIndex := range 2 { // the leader, and a follower
+		nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+			time.Sleep(15 * time.Second) // the preferred leader takes over
+			s, thawed := c.ListCatalogVoters()[voterIndex], make(chan struct{})
+			thaw := sync.OnceFunc(func() { close(thawed) })
+			defer thaw()
+			var isFrozen atomic.Bool
+			s.SSD.SetFaultHook(func(operation drivetest.Operation, name string) error {
+				isFrozen.CompareAndSwap(false, operation == drivetest.OperationWrite && strings.HasSuffix(name, "catalog.mark.tmp"))
+				if isFrozen.Load() && !strings.Contains(name, "/db/") { // Pebble's mutexes would stop simulated time.
+					<-thawed
+				}
+				return nil
+			})
+			c.PutObjects(1, 0)
+			c.WaitUntil("the write of the mirror hangs", isFrozen.Load)
+			c.WaitForProblem(fault.DriveHung)
+			c.PutObjects(20, 100_000)
+			c.RequireObjectsReadable()
+
+			earlier, err := drive.ReadFile(s.Drives[0], "catalog.mark", 1)
+			require.NoError(t, err)
+			thaw()
+			c.WaitUntilHealthy()
+			c.WaitUntil("the mark advances", func() bool {
+				current, err := drive.ReadFile(s.Drives[0], "catalog.mark", 1)
+				return err == nil && !bytes.Equal(earlier, current)
+			})
+			c.RequireObjectsReadable()
+		})
+	}
 }
