@@ -33,7 +33,8 @@ func TestRetriesOfADiversionEndWithTheLeadership(t *testing.T) {
 		term, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		startTime := time.Now()
-		require.NoError(t, leader.DivertFullSetsInTerm(&spinDetectingContext{Context: term, t: t}))
+		err := leader.DivertFullSetsInTerm(&spinDetectingContext{Context: term, t: t})
+		require.ErrorIs(t, err, context.DeadlineExceeded, "after a success, the gateway would not ask the next leader")
 		require.Equal(t, time.Second, time.Since(startTime))
 	})
 }

@@ -63,7 +63,10 @@ func (d *slotDiverter) handleDivertFullSets(_ context.Context, refusing clusterm
 			isSettled := func() bool { return d.getState().IsOwnershipSettled() }
 			d.monitor.observed.waitUntil(d.ctx, deliveryTimeout, isSettled)
 			isStale, err := d.tryUpdateDiversions(refusing)
-			if !isStale || err != nil || d.ctx.Err() != nil || attempt >= maxDiversionAttempts && time.Since(startTime) >= minDiversionWait {
+			if d.ctx.Err() != nil { // handleOnLeader reports errInterrupted, and the gateway asks the next leader
+				return nil, d.ctx.Err()
+			}
+			if !isStale || err != nil || attempt >= maxDiversionAttempts && time.Since(startTime) >= minDiversionWait {
 				return nil, err
 			}
 		}
