@@ -118,6 +118,7 @@ func (s *Store) Restore(stream io.Reader) (err error) {
 	if _, err := s.flushMemTables(); err != nil {
 		return err
 	}
+	defer s.results.clear() // The snapshot's request journal has the keys of another replica's batches.
 	return s.changeState(func() error {
 		allKeys := pebble.KeyRange{Start: []byte{0}, End: []byte{0xff}}
 		if _, err := s.db.IngestAndExcise(context.Background(), tables.paths, nil, nil, allKeys); err != nil {

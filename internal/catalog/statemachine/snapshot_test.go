@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/replica"
 )
 
@@ -35,4 +36,29 @@ func TestSnapshotKeepsItsStateWhenItsStoreIsRestored(t *testing.T) {
 	require.NoError(t, follower.Restore(readSnapshot(t, delayedSnapshot)))
 	require.Equal(t, expectedIndex, follower.GetAppliedIndex())
 	require.Equal(t, 100, follower.requireCountersMatchRecords())
+}
+
+// The request journal has one key for each batch, and each replica forms its own batches.
+func TestRequestIsResolvedAfterARestoreWithOtherBatches(t *testing.T) {
+	formerLeader, newLeader := newOwnerStore(t), newOwnerStore(t)
+	var ids []catalog.RequestID
+	var entries [][]byte
+	for range 3 {
+		header := formerLeader.newHeader("key", encodeDeletePayload(catalog.Selector{}))
+		entry := appendKeyWrite(nil, catalog.OpDeleteVersion, 1, header, nil, &sourceRecords{})
+		require.NoError(t, formerLeader.applyAll(entry)[0].err)
+		ids, entries = append(ids, header.ID), append(entries, entry)
+	}
+	newLeader.applyAll(entries...)
+	requireApplied := func(id catalog.RequestID) {
+		_, isApplied, err := formerLeader.findResult(id)
+		require.NoError(t, err)
+		require.True(t, isApplied, "the request that was sent at position %d", id.Position)
+	}
+	requireApplied(ids[2])
+
+	snapshot, err := newLeader.OpenSnapshot()
+	require.NoError(t, err)
+	require.NoError(t, formerLeader.Restore(readSnapshot(t, snapshot)))
+	requireApplied(ids[0])
 }
