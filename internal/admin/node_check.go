@@ -85,12 +85,16 @@ func (h *Handler) listStopRefusals(
 	for _, set := range status.Sets {
 		isServing[set.ID] = set.State != control.Unavailable && set.VotersUp > set.VoterCount/2
 	}
+	isRelayed := map[clustermap.NodeID]bool{} // Consensus messages and shards are not relayed.
+	for _, node := range status.Nodes {
+		isRelayed[node.ID] = node.IsRelayed
+	}
 	isNamed := func(member clustermap.Member) bool { return isStopped[member.Node] }
 	isLost := func(member clustermap.Member) bool {
 		return isNamed(member) && states[member.Drive] != control.HealthDown
 	}
 	survives := func(member clustermap.Member) bool {
-		return !isNamed(member) && states[member.Drive] == control.HealthUp
+		return !isNamed(member) && states[member.Drive] == control.HealthUp && !isRelayed[member.Node]
 	}
 	maySurvive := func(member clustermap.Member) bool {
 		return survives(member) || !isNamed(member) && states[member.Drive] == control.HealthUnknown

@@ -95,8 +95,10 @@ func (h *healthMonitor) recordNodeReport(
 	if h.ctx.Err() != nil {
 		return
 	}
+	isRelayed := h.agent.config.Transport.IsForwarded(h.agent.addresses.resolveAddress(node))
 	h.mutex.Lock()
 	observation := h.nodes[node.ID]
+	observation.RecordRoute(startTime, isRelayed && err == nil)
 	wasUp := observation.Err == nil
 	observation.RecordReport(startTime, time.Now(), pollNumber, report, err)
 	h.nodes[node.ID] = observation

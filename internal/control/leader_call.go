@@ -71,7 +71,7 @@ func (a *Agent) findLeader(ctx context.Context) (string, error) {
 	results := make(chan probeResult, len(namesByAddress))
 	for address, name := range namesByAddress {
 		go func() {
-			reply, err := callNode[probeReply](ctx, a.config.Transport, address, methodProbeLeader, struct{}{})
+			reply, err := callWithFallback[probeReply](ctx, a.config.Transport, address, methodProbeLeader, struct{}{})
 			results <- probeResult{reply, name, address, err}
 		}()
 	}
@@ -199,12 +199,12 @@ func retryOnLeader[Reply any](
 func callWhileLeading[Reply any](
 	ctx context.Context, a *Agent, address string, method rpc.Method, request any,
 ) (Reply, error) {
-	ctx, cancel := context.WithCancel(ctx)
+	callCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
 		defer cancel()
-		for failureCount := 0; failureCount < 3 && waitForSignal(ctx, nil, probeInterval); {
-			switch leader, err := a.findLeader(ctx); {
+		for failureCount := 0; failureCount < 3 && waitForSignal(callCtx, nil, probeInterval); {
+			switch leader, err := a.findLeader(callCtx); {
 			case err != nil:
 				failureCount++
 			case leader != address:
@@ -212,8 +212,15 @@ func callWhileLeading[Reply any](
 			}
 		}
 	}()
-	reply, err := callNode[Reply](ctx, a.config.Transport, address, method, request)
-	if err != nil && ctx.Err() != nil && !errors.Is(err, rpc.ErrNotSent) {
+	reply, err := callWithFallback[Reply](callCtx, a.config.Transport, address, method, request)
+	if err == nil || errors.Is(err, rpc.ErrNotSent) {
+		return reply, err
+	}
+	if method == methodExecute && errors.Is(err, rpc.ErrRelayFailed) {
+		// The refusal of a bucket change is not recorded, so the relay's copy must expire before a retry can be refused.
+		waitForSignal(ctx, nil, rpc.MaxForwardingDelay)
+	}
+	if callCtx.Err() != nil {
 		err = errInterrupted
 	}
 	return reply, err

@@ -41,7 +41,7 @@ func (r *groupRecoverer) prepareControlRecovery(ctx context.Context) {
 func (r *groupRecoverer) fetchViewFromNode(ctx context.Context, node clustermap.Node) {
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
-	p, err := callNode[*publication](ctx, r.config.Transport, r.agent.addresses.resolveAddress(&node), methodGetView,
+	p, err := callWithFallback[*publication](ctx, r.config.Transport, r.agent.addresses.resolveAddress(&node), methodGetView,
 		syncRequest{Node: r.agent.GetNodeID(), Held: r.agent.view.Load().stamp})
 	if err == nil && p != nil {
 		err = r.agent.adoptPublication(p)

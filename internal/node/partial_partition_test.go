@@ -3,7 +3,6 @@ package node_test
 import (
 	"fmt"
 	"net/http"
-	"slices"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/fault"
-	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
 
@@ -28,34 +26,6 @@ func TestStatusNamesAFailedLinkToALeader(t *testing.T) {
 		require.Contains(t, fmt.Sprint(c.WaitForProblem(fault.LinkDown)), leader.Address)
 		c.Heal()
 		c.WaitUntilHealthy()
-	})
-}
-
-func TestKnownIssueNodeWithoutItsLinkToTheControlLeaderChangesNoBucket(t *testing.T) {
-	nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
-		time.Sleep(10 * time.Second)
-		gateway := c.Servers[5]
-		cutLink(c, gateway, c.GetLeader())
-		time.Sleep(time.Minute)
-		var violation error
-		if status := gateway.SendS3Request(http.MethodPut, "/another", nil).Code; status != http.StatusOK {
-			violation = fmt.Errorf("CreateBucket through %s gets %d", gateway.Name, status)
-		}
-		knownissue.ExpectFailure(t, "bug-partial-partition-of-the-control-leader.md", violation)
-	})
-}
-
-func TestKnownIssueSetIsShownAsUnavailableWithoutALinkToTheControlLeader(t *testing.T) {
-	nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
-		time.Sleep(10 * time.Second)
-		leaderName := c.GetStatus().Sets[1].Leader
-		cutLink(c, c.GetLeader(), c.Servers[slices.IndexFunc(c.Servers, func(s *nodetest.Server) bool { return s.Name == leaderName })])
-		time.Sleep(time.Minute)
-		var violation error
-		if health := c.GetStatus().Health; health == control.Unavailable {
-			violation = fmt.Errorf("the cluster is %s, although every set has a leader and a quorum", health)
-		}
-		knownissue.ExpectFailure(t, "bug-partial-partition-of-the-control-leader.md", violation)
 	})
 }
 

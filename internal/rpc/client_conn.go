@@ -57,9 +57,9 @@ type connFailure struct {
 	timedOut   bool
 }
 
-func (c *clientConn) encodeHello() []byte {
-	self := c.transport.identity.Load()
-	h := hello{from: self.node, to: c.destination.node, formats: clustermap.GetSupportedFormats(), clusterID: self.clusterID}
+func (t *Transport) encodeHello(to clustermap.NodeID) []byte {
+	self := t.identity.Load()
+	h := hello{from: self.node, to: to, formats: clustermap.GetSupportedFormats(), clusterID: self.clusterID}
 	if current := self.getMap(); current != nil {
 		h.activeFormat = current.GetFormatVersion()
 	}
@@ -118,7 +118,7 @@ func (c *clientConn) exchangeHellos(incarnation uint64, timeout time.Duration) (
 	c.limitSocketBuffers()
 	defer context.AfterFunc(ctx, func() { _ = c.closeWithCause(errPeerUnresponsive) })()
 	header := frame.Header{Kind: frame.Hello, Hint: uint8(c.destination.workClass), CallID: incarnation}
-	if err := c.writeFrame(header, c.encodeHello()); err != nil {
+	if err := c.writeFrame(header, c.transport.encodeHello(c.destination.node)); err != nil {
 		return 0, err
 	}
 	header, payload, err := c.readFrame()

@@ -60,6 +60,7 @@ type Transport struct {
 	link     Link
 	fanIn    fanIn
 
+	startTime      time.Time
 	incarnation    uint64 // random, and never zero
 	processes      processTable
 	duplicateError atomic.Pointer[error]
@@ -78,7 +79,8 @@ type Transport struct {
 	clients sync.Map   // destination to *clientConn
 	servers sync.Map   // keys are *serverConn
 
-	responseConns sync.Map // messageOrigin to *serverConn
+	responseConns  sync.Map // messageOrigin to *serverConn
+	fallbackRelays sync.Map // the address of each link check to the clustermap.NodeID of its relay, or zero
 }
 
 type messageOrigin struct {
@@ -110,11 +112,14 @@ func NewTransport(config Config) (*Transport, error) {
 		metrics:  newMetrics(config.Registerer),
 		tasks:    make(chan func()),
 	}
-	t.incarnation = rand.Uint64() | 1
+	t.startTime, t.incarnation = time.Now(), rand.Uint64()|1
 	t.link.Gate, t.link.transport = admission.NewGate(linkResource), t
 	registerLinkMetrics(config.Registerer, &t.link)
 	t.HandleAsync(methodProbe, t.link.handleProbe)
 	t.HandleAsync(methodRelay, t.handleRelay)
+	t.Handle(methodForward, t.handleForward)
+	t.HandleAsync(methodGetTimestamp, t.handleGetTimestamp)
+	t.Handle(methodDeliver, t.handleDeliver)
 	t.identity.Store(&identity{})
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.goroutines.Go(t.acceptConnections)

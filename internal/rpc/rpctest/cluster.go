@@ -28,11 +28,11 @@ func GetAddress(node clustermap.NodeID) string { return fmt.Sprintf("node-%d:900
 
 // NewCluster starts nodeCount transports, which are closed when the test ends.
 func NewCluster(test testing.TB, nodeCount int) *Cluster {
-	c := &Cluster{Network: NewNetwork(1), test: test, nodes: &clustermap.Map{ClusterID: ClusterID}}
+	c := &Cluster{Network: NewNetwork(1), test: test, nodes: &clustermap.Map{ClusterID: ClusterID, Pools: []clustermap.Pool{{ID: 1}}}}
 	for index := range nodeCount {
 		id := clustermap.NodeID(index + 1)
 		c.nodes.Nodes = append(c.nodes.Nodes,
-			clustermap.Node{ID: id, Name: fmt.Sprintf("node-%d", id), Address: GetAddress(id)})
+			clustermap.Node{ID: id, Pool: 1, Name: fmt.Sprintf("node-%d", id), Address: GetAddress(id)})
 	}
 	for _, node := range c.nodes.Nodes {
 		c.Transports = append(c.Transports, c.startTransport(node.ID))
@@ -59,7 +59,7 @@ func (c *Cluster) RestartNode(node clustermap.NodeID) *rpc.Transport {
 
 // EvictNode marks node as evicted in the map of the transports that start afterwards.
 func (c *Cluster) EvictNode(node clustermap.NodeID) {
-	c.nodes = &clustermap.Map{ClusterID: ClusterID, Nodes: slices.Clone(c.nodes.Nodes)}
+	c.nodes = &clustermap.Map{ClusterID: ClusterID, Pools: c.nodes.Pools, Nodes: slices.Clone(c.nodes.Nodes)}
 	c.nodes.Nodes[node-1].Evicted = true
 }
 

@@ -56,7 +56,7 @@ func (s *Snapshot) getStatisticsAge(set *SetHealth) Age {
 func (s *Snapshot) countToleratedControlFailures() int {
 	upCount := 0
 	for _, id := range s.ControlVoters {
-		if s.Map.GetNode(id) != nil && s.GetNodeState(id) == HealthUp {
+		if s.Map.GetNode(id) != nil && s.GetNodeState(id) == HealthUp && !s.Nodes[id].IsRelayed() {
 			upCount++
 		}
 	}
@@ -71,7 +71,7 @@ func (s *Snapshot) DescribeNodes() []NodeStatus {
 		status := NodeStatus{ID: node.ID, Name: node.Name, Pool: s.Map.GetPool(node.Pool).Name,
 			State:   s.GetNodeState(node.ID),
 			Address: node.Address, Endpoint: node.Endpoint, Rack: node.Rack, Epoch: observation.Report.Stamp.MapEpoch,
-			ControlVoter: slices.Contains(voters, node.ID), Build: observation.Report.Build}
+			ControlVoter: slices.Contains(voters, node.ID), Build: observation.Report.Build, IsRelayed: observation.IsRelayed()}
 		status.IsControlVoteMoving = status.ControlVoter != slices.Contains(s.ControlVoters, node.ID)
 		switch {
 		case status.State == HealthUp:

@@ -53,6 +53,19 @@ type NodeObservation struct {
 	VoterStopTime time.Time    // since when the reports have IsVoterStopped, if the last one has
 	// ReplicaStopTimes says since when each stopped catalog replica has been reported. It is replaced, never modified.
 	ReplicaStopTimes map[clustermap.SetID]time.Time
+	RelayedSince     time.Time // since when the node has answered only through a relay, or zero
+}
+
+// IsRelayed reports whether the node has answered only through a relay. It then gets no entries of the control group's log.
+func (o NodeObservation) IsRelayed() bool { return !o.RelayedSince.IsZero() }
+
+// RecordRoute enters whether the contact that began at startTime has succeeded through a relay.
+func (o *NodeObservation) RecordRoute(startTime time.Time, isRelayed bool) {
+	if !isRelayed {
+		o.RelayedSince = time.Time{}
+	} else if !o.IsRelayed() {
+		o.RelayedSince = startTime
+	}
 }
 
 // RecordReport enters the result of a contact that began at StartTime.

@@ -81,6 +81,8 @@ type NodeStatus struct {
 	Endpoint     string            `json:"endpoint"`
 	Epoch        clustermap.Epoch  `json:"epoch"` // of the map that the node last reported
 	ControlVoter bool              `json:"control_voter"`
+	// IsRelayed means that the control leader reaches the node only through another.
+	IsRelayed bool `json:"relayed,omitempty"`
 	// IsControlVoteMoving means that the control group has yet to add or remove the node as ControlVoter says.
 	IsControlVoteMoving bool           `json:"control_vote_moving,omitempty"`
 	Problem             string         `json:"problem,omitempty"`

@@ -90,7 +90,7 @@ func markFounders(s *clusterhealth.Snapshot, next *clustermap.Map) {
 	}
 }
 
-// MoveControlVotes takes votes off draining pools, failed drives, crowded racks and nodes that stay down.
+// MoveControlVotes takes votes off draining pools, failed drives, crowded racks and nodes that stay down or without a link to the leader.
 func MoveControlVotes(s *clusterhealth.Snapshot, next *clustermap.Map) (names []string) {
 	// A leader change would delay a handoff that is advancing, and with it client writes.
 	if slices.ContainsFunc(s.Handoffs, func(h controlstate.Handoff) bool {
@@ -106,6 +106,8 @@ func MoveControlVotes(s *clusterhealth.Snapshot, next *clustermap.Map) (names []
 		switch report := observation.FindDriveReport(s.Map.GetDrive(member.Drive)); {
 		case observation.IsDown():
 			return isVoting(member) && s.Now.Sub(observation.DownSince) < VoterDownTimeout
+		case observation.IsRelayed() && (!isVoting(member) || s.Now.Sub(observation.RelayedSince) >= VoterDownTimeout):
+			return false
 		case s.GetNodeState(member.Node) != clusterhealth.HealthUp: // not contacted yet
 			return slices.Contains(s.Map.ControlVoters, member)
 		case hasHungControlReplica(s, member.Node):
