@@ -62,7 +62,8 @@ func (h *Handler) createBucket(r *request) error {
 	if err := r.authorizeAction(manageBucket); err != nil {
 		return err
 	}
-	if !r.settingsAreCurrent {
+	// authorizeRequest has waited for the control leader only for optionalSyncTimeout.
+	if !r.settingsAreCurrent && h.syncSettings(r, syncTimeout-optionalSyncTimeout) != nil {
 		return errServiceUnavailable.withMessage("The control group is unavailable; retry the request.")
 	}
 	var configuration struct {
