@@ -8,8 +8,10 @@ type CommitMark struct {
 	// Generation is raised by an override that gives committed entries up. Zero means unknown.
 	Generation uint64
 	Index      uint64
-	// HistoryID is PositionSkips.GetHistoryID of Index. Only the control group keeps it, from format version 4.
+	// HistoryID is PositionSkips.GetHistoryID of Index. A set's own drives do not keep it. It needs format version 4.
 	HistoryID uint64 `json:",omitempty"`
+	// Position is a position that the catalog has had, near Index. It is kept like HistoryID.
+	Position uint64 `json:",omitempty"`
 }
 
 // IsBehind compares indexes only within one generation, because an override may lower them.
@@ -24,8 +26,19 @@ func (m *CommitMark) Advance(other CommitMark) {
 	}
 }
 
+// AdvanceToSummary is Advance for the applied state of summary. A set that continues a restored copy does not replace the mark that reveals it.
+func (m *CommitMark) AdvanceToSummary(summary SetSummary) {
+	if summary.Generation != m.Generation || !summary.PositionSkips.ContradictsMark(*m) {
+		m.Advance(CommitMark{Generation: summary.Generation, Index: summary.AppliedIndex,
+			HistoryID: summary.PositionSkips.GetHistoryID(summary.AppliedIndex), Position: summary.Position})
+	}
+}
+
 // PositionSkip is a log entry that has raised a catalog's position by a random amount, after a cold start or an override.
-type PositionSkip struct{ Index, Position uint64 }
+type PositionSkip struct {
+	Index, Position uint64
+	Count           uint64 `json:",omitempty"` // of the positions just below Position that the catalog has never had
+}
 
 // PositionSkips has the last skips of a catalog, in log order. It is never modified in place.
 // A catalog that is restored from a copy skips to another position than its original, so they identify its history.
@@ -57,6 +70,10 @@ func (s PositionSkips) GetHistoryID(index uint64) uint64 {
 
 // ContradictsMark reports whether mark is from another history. The catalog must have applied mark.Index in mark.Generation.
 func (s PositionSkips) ContradictsMark(mark CommitMark) bool {
+	// Entries without a command, such as a new leader's, take the indexes of lost entries before the skip, but not their positions.
+	isSkipped := slices.ContainsFunc(s, func(skip PositionSkip) bool {
+		return skip.Position-skip.Count <= mark.Position && mark.Position < skip.Position
+	})
 	id := s.GetHistoryID(mark.Index)
-	return id != 0 && mark.HistoryID != 0 && id != mark.HistoryID
+	return isSkipped || id != 0 && mark.HistoryID != 0 && id != mark.HistoryID
 }

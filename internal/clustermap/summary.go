@@ -26,6 +26,7 @@ type SetSummary struct {
 	Load             LeaderLoad `json:",omitzero"`
 	// PositionSkips is at least as new as AppliedIndex.
 	PositionSkips PositionSkips `json:",omitempty"`
+	Position      uint64        `json:",omitempty"` // as in CommitMark
 }
 
 // LeaderLoad describes a leader's key operations in the last seconds. It is zero unless it has been busy for a while.

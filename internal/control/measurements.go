@@ -83,16 +83,16 @@ func (h *healthMonitor) recordSetStatistics() error {
 // recordCommits logs each set's applied position. A set that restarts compares its best log with it, to detect a rollback.
 func (h *healthMonitor) recordCommits() error {
 	s := h.getState()
-	commits, generations, histories := map[clustermap.SetID]uint64{}, map[clustermap.SetID]uint64{}, map[clustermap.SetID]uint64{}
+	commits, generations := map[clustermap.SetID]uint64{}, map[clustermap.SetID]uint64{}
+	histories, positions := map[clustermap.SetID]uint64{}, map[clustermap.SetID]uint64{}
 	for _, set := range s.Map.ListLiveSets() {
 		summary, mark := h.getSetObservation(set).Summary, s.GetWitnessedMark(set)
 		if s.Map.GetFormatVersion() < clustermap.FormatVersion3 {
 			summary.Generation = 0
 		}
-		// A set that continues a restored copy must not replace the mark that reveals it.
-		if summary.Generation != mark.Generation || !summary.PositionSkips.ContradictsMark(mark) {
-			mark.Advance(clustermap.CommitMark{Generation: summary.Generation, Index: summary.AppliedIndex,
-				HistoryID: summary.PositionSkips.GetHistoryID(summary.AppliedIndex)})
+		mark.AdvanceToSummary(summary)
+		if mark.Position != 0 && s.Map.GetFormatVersion() >= clustermap.FormatVersion4 {
+			positions[set] = mark.Position
 		}
 		if mark.HistoryID != 0 && s.Map.GetFormatVersion() >= clustermap.FormatVersion4 {
 			histories[set] = mark.HistoryID
@@ -104,5 +104,5 @@ func (h *healthMonitor) recordCommits() error {
 	if maps.Equal(commits, s.WitnessedCommits) && maps.Equal(generations, s.WitnessedGenerations) {
 		return nil
 	}
-	return h.commitCommand(controlstate.Command{Commits: commits, Generations: generations, Histories: histories})
+	return h.commitCommand(controlstate.Command{Commits: commits, Generations: generations, Histories: histories, Positions: positions})
 }

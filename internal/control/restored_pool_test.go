@@ -244,15 +244,14 @@ func TestKnownIssuePoolThatIsRestoredWithTheControlVotersIsNotDetected(t *testin
 	})
 }
 
-func TestKnownIssueRestoredPoolThatLacksOneEntryIsConfirmed(t *testing.T) {
+func TestRestoredPoolThatLacksOneEntryStopsWhenTheControlGroupReturns(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
-		path, _ := startPoolWithoutWrites(t, c, 1, nil) // An empty body opens no extent.
+		path, swapDrives := startPoolWithoutWrites(t, c, 1, nil) // An empty body opens no extent.
 		c.StartServers(c.Servers[:5]...)
 		time.Sleep(time.Minute)
-		var violation error
-		if c.GetGateway().SendS3Request(http.MethodGet, path, nil).Code == http.StatusNotFound {
-			violation = fmt.Errorf("%s was acknowledged, and gets 404", path)
-		}
-		knownissue.ExpectFailure(t, "bug-restored-pool-lacks-one-entry.md", violation)
+		require.Equal(t, http.StatusServiceUnavailable, c.GetGateway().SendS3Request(http.MethodGet, path, nil).Code)
+		swapDrives()
+		c.WaitUntilHealthy()
+		require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodGet, path, nil).Code)
 	})
 }

@@ -52,7 +52,7 @@ func applySkipPositions(a *applyContext, command catalog.SkipPositionsCommand) (
 	a.position += command.Count
 	a.pruneRequests()
 	a.updateState(func(state *setState) {
-		state.PositionSkips = state.PositionSkips.AppendSkip(clustermap.PositionSkip{Index: a.entryIndex, Position: a.position})
+		state.PositionSkips = state.PositionSkips.AppendSkip(clustermap.PositionSkip{Index: a.entryIndex, Position: a.position, Count: command.Count})
 	})
 	return struct{}{}, nil
 }

@@ -22,6 +22,7 @@ func (s *Store) SummarizeState() clustermap.SetSummary {
 		Run:              state.Run,
 		SettingsRevision: state.settings.Revision,
 		AppliedIndex:     s.GetAppliedIndex(),
+		Position:         s.GetPosition(),
 	}
 	summary.PositionSkips = *s.positionSkips.Load()
 	for _, slots := range state.Slots {

@@ -40,6 +40,8 @@ type State struct {
 	WitnessedCommits map[clustermap.SetID]uint64
 	// WitnessedHistories has the CommitMark.HistoryID of each such index, from format version 4 on.
 	WitnessedHistories map[clustermap.SetID]uint64 `json:",omitempty"`
+	// WitnessedPositions has the CommitMark.Position of each such index, from format version 4 on.
+	WitnessedPositions map[clustermap.SetID]uint64 `json:",omitempty"`
 	// WitnessedGenerations has the generation of each such index, from format version 3 on.
 	WitnessedGenerations map[clustermap.SetID]uint64                       `json:",omitempty"`
 	Imports              map[clustermap.BucketID]clustermap.ImportProgress `json:",omitempty"`
@@ -74,6 +76,7 @@ type Command struct {
 	Import      *ImportUpdate                              `json:",omitempty"`
 	Commits     map[clustermap.SetID]uint64                `json:",omitempty"`
 	Histories   map[clustermap.SetID]uint64                `json:",omitempty"`
+	Positions   map[clustermap.SetID]uint64                `json:",omitempty"`
 	Generations map[clustermap.SetID]uint64                `json:",omitempty"`
 	Statistics  map[clustermap.SetID]SetStatistics         `json:"Figures,omitempty"`
 }
@@ -139,7 +142,7 @@ func (s *State) ApplyCommand(c *Command) (*State, bool) {
 	}
 	if c.Commits != nil {
 		next.WitnessedCommits, next.WitnessedGenerations = maps.Clone(c.Commits), maps.Clone(c.Generations)
-		next.WitnessedHistories = maps.Clone(c.Histories)
+		next.WitnessedHistories, next.WitnessedPositions = maps.Clone(c.Histories), maps.Clone(c.Positions)
 	}
 	if c.Statistics != nil {
 		next.SetStatistics = maps.Clone(c.Statistics)
@@ -149,7 +152,8 @@ func (s *State) ApplyCommand(c *Command) (*State, bool) {
 
 // GetWitnessedMark returns the latest position that set is known to have committed.
 func (s *State) GetWitnessedMark(set clustermap.SetID) clustermap.CommitMark {
-	return clustermap.CommitMark{Generation: s.WitnessedGenerations[set], Index: s.WitnessedCommits[set], HistoryID: s.WitnessedHistories[set]}
+	return clustermap.CommitMark{Generation: s.WitnessedGenerations[set], Index: s.WitnessedCommits[set],
+		HistoryID: s.WitnessedHistories[set], Position: s.WitnessedPositions[set]}
 }
 
 func (s *State) activatePending() {
