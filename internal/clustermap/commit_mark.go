@@ -2,7 +2,7 @@ package clustermap
 
 import "slices"
 
-// CommitMark is a position that a set's catalog is known to have committed. The hard disks and the
+// CommitMark is a position that a set's catalog is known to have committed. The hard disks, other pools and the
 // control group keep a recent one, so that a catalog is caught if all of its replicas are rolled back.
 type CommitMark struct {
 	// Generation is raised by an override that gives committed entries up. Zero means unknown.
@@ -28,10 +28,42 @@ func (m *CommitMark) Advance(other CommitMark) {
 
 // AdvanceToSummary is Advance for the applied state of summary. A set that continues a restored copy does not replace the mark that reveals it.
 func (m *CommitMark) AdvanceToSummary(summary SetSummary) {
-	if summary.Generation != m.Generation || !summary.PositionSkips.ContradictsMark(*m) {
+	if !summary.IsUnverified && (summary.Generation != m.Generation || !summary.PositionSkips.ContradictsMark(*m)) {
 		m.Advance(CommitMark{Generation: summary.Generation, Index: summary.AppliedIndex,
 			HistoryID: summary.PositionSkips.GetHistoryID(summary.AppliedIndex), Position: summary.Position})
 	}
+}
+
+// ListWitnessSets returns the sets that keep the mark of set: one of each other pool that is not retired, from format version 4.
+func (m *Map) ListWitnessSets(set SetID) (witnesses []SetID) {
+	for _, pool := range m.Pools {
+		if witness := m.selectWitness(set, m.ListPoolSets(pool.ID)); witness != 0 {
+			witnesses = append(witnesses, witness)
+		}
+	}
+	return witnesses
+}
+
+// ListWitnessedSets is the inverse of ListWitnessSets.
+func (m *Map) ListWitnessedSets(witness SetID) []SetID {
+	pool := m.GetSetPool(witness)
+	if pool == nil {
+		return nil
+	}
+	candidates := m.ListPoolSets(pool.ID)
+	return slices.DeleteFunc(m.ListLiveSets(), func(set SetID) bool { return m.selectWitness(set, candidates) != witness })
+}
+
+// selectWitness returns the witness of set among candidates, which are the sets of one pool, or zero.
+func (m *Map) selectWitness(set SetID, candidates []SetID) SetID {
+	own := m.GetSetPool(set)
+	if own == nil || len(candidates) == 0 || m.GetFormatVersion() < FormatVersion4 {
+		return 0
+	}
+	if pool := m.GetSetPool(candidates[0]); pool.ID == own.ID || pool.State == PoolRetired {
+		return 0
+	}
+	return candidates[int(set)%len(candidates)]
 }
 
 // PositionSkip is a log entry that has raised a catalog's position by a random amount, after a cold start or an override.

@@ -27,6 +27,9 @@ type SetSummary struct {
 	// PositionSkips is at least as new as AppliedIndex.
 	PositionSkips PositionSkips `json:",omitempty"`
 	Position      uint64        `json:",omitempty"` // as in CommitMark
+	// IsUnverified means that the log may be a restored copy, and has taken no key write since its cold start.
+	// No mark advances to it, because that would refuse the original drives.
+	IsUnverified bool `json:",omitempty"`
 }
 
 // LeaderLoad describes a leader's key operations in the last seconds. It is zero unless it has been busy for a while.

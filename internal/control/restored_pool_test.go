@@ -13,7 +13,6 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
-	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/tier/tiertest"
@@ -30,19 +29,15 @@ func startPoolWithoutWrites(t *testing.T, c *nodetest.Cluster, writeCount int, b
 	c.RequireApplied(startRebalance)
 	c.RequireRunCompletes()
 	time.Sleep(time.Minute)
-	pool, unmounted := c.Servers[5:], map[*nodetest.Server]*drivetest.FS{}
-	for _, s := range pool {
-		unmounted[s] = s.Drives[0].CrashClone(nil)
-	}
+	pool := c.Servers[5:]
+	exchangeDrives := clonePoolDrives(pool)
 	for _, path = range listPathsOwnedBy(c, 2, writeCount) {
 		require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, path, body).Code)
 	}
 	time.Sleep(time.Minute)
 	swapDrives = func() {
 		c.CrashServers(pool...)
-		for _, s := range pool {
-			s.Drives[0], unmounted[s] = unmounted[s], s.Drives[0]
-		}
+		exchangeDrives()
 		c.StartServers(pool...)
 	}
 	c.CrashServers(c.Servers...)
@@ -166,15 +161,7 @@ func TestRunMovesNothingIntoARestoredPoolBeforeTheControlGroupReturns(t *testing
 		c.SetThrottle(10_000)
 		c.RequireApplied(control.Request{Kind: control.KindDecommissionStart, Name: "pool-2"})
 		time.Sleep(10 * time.Second)
-		target, unmounted := c.Servers[8:], map[*nodetest.Server]*drivetest.FS{}
-		for _, s := range target {
-			unmounted[s] = s.Drives[0].CrashClone(nil)
-		}
-		swapDrives := func() {
-			for _, s := range target {
-				s.Drives[0], unmounted[s] = unmounted[s], s.Drives[0]
-			}
-		}
+		swapDrives := clonePoolDrives(c.Servers[8:])
 		time.Sleep(time.Minute)
 		c.CrashServers(c.Servers...)
 		swapDrives()
@@ -214,33 +201,6 @@ func TestRestoredPoolDeletesNoRemoteObjectBeforeTheControlGroupReturns(t *testin
 		c.StartServers(c.Servers[:5]...)
 		c.WaitUntilHealthy()
 		c.RequireObjectsReadable()
-	})
-}
-
-func TestKnownIssuePoolThatIsRestoredWithTheControlVotersIsNotDetected(t *testing.T) {
-	nodetest.RunWithCluster(t, []int{3, 5}, func(t *testing.T, c *nodetest.Cluster) {
-		c.PutObjects(300, 5000)
-		c.SetThrottle(10_000)
-		c.RequireApplied(startDecommission)
-		time.Sleep(20 * time.Second) // The control votes move to the target.
-		target, copies := c.Servers[3:], map[*nodetest.Server]*drivetest.FS{}
-		for _, s := range target {
-			copies[s] = s.Drives[0].CrashClone(nil)
-		}
-		time.Sleep(time.Minute)
-		c.CrashServers(target...)
-		for s, drive := range copies {
-			s.Drives[0] = drive
-		}
-		c.StartServers(target...)
-		time.Sleep(time.Minute)
-		var violation error
-		for path := range c.Objects {
-			if c.GetGateway().SendS3Request(http.MethodGet, path, nil).Code == http.StatusNotFound {
-				violation = fmt.Errorf("%s was acknowledged, and gets 404", path)
-			}
-		}
-		knownissue.ExpectFailure(t, "bug-pool-restored-with-the-control-voters.md", violation)
 	})
 }
 

@@ -117,6 +117,11 @@ func (d *localDrive) runReplica(
 	if err != nil {
 		return err
 	}
+	peerMarks, err := d.loadPeerMarks(opened, assigned.Set)
+	if err != nil {
+		return err
+	}
+	defer peerMarks.startUpdates()()
 	services, agent := d.node.services.Load(), d.node.agent
 	set, err := services.CatalogServer.OpenSet(catalogserver.SetConfig{
 		ID: assigned.Set, Node: assigned.Node, FS: location.filesystem, Directory: location.directory,
@@ -126,6 +131,9 @@ func (d *localDrive) runReplica(
 		IsDriveRestored: mark.isDriveRestored,
 		GetWitnessedCommit: func(ctx context.Context) (clustermap.CommitMark, error) {
 			return agent.GetWitnessedCommit(ctx, assigned.Set)
+		},
+		FetchPeerMarks: func(ctx context.Context) ([]clustermap.CommitMark, bool) {
+			return d.node.fetchPeerMarks(ctx, assigned.Set)
 		},
 		Lead: services.leadSet,
 	})

@@ -3,9 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"path"
 	"sync/atomic"
 	"time"
@@ -58,7 +56,7 @@ func readCommitMark(filesystem drive.FS, name string) (mark clustermap.CommitMar
 		mark = clustermap.CommitMark{Generation: reader.Uvarint(), Index: reader.Uvarint()}
 		err = reader.Finish()
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, drive.ErrCorrupt) && !drive.IsDeviceError(err) {
+	if err != nil && !isMissingOrDamaged(err) {
 		return mark, fmt.Errorf("read the commit mark: %w", err)
 	}
 	return mark, nil

@@ -17,6 +17,7 @@ import (
 	"github.com/poolstore/poolstore/internal/objects"
 	"github.com/poolstore/poolstore/internal/repair"
 	"github.com/poolstore/poolstore/internal/replica"
+	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/s3api"
 	"github.com/poolstore/poolstore/internal/throttle"
 	"github.com/poolstore/poolstore/internal/tier"
@@ -101,6 +102,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	})
 	s.leaderTasks = append(s.leaderTasks, delayUntilLogConfirmed(walker.RunSet), s.Repair.RunSet, delayUntilLogConfirmed(scanner.RunSet))
 	n.services.Store(s)
+	rpc.HandleJSON(transport, methodGetPeerMark, n.handleGetPeerMark)
 	for _, local := range n.drives {
 		n.workers.Go(local.superviseDrive)
 		n.workers.Go(local.refillControlReserve)

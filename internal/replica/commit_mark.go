@@ -5,13 +5,14 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
-// The voters cannot tell that all of them were rolled back. Two witnesses outside the group's
-// storage can: the mark that each node keeps on another device, and the control group's.
+// The voters cannot tell that all of them were rolled back. Witnesses outside the group's
+// storage can: the mark that each node keeps on another device, the control group's, and those of other pools.
 
 // divergedIndex replaces the index of a witnessed mark that the log contradicts. No log of that generation reaches it.
 const divergedIndex = math.MaxUint64
@@ -37,21 +38,41 @@ func (l *raftLoop) updateCommitMark() {
 	}
 }
 
-// fetchWitnessedCommit updates s.witnessed, which keeps its value after a failure.
+// fetchWitnessedCommit updates s.witnessed, which keeps its value after a failure. It returns the error of GetWitnessedCommit.
 func (s *supervisor) fetchWitnessedCommit() error {
 	if s.group.config.GetWitnessedCommit == nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(s.group.ctx, 2*pollTimeout)
 	defer cancel()
+	var peers sync.WaitGroup
+	s.fetchedMarks, s.havePeersAnswered = nil, true
+	if fetchPeerMarks := s.group.config.FetchPeerMarks; fetchPeerMarks != nil {
+		peers.Go(func() { s.fetchedMarks, s.havePeersAnswered = fetchPeerMarks(ctx) })
+	}
 	witnessed, err := s.group.config.GetWitnessedCommit(ctx)
-	if err == nil && (s.witnessed.Index != divergedIndex || s.witnessed.IsBehind(witnessed)) {
-		s.witnessed = witnessed
+	peers.Wait()
+	if err == nil {
+		s.fetchedMarks = append(s.fetchedMarks, witnessed)
+		if s.witnessed.Generation == 0 { // An override may have lowered its index.
+			s.witnessed = witnessed
+		}
+	}
+	for _, mark := range s.fetchedMarks {
+		s.witnessed.Advance(mark)
 	}
 	return err
 }
 
-// verifyColdStart stops the replica if the witness, once it answers, shows that the group's log lacks committed entries.
+// contradictsWitness needs a state machine that has applied s.witnessed.
+func (s *supervisor) contradictsWitness() bool {
+	contradictsMark := s.group.config.ContradictsMark
+	return contradictsMark(s.witnessed) || slices.ContainsFunc(s.fetchedMarks, func(mark clustermap.CommitMark) bool {
+		return mark.Generation == s.witnessed.Generation && contradictsMark(mark)
+	})
+}
+
+// verifyColdStart stops the replica if a witness, once it answers, shows that the group's log lacks committed entries.
 // A quorum has started without the witness and so stops, and its next cold start waits. s must be a supervisor of its own.
 //
 // Every replica does this once, because one that joins a running group cannot know how that has started.
@@ -62,7 +83,8 @@ func (s *supervisor) verifyColdStart() {
 			continue
 		}
 		// The witness goes first, or a commit after the poll would pass for a rollback.
-		if s.fetchWitnessedCommit() != nil {
+		isWitnessSilent := s.fetchWitnessedCommit() != nil
+		if len(s.fetchedMarks) == 0 {
 			continue
 		}
 		self, err := queryLoop(g.ctx, g, func(l *raftLoop, reply func(report)) { reply(l.getReport()) })
@@ -71,7 +93,7 @@ func (s *supervisor) verifyColdStart() {
 		}
 		isComparable := g.config.ContradictsMark != nil && s.witnessed.Generation == self.Membership.Generation
 		hasApplied := self.IsRecovered && slices.Contains(self.Membership.Voters, self.ID) && g.appliedIndex.Load() >= s.witnessed.Index
-		if isComparable && hasApplied && g.config.ContradictsMark(s.witnessed) {
+		if isComparable && hasApplied && s.contradictsWitness() {
 			s.witnessed.Index = divergedIndex
 			s.stopIfRolledBack(s.compareWithWitness(self))
 			return
@@ -82,7 +104,10 @@ func (s *supervisor) verifyColdStart() {
 			slices.Contains(members.Voters, self.ID) && len(p.getRecoveredVoters())+1 >= members.getQuorum() {
 			summary := coldStart{generation: members.Generation, floor: p.summarizeColdStart().floor}
 			summary.addWitness(s.witnessed, 1)
-			if s.stopIfRolledBack(summary); g.ctx.Err() == nil && (hasApplied || !isComparable) {
+			// A voter that joins a confirmed one does not depend on the other pools.
+			isCompared := !isWitnessSilent && (s.havePeersAnswered ||
+				slices.ContainsFunc(p.getRecoveredVoters(), func(r report) bool { return !r.IsLogUnconfirmed }))
+			if s.stopIfRolledBack(summary); g.ctx.Err() == nil && isCompared && (hasApplied || !isComparable) {
 				close(g.logConfirmed)
 				return
 			}
@@ -90,7 +115,7 @@ func (s *supervisor) verifyColdStart() {
 	}
 }
 
-// WaitUntilLogConfirmed returns nil once the witness, if there is one, has shown that the log is no restored copy.
+// WaitUntilLogConfirmed returns nil once the witnesses, if there are any, have shown that the log is no restored copy.
 func (g *Group) WaitUntilLogConfirmed(ctx context.Context) error {
 	select {
 	case <-g.logConfirmed:
@@ -100,7 +125,8 @@ func (g *Group) WaitUntilLogConfirmed(ctx context.Context) error {
 	}
 }
 
-func (g *Group) isLogConfirmed() bool {
+// IsLogConfirmed reports whether WaitUntilLogConfirmed would return at once.
+func (g *Group) IsLogConfirmed() bool {
 	select {
 	case <-g.logConfirmed:
 		return true

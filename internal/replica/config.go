@@ -75,6 +75,9 @@ type GroupConfig struct {
 	// GetWitnessedCommit, if set, returns the latest commit of this group that another group has recorded.
 	// A cold start waits while that is ahead of the best log and, without some voter, while it fails.
 	GetWitnessedCommit func(ctx context.Context) (clustermap.CommitMark, error)
+	// FetchPeerMarks, if set beside GetWitnessedCommit, returns the marks of further witnesses, and whether all have answered.
+	// No cold start waits for an answer, but WaitUntilLogConfirmed does.
+	FetchPeerMarks func(ctx context.Context) (marks []clustermap.CommitMark, isComplete bool)
 	// ContradictsMark, if set, reports whether the state machine, which has applied the
 	// index of a witnessed mark in that mark's generation, has applied other entries than the witness saw.
 	ContradictsMark func(clustermap.CommitMark) bool

@@ -172,7 +172,7 @@ func (l *raftLoop) getReport() report {
 		IsOverridden: l.now.Before(l.recovery.overrideDeadline), fenced: l.recovery.fenced,
 		IsRestoring: l.state.restoring.Index != 0, StoredCommit: stored, MayRecoverAsLearner: true,
 		IsDriveRestored:  l.group.config.IsDriveRestored != nil && l.group.config.IsDriveRestored(),
-		IsLogUnconfirmed: !l.group.isLogConfirmed(),
+		IsLogUnconfirmed: !l.group.IsLogConfirmed(),
 	}
 }
 

@@ -37,7 +37,10 @@ type supervisor struct {
 	// knownVoters are the voters of the newest membership that a poll has shown.
 	knownVoters      []uint64
 	nextTransferTime time.Time
-	witnessed        clustermap.CommitMark
+	witnessed        clustermap.CommitMark // the latest of any witness
+	// fetchedMarks has each answer of the last fetchWitnessedCommit. They may be from different histories.
+	fetchedMarks      []clustermap.CommitMark
+	havePeersAnswered bool
 }
 
 func (s *supervisor) run() {

@@ -44,7 +44,7 @@ func (s *Set) checkColdStartLogged() error {
 // logConfirmationTimeout is how long a request for receipts waits at a leader that has just started.
 const logConfirmationTimeout = 2 * time.Second
 
-// WaitUntilLogConfirmed returns nil once the control group has shown that the catalog is no restored copy. Until then the set
+// WaitUntilLogConfirmed returns nil once the witnesses have shown that the catalog is no restored copy. Until then the set
 // serves clients, but must cause no removal from another set or a tier, which its original drives could not undo.
 func (s *Set) WaitUntilLogConfirmed(ctx context.Context) error {
 	return s.group.WaitUntilLogConfirmed(ctx)
@@ -54,7 +54,14 @@ func (s *Set) checkLogConfirmed(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, logConfirmationTimeout)
 	defer cancel()
 	if s.WaitUntilLogConfirmed(ctx) != nil {
-		return fmt.Errorf("%w: the control group has not confirmed the log of set %d since its leader started", catalog.ErrUnavailable, s.ID())
+		return fmt.Errorf("%w: the control group or another pool has not confirmed the log of set %d since its leader started",
+			catalog.ErrUnavailable, s.ID())
 	}
 	return nil
+}
+
+// isUnverified returns clustermap.SetSummary.IsUnverified.
+func (s *Set) isUnverified() bool {
+	return s.store.GetFormatVersion() >= clustermap.FormatVersion4 && s.group.HasColdStarted() &&
+		!s.group.IsLogConfirmed() && !s.store.HasKeyWriteAfter(s.group.GetColdStartIndex())
 }

@@ -33,9 +33,10 @@ type SetConfig struct {
 	Node      clustermap.NodeID
 	FS        drive.FS
 	Directory string // holds the log and the database
-	// MayBootstrap, GetWitnessedCommit, GetStoredCommit, IsDriveRestored and LogBytes are passed to replica.GroupConfig.
+	// MayBootstrap, GetWitnessedCommit, FetchPeerMarks, GetStoredCommit, IsDriveRestored and LogBytes are passed to replica.GroupConfig.
 	MayBootstrap       bool
 	GetWitnessedCommit func(ctx context.Context) (clustermap.CommitMark, error)
+	FetchPeerMarks     func(ctx context.Context) (marks []clustermap.CommitMark, isComplete bool)
 	GetStoredCommit    func() clustermap.CommitMark
 	IsDriveRestored    func() bool
 	LogBytes           int64
@@ -108,6 +109,7 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 		GetVoters:          func() []clustermap.NodeID { return catalog.GetVoters(s.config.View.GetMap(), config.ID) },
 		MayBootstrap:       config.MayBootstrap,
 		GetWitnessedCommit: config.GetWitnessedCommit,
+		FetchPeerMarks:     config.FetchPeerMarks,
 		GetStoredCommit:    config.GetStoredCommit,
 		IsDriveRestored:    config.IsDriveRestored,
 		ContradictsMark:    set.store.ContradictsMark,

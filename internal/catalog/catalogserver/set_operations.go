@@ -148,6 +148,7 @@ func (s *Set) GetSummary() clustermap.SetSummary {
 	if s.store.GetFormatVersion() >= clustermap.FormatVersion3 {
 		summary.Load = s.load.summarizeWindows(time.Now())
 	}
+	summary.IsUnverified = s.isUnverified()
 	summary.Walk, summary.WalkActivity = s.describeWalk()
 	space := s.group.GetVoterSpace()
 	summary.CatalogFull, summary.CatalogAvailableBytes = space.Level >= reserve.LevelFull, space.AvailableBytes

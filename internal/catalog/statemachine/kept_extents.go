@@ -61,8 +61,11 @@ func applySkipPositions(a *applyContext, command catalog.SkipPositionsCommand) (
 // index must be at least the one at which the store was opened.
 func (s *Store) HasUsedPositionsAfter(index uint64) bool {
 	skips := *s.positionSkips.Load()
-	return s.keyWriteIndex.Load() > index || len(skips) > 0 && skips[len(skips)-1].Index > index
+	return s.HasKeyWriteAfter(index) || len(skips) > 0 && skips[len(skips)-1].Index > index
 }
+
+// HasKeyWriteAfter is HasUsedPositionsAfter without the skips.
+func (s *Store) HasKeyWriteAfter(index uint64) bool { return s.keyWriteIndex.Load() > index }
 
 // ContradictsMark is PositionSkips.ContradictsMark for the locally applied state.
 func (s *Store) ContradictsMark(mark clustermap.CommitMark) bool {

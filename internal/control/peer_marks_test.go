@@ -1,0 +1,148 @@
+package control_test
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/node/nodetest"
+	"github.com/poolstore/poolstore/internal/tier/tiertest"
+)
+
+// clonePoolDrives copies the drives of pool. Each call of swapDrives exchanges the copies and the originals.
+func clonePoolDrives(pool []*nodetest.Server) (swapDrives func()) {
+	unmounted := map[*nodetest.Server]*drivetest.FS{}
+	for _, s := range pool {
+		unmounted[s] = s.Drives[0].CrashClone(nil)
+	}
+	return func() {
+		for _, s := range pool {
+			s.Drives[0], unmounted[s] = unmounted[s], s.Drives[0]
+		}
+	}
+}
+
+// requireTargetWaitsForOriginals requires that the restored target of a run stops, and that its originals end that without loss.
+func requireTargetWaitsForOriginals(c *nodetest.Cluster, target []*nodetest.Server, swapDrives func()) {
+	time.Sleep(time.Minute)
+	require.Contains(c.T, fmt.Sprint(c.GetStatus().ProblemDetails), "an override is required")
+	require.Equal(c.T, http.StatusServiceUnavailable, c.GetGateway().SendS3Request(http.MethodGet, "/"+nodetest.BucketName, nil).Code)
+	c.CrashServers(target...)
+	swapDrives()
+	c.StartServers(target...)
+	c.WaitUntilHealthy()
+	c.SetThrottle(0)
+	c.RequireRunCompletes()
+	c.RequireObjectsReadable()
+}
+
+func TestTargetThatIsRestoredWithTheControlVotersStops(t *testing.T) {
+	for name, sourceDelay := range map[string]time.Duration{"together": 0, "source starts later": 30 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.RunWithCluster(t, []int{3, 5}, func(_ *testing.T, c *nodetest.Cluster) {
+				c.PutObjects(300, 5000)
+				c.SetThrottle(10_000)
+				c.RequireApplied(startDecommission)
+				time.Sleep(20 * time.Second) // The control votes move to the target.
+				source, target := c.Servers[:3], c.Servers[3:]
+				swapDrives := clonePoolDrives(target)
+				time.Sleep(time.Minute)
+				c.CrashServers(c.Servers...)
+				swapDrives()
+				c.StartServers(target...)
+				time.Sleep(sourceDelay)
+				c.StartServers(source...)
+				requireTargetWaitsForOriginals(c, target, swapDrives)
+			})
+		})
+	}
+}
+
+func TestTargetThatWasCopiedDuringAControlOutageStops(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{5, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.RequireApplied(startRebalance)
+		c.RequireRunCompletes()
+		for _, path := range listPathsOwnedBy(c, 2, 300) {
+			c.Objects[path] = make([]byte, 5000)
+			require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, path, c.Objects[path]).Code)
+		}
+		c.SetThrottle(10_000)
+		c.RequireApplied(control.Request{Kind: control.KindDecommissionStart, Name: "pool-2"})
+		time.Sleep(10 * time.Second)
+		voters, target := c.Servers[:5], c.Servers[8:]
+		c.CrashServers(voters...)
+		swapDrives := clonePoolDrives(target)
+		time.Sleep(time.Minute)
+		c.CrashServers(c.Servers[5:]...)
+		swapDrives()
+		c.StartServers(voters...)
+		time.Sleep(10 * time.Second)
+		c.StartServers(c.Servers[5:]...)
+		requireTargetWaitsForOriginals(c, target, swapDrives)
+	})
+}
+
+func setLifecycleRules(c *nodetest.Cluster, rules ...clustermap.LifecycleRule) {
+	require.NoError(c.T, c.GetAgent().UpdateBucket(c.T.Context(), nodetest.BucketName, func(bucket *clustermap.Bucket) error {
+		bucket.Lifecycle = rules
+		return nil
+	}))
+}
+
+// putTieredObject returns the path, with the version ID, of a tiered object of set 1 in a cluster of two active pools.
+func putTieredObject(c *nodetest.Cluster) string {
+	c.RequireApplied(startRebalance)
+	c.RequireRunCompletes()
+	path := listPathsOwnedBy(c, 1, 1)[0]
+	response := c.GetGateway().SendS3Request(http.MethodPut, path, []byte("body"))
+	c.RequireApplied(control.Request{Kind: control.KindTierAdd, Tier: *tiertest.NewConfig("COLD")})
+	setLifecycleRules(c, clustermap.LifecycleRule{Enabled: true, Transitions: []clustermap.LifecycleAction{{Tier: "COLD"}}})
+	time.Sleep(time.Minute)
+	return path + "?versionId=" + response.Header().Get("X-Amz-Version-Id")
+}
+
+func TestPoolThatIsRestoredWithTheControlVotersDeletesNoRemoteObject(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		path, pool := putTieredObject(c), c.Servers[:5]
+		swapDrives := clonePoolDrives(pool)
+		setLifecycleRules(c)
+		time.Sleep(time.Minute)
+		c.CrashServers(c.Servers...)
+		swapDrives()
+		c.StartServers(pool...)
+		time.Sleep(20 * time.Second)
+		require.Equal(t, http.StatusNoContent, c.GetGateway().SendS3Request(http.MethodDelete, path, nil).Code)
+		time.Sleep(3 * time.Minute)
+		c.StartServers(c.Servers[5:]...)
+		time.Sleep(2 * time.Minute)
+		require.Len(t, c.Tier.ListKeys(), len(c.Objects)+1)
+		require.Contains(t, fmt.Sprint(c.GetStatus().ProblemDetails), "an override is required")
+	})
+}
+
+func TestIntactPoolDependsOnAnotherPoolOnlyAfterAColdStart(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		path, pool, other := putTieredObject(c), c.Servers[:5], c.Servers[5:]
+		c.CrashServers(c.Servers...)
+		c.StartServers(pool...)
+		time.Sleep(20 * time.Second)
+		require.Equal(t, http.StatusNoContent, c.GetGateway().SendS3Request(http.MethodDelete, path, nil).Code)
+		c.StartServers(other[:2]...)
+		time.Sleep(5 * time.Minute)
+		require.Len(t, c.Tier.ListKeys(), len(c.Objects))
+
+		c.CrashServers(other[:2]...)
+		for _, s := range pool {
+			c.CrashServers(s)
+			c.StartServers(s)
+			time.Sleep(10 * time.Second)
+			require.True(t, s.GetServices().CatalogServer.GetSet(1).Group().IsLogConfirmed())
+		}
+	})
+}

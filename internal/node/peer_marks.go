@@ -1,0 +1,175 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/wait"
+)
+
+// The control group's commit marks stand still while it is down, and are restored with the pool that has its
+// votes. So from format version 4, the voters of clustermap.Map.ListWitnessSets keep a set's mark too.
+
+// The peer marks are a small file on the drive, with a JSON object of clustermap.CommitMark by set ID.
+const (
+	peerMarksName    = "peers.mark"
+	peerMarksVersion = 1
+	// peerMarkTimeout covers a dial and a TLS handshake. It is what a silent witness adds to a cold start.
+	peerMarkTimeout = time.Second
+)
+
+const methodGetPeerMark = rpc.MethodBaseNode
+
+type peerMarks map[clustermap.SetID]clustermap.CommitMark
+
+// peerMarkFile keeps the commit marks of the sets for which the drive's set is a witness.
+type peerMarkFile struct {
+	local  *localDrive
+	opened *drive.Drive
+	set    clustermap.SetID
+	marks  atomic.Pointer[peerMarks] // never modified in place
+}
+
+// loadPeerMarks takes a missing or damaged file for an empty one. The other voters have their own.
+func (d *localDrive) loadPeerMarks(opened *drive.Drive, set clustermap.SetID) (*peerMarkFile, error) {
+	var marks peerMarks
+	content, err := drive.ReadFile(opened, peerMarksName, peerMarksVersion)
+	if err == nil {
+		err = codec.DecodeJSON(content, &marks)
+	}
+	if err != nil && !isMissingOrDamaged(err) {
+		return nil, fmt.Errorf("read %s: %w", peerMarksName, err)
+	}
+	file := &peerMarkFile{local: d, opened: opened, set: set}
+	file.marks.Store(&marks)
+	return file, nil
+}
+
+func isMissingOrDamaged(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, drive.ErrCorrupt) || drive.IsDeviceError(err)
+}
+
+// startUpdates serves and advances the marks until stop is called.
+func (f *peerMarkFile) startUpdates() (stop func()) {
+	f.local.peerMarks.Store(f)
+	ctx, cancel := context.WithCancel(context.Background())
+	var updates sync.WaitGroup
+	updates.Go(func() {
+		for stored := *f.marks.Load(); wait.Sleep(ctx, commitMarkInterval) == nil; {
+			if marks := f.advanceMarks(ctx); !maps.Equal(marks, stored) && f.storeMarks(marks) {
+				stored = marks
+			}
+		}
+	})
+	return func() {
+		f.local.peerMarks.Store(nil)
+		cancel()
+		updates.Wait()
+	}
+}
+
+// advanceMarks also drops the marks of sets that have left the map. A member without a vote asks no set.
+func (f *peerMarkFile) advanceMarks(ctx context.Context) peerMarks {
+	n, previous := f.local.node, *f.marks.Load()
+	m := n.agent.GetMap()
+	sets := m.ListWitnessedSets(f.set)
+	summaries := make([]clustermap.SetSummary, len(sets))
+	if slices.Contains(catalog.GetVoters(m, f.set), n.agent.GetNodeID()) {
+		ctx, cancel := context.WithTimeout(ctx, peerMarkTimeout)
+		defer cancel()
+		var calls sync.WaitGroup
+		for index, set := range sets {
+			// The zero summary of a failed call advances no mark.
+			calls.Go(func() { summaries[index], _ = n.services.Load().Catalog.GetSummary(ctx, set) })
+		}
+		calls.Wait()
+	}
+	marks := peerMarks{}
+	for index, set := range sets {
+		mark := previous[set]
+		mark.AdvanceToSummary(summaries[index])
+		if mark.Generation != 0 {
+			marks[set] = mark
+		}
+	}
+	f.marks.Store(&marks)
+	return marks
+}
+
+func (f *peerMarkFile) storeMarks(marks peerMarks) (isStored bool) {
+	if f.opened.Err() != nil || f.local.isHung() {
+		return false
+	}
+	if f.opened.VerifyIdentity(); f.opened.Err() != nil { // a blank replacement may join another set
+		return false
+	}
+	content, _ := json.Marshal(marks) // it has only integers
+	err := drive.WriteFile(f.opened, peerMarksName, peerMarksVersion, content)
+	if err != nil {
+		f.local.logger.Warn("cannot store the commit marks of other pools", "error", err)
+	}
+	return err == nil
+}
+
+type peerMarkRequest struct{ Witness, Set clustermap.SetID }
+
+type peerMarkReply struct {
+	Mark     clustermap.CommitMark
+	IsLeader bool // of the witness
+}
+
+func (n *Node) handleGetPeerMark(_ context.Context, _ clustermap.NodeID, request peerMarkRequest) (peerMarkReply, error) {
+	for _, local := range n.drives {
+		if file, set := local.peerMarks.Load(), local.replica.Load(); file != nil && file.set == request.Witness {
+			return peerMarkReply{Mark: (*file.marks.Load())[request.Set], IsLeader: set != nil && set.Group().IsLeader()}, nil
+		}
+	}
+	return peerMarkReply{}, fmt.Errorf("%w: set %d", catalog.ErrNoReplica, request.Witness)
+}
+
+// fetchPeerMarks implements replica.GroupConfig.FetchPeerMarks. A witness has answered if its leader or most of its voters have.
+func (n *Node) fetchPeerMarks(ctx context.Context, set clustermap.SetID) (marks []clustermap.CommitMark, isComplete bool) {
+	ctx, cancel := context.WithTimeout(ctx, peerMarkTimeout)
+	defer cancel()
+	m := n.agent.GetMap()
+	witnesses := m.ListWitnessSets(set)
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	answered := map[clustermap.SetID]bool{}
+	for _, witness := range witnesses {
+		voters, replyCount := catalog.GetVoters(m, witness), 0
+		for _, voter := range voters {
+			calls.Go(func() {
+				reply, err := rpc.CallJSON[peerMarkReply](ctx, n.transport, voter, rpc.ClassInteractive, methodGetPeerMark,
+					peerMarkRequest{Witness: witness, Set: set})
+				if err != nil {
+					return
+				}
+				mutex.Lock()
+				defer mutex.Unlock()
+				marks = append(marks, reply.Mark)
+				if replyCount++; reply.IsLeader || replyCount > len(voters)/2 {
+					answered[witness] = true
+				}
+				if len(answered) == len(witnesses) {
+					cancel()
+				}
+			})
+		}
+	}
+	calls.Wait()
+	return marks, len(answered) == len(witnesses)
+}
