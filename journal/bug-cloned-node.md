@@ -38,10 +38,4 @@ Peers that disagree can make both processes exit. Processes of earlier releases 
 
 **Tests.** `TestCloneThatCannotReachItsOriginalDoesNotVoteBesideIt`, `TestCloneWithAnOutdatedAddressStops`, `TestCloneWithTheHostNameOfItsOriginalStops`, `TestCloneStopsIfOnlyItsPeersReachTheOriginal`.
 
-## Still open
-
-A clone votes only after m+1 other voters have met it, which with three voters is all of them. With five, one voter can reach only the original while three reach only the clone.
-If one of the three then changes sides before the map has the clone's address, both sides have a quorum. That window was between 2 and 4 s long in the trials.
-A peer also forgets the superseded incarnations when it restarts. Closing both needs them to be stored and passed on with every vote, which was not attempted.
-
-**Expected failure:** `TestKnownIssueCloneVotesBesideItsOriginalThroughAVoterThatMissedIt`.
+With five or more voters, [one could still miss the clone](bug-clone-missed-by-a-voter.md).

@@ -117,11 +117,11 @@ func (d *localDrive) runReplica(
 	if err != nil {
 		return err
 	}
-	peerMarks, err := d.loadPeerMarks(opened, assigned.Set)
+	stopPeerFiles, err := d.startPeerFiles(opened, assigned.Set)
 	if err != nil {
 		return err
 	}
-	defer peerMarks.startUpdates()()
+	defer stopPeerFiles()
 	services, agent := d.node.services.Load(), d.node.agent
 	set, err := services.CatalogServer.OpenSet(catalogserver.SetConfig{
 		ID: assigned.Set, Node: assigned.Node, FS: location.filesystem, Directory: location.directory,

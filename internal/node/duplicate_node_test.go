@@ -10,7 +10,6 @@ import (
 
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
-	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
@@ -158,26 +157,42 @@ func TestCloneStopsIfOnlyItsPeersReachTheOriginal(t *testing.T) {
 	})
 }
 
-func TestKnownIssueCloneVotesBesideItsOriginalThroughAVoterThatMissedIt(t *testing.T) {
+// findCloneVotingTwice starts a clone that three of five voters reach, and moves one of the three to the original's side.
+// It returns an error if both sides then acknowledge a write. beforeClone runs once the three have lost the original.
+func findCloneVotingTwice(c *nodetest.Cluster, beforeClone func(informed []*nodetest.Server)) error {
+	time.Sleep(10 * time.Second) // the preferred leader takes over
+	voters := c.ListCatalogVoters()
+	informed, uninformed, original := voters[:3], voters[3], voters[4]
+	clone := addClone(c, original)
+	c.SetConditions(rpctest.Conditions{Delay: 5 * time.Millisecond})
+	c.Partition([]string{original.Address}, append(nodetest.ListAddresses(informed), clone.Address))
+	c.Partition([]string{uninformed.Address}, []string{clone.Address})
+	beforeClone(informed)
+	c.StartServers(clone)
+	time.Sleep(1600 * time.Millisecond) // The clone has polled three voters, but the map does not have its address yet.
+	c.Heal()
+	c.Partition(nodetest.ListAddresses(voters[2:]), append(nodetest.ListAddresses(voters[:2]), clone.Address))
+	c.Partition([]string{original.Address}, []string{informed[2].Address}) // which would refuse the original
+	time.Sleep(time.Minute)
+	if uninformed.SendS3Request(http.MethodPut, "/archive/first", nil).Code == http.StatusOK &&
+		informed[0].SendS3Request(http.MethodPut, "/archive/second", nil).Code == http.StatusOK {
+		return fmt.Errorf("both %s and %s have acknowledged a write with the vote of %s", uninformed.Name, informed[0].Name, original.Name)
+	}
+	return nil
+}
+
+func TestCloneDoesNotVoteBesideItsOriginalThroughAVoterThatMissedIt(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{5}, func(t *testing.T, c *nodetest.Cluster) {
-		time.Sleep(10 * time.Second) // the preferred leader takes over
-		voters := c.ListCatalogVoters()
-		informed, uninformed, original := voters[:3], voters[3], voters[4]
-		clone := addClone(c, original)
-		c.SetConditions(rpctest.Conditions{Delay: 5 * time.Millisecond})
-		c.Partition([]string{original.Address}, append(nodetest.ListAddresses(informed), clone.Address))
-		c.Partition([]string{uninformed.Address}, []string{clone.Address})
-		c.StartServers(clone)
-		time.Sleep(1600 * time.Millisecond) // The clone has polled three voters, but the map does not have its address yet.
-		c.Heal()
-		c.Partition(nodetest.ListAddresses(voters[2:]), append(nodetest.ListAddresses(voters[:2]), clone.Address))
-		c.Partition([]string{original.Address}, []string{informed[2].Address}) // which would refuse the original
-		time.Sleep(time.Minute)
-		var violation error
-		if uninformed.SendS3Request(http.MethodPut, "/archive/first", nil).Code == http.StatusOK &&
-			informed[0].SendS3Request(http.MethodPut, "/archive/second", nil).Code == http.StatusOK {
-			violation = fmt.Errorf("both %s and %s have acknowledged a write with the vote of %s", uninformed.Name, informed[0].Name, original.Name)
-		}
-		knownissue.ExpectFailure(t, "bug-cloned-node.md", violation)
+		require.NoError(t, findCloneVotingTwice(c, func([]*nodetest.Server) {}))
+	})
+}
+
+func TestCloneDoesNotVoteBesideItsOriginalAfterItsPeersRestart(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{5}, func(t *testing.T, c *nodetest.Cluster) {
+		require.NoError(t, findCloneVotingTwice(c, func(informed []*nodetest.Server) {
+			c.CrashServers(informed...)
+			c.StartServers(informed...)
+			time.Sleep(20 * time.Second)
+		}))
 	})
 }

@@ -2,10 +2,7 @@ package node
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"slices"
 	"sync"
@@ -14,7 +11,6 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/wait"
@@ -25,8 +21,7 @@ import (
 
 // The peer marks are a small file on the drive, with a JSON object of clustermap.CommitMark by set ID.
 const (
-	peerMarksName    = "peers.mark"
-	peerMarksVersion = 1
+	peerMarksName = "peers.mark"
 	// peerMarkTimeout covers a dial and a TLS handshake. It is what a silent witness adds to a cold start.
 	peerMarkTimeout = time.Second
 )
@@ -43,41 +38,22 @@ type peerMarkFile struct {
 	marks  atomic.Pointer[peerMarks] // never modified in place
 }
 
-// loadPeerMarks takes a missing or damaged file for an empty one. The other voters have their own.
 func (d *localDrive) loadPeerMarks(opened *drive.Drive, set clustermap.SetID) (*peerMarkFile, error) {
 	var marks peerMarks
-	content, err := drive.ReadFile(opened, peerMarksName, peerMarksVersion)
-	if err == nil {
-		err = codec.DecodeJSON(content, &marks)
-	}
-	if err != nil && !isMissingOrDamaged(err) {
-		return nil, fmt.Errorf("read %s: %w", peerMarksName, err)
+	if err := readPeerFile(opened, peerMarksName, &marks); err != nil {
+		return nil, err
 	}
 	file := &peerMarkFile{local: d, opened: opened, set: set}
 	file.marks.Store(&marks)
 	return file, nil
 }
 
-func isMissingOrDamaged(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, drive.ErrCorrupt) || drive.IsDeviceError(err)
-}
-
-// startUpdates serves and advances the marks until stop is called.
-func (f *peerMarkFile) startUpdates() (stop func()) {
-	f.local.peerMarks.Store(f)
-	ctx, cancel := context.WithCancel(context.Background())
-	var updates sync.WaitGroup
-	updates.Go(func() {
-		for stored := *f.marks.Load(); wait.Sleep(ctx, commitMarkInterval) == nil; {
-			if marks := f.advanceMarks(ctx); !maps.Equal(marks, stored) && f.storeMarks(marks) {
-				stored = marks
-			}
+// updateMarks advances and stores the marks until ctx ends.
+func (f *peerMarkFile) updateMarks(ctx context.Context) {
+	for stored := *f.marks.Load(); wait.Sleep(ctx, commitMarkInterval) == nil; {
+		if marks := f.advanceMarks(ctx); !maps.Equal(marks, stored) && f.local.writePeerFile(f.opened, peerMarksName, marks) {
+			stored = marks
 		}
-	})
-	return func() {
-		f.local.peerMarks.Store(nil)
-		cancel()
-		updates.Wait()
 	}
 }
 
@@ -107,21 +83,6 @@ func (f *peerMarkFile) advanceMarks(ctx context.Context) peerMarks {
 	}
 	f.marks.Store(&marks)
 	return marks
-}
-
-func (f *peerMarkFile) storeMarks(marks peerMarks) (isStored bool) {
-	if f.opened.Err() != nil || f.local.isHung() {
-		return false
-	}
-	if f.opened.VerifyIdentity(); f.opened.Err() != nil { // a blank replacement may join another set
-		return false
-	}
-	content, _ := json.Marshal(marks) // it has only integers
-	err := drive.WriteFile(f.opened, peerMarksName, peerMarksVersion, content)
-	if err != nil {
-		f.local.logger.Warn("cannot store the commit marks of other pools", "error", err)
-	}
-	return err == nil
 }
 
 type peerMarkRequest struct{ Witness, Set clustermap.SetID }

@@ -15,7 +15,7 @@ const wireFormatVersion = 1
 //	MsgHeartbeatResp  Index           1 if the follower is fit to lead
 //	                  LogTerm         1 if its process was recently starved of CPU
 //	                  RejectHint      its encoded reserve.Space
-//	MsgVoteResp       Context         the voter's boot ID
+//	MsgVoteResp       Context         the voter's boot ID, and the processes that it refuses
 //	MsgSnap           Index, LogTerm  the start of the leader's log
 //	                  Context         the membership
 const (

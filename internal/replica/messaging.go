@@ -45,7 +45,7 @@ func (l *raftLoop) sendMessage(m *raftpb.Message) {
 			l.dialledResponseTime, m.Commit = l.now, new(uint64(1))
 		}
 	case raftpb.MsgVoteResp:
-		m.Context = l.bootID
+		m.Context = l.encodeVoteContext()
 		if !m.GetReject() {
 			l.resetElectionTimer(electionTimeout)
 		}

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/rpc"
 )
 
 // bootstrapIndex is the index, and the term, at which a new group's log starts.
@@ -155,6 +156,8 @@ type report struct {
 	IsDriveRestored bool `json:",omitempty"`
 	// IsLogUnconfirmed means that WaitUntilLogConfirmed would wait.
 	IsLogUnconfirmed bool `json:",omitempty"`
+	// Superseded has the processes of voters that the replica refuses.
+	Superseded []rpc.Process `json:",omitempty"`
 
 	fenced []clustermap.NodeID // only in the local replica's report
 }
@@ -173,6 +176,7 @@ func (l *raftLoop) getReport() report {
 		IsRestoring: l.state.restoring.Index != 0, StoredCommit: stored, MayRecoverAsLearner: true,
 		IsDriveRestored:  l.group.config.IsDriveRestored != nil && l.group.config.IsDriveRestored(),
 		IsLogUnconfirmed: !l.group.IsLogConfirmed(),
+		Superseded:       l.listSupersededVoters(),
 	}
 }
 

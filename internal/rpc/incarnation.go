@@ -3,6 +3,7 @@ package rpc
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,15 @@ var errStaleHandshake = errors.New("the handshake began before the node's last r
 
 var errPeerSuperseded = errors.New("another process has connected with the peer's node ID")
 
+// maxListedProcesses covers a clone that restarts several times while its original runs.
+const maxListedProcesses = 8
+
+// Process names one incarnation of a node.
+type Process struct {
+	Node        clustermap.NodeID
+	Incarnation uint64
+}
+
 // peerProcess is one incarnation of another node.
 type peerProcess struct {
 	incarnation  uint64
@@ -38,15 +48,15 @@ type processTable struct {
 	restartCount atomic.Uint64
 	mutex        sync.Mutex
 	current      map[clustermap.NodeID]*peerProcess
-	superseded   map[uint64]bool // by incarnation
+	superseded   map[clustermap.NodeID][]uint64 // the incarnations, in the order in which they were added
+	restored     []Process                      // from before this process started; its drives may name several of one node
 }
 
 // wouldSupersede reports whether admitProcess would replace a known process of node with incarnation.
 func (t *processTable) wouldSupersede(node clustermap.NodeID, incarnation uint64) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	current := t.current[node]
-	return incarnation != 0 && current != nil && current.incarnation != incarnation && !t.superseded[incarnation]
+	return incarnation != 0 && len(t.listPredecessors(Process{node, incarnation})) > 0 && !slices.Contains(t.superseded[node], incarnation)
 }
 
 // admitProcess makes incarnation the current one of node. startSequence is t.sequence before the handshake.
@@ -55,12 +65,12 @@ func (t *processTable) admitProcess(node clustermap.NodeID, incarnation, startSe
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.current == nil {
-		t.current, t.superseded = map[clustermap.NodeID]*peerProcess{}, map[uint64]bool{}
+		t.current = map[clustermap.NodeID]*peerProcess{}
 	}
 	switch current := t.current[node]; {
 	case incarnation == 0:
 		return nil, nil
-	case t.superseded[incarnation]:
+	case slices.Contains(t.superseded[node], incarnation):
 		return nil, fmt.Errorf("%w: a second process has connected as node %d; run only one of them", ErrDuplicateNode, node)
 	case current == nil:
 	case current.incarnation == incarnation:
@@ -68,12 +78,83 @@ func (t *processTable) admitProcess(node clustermap.NodeID, incarnation, startSe
 	case current.sequence > startSequence:
 		return nil, errStaleHandshake
 	default:
-		t.superseded[current.incarnation] = true
-		current.isSuperseded.Store(true)
 		t.restartCount.Add(1)
+	}
+	for _, predecessor := range t.listPredecessors(Process{node, incarnation}) {
+		t.addSuperseded(predecessor)
 	}
 	t.current[node] = &peerProcess{incarnation: incarnation, sequence: t.sequence.Add(1)}
 	return t.current[node], nil
+}
+
+// addSuperseded needs t.mutex.
+func (t *processTable) addSuperseded(process Process) {
+	if t.superseded == nil {
+		t.superseded = map[clustermap.NodeID][]uint64{}
+	}
+	if known := t.superseded[process.Node]; !slices.Contains(known, process.Incarnation) {
+		t.superseded[process.Node] = append(known, process.Incarnation)
+	}
+	if current := t.current[process.Node]; current != nil && current.incarnation == process.Incarnation {
+		current.isSuperseded.Store(true)
+	}
+}
+
+// ListSupersededProcesses returns the last few processes of each of nodes that this transport refuses.
+func (t *Transport) ListSupersededProcesses(nodes []clustermap.NodeID) (processes []Process) {
+	t.processes.mutex.Lock()
+	defer t.processes.mutex.Unlock()
+	for _, node := range nodes {
+		incarnations := t.processes.superseded[node]
+		for _, incarnation := range incarnations[max(0, len(incarnations)-maxListedProcesses):] {
+			processes = append(processes, Process{node, incarnation})
+		}
+	}
+	return processes
+}
+
+// RefuseProcesses takes a peer's ListSupersededProcesses. No frame of processes is accepted afterwards.
+func (t *Transport) RefuseProcesses(processes []Process) {
+	t.processes.mutex.Lock()
+	defer t.processes.mutex.Unlock()
+	for _, process := range processes {
+		t.processes.addSuperseded(process)
+	}
+}
+
+// ListCurrentProcesses returns the last admitted process of each of nodes that has one.
+func (t *Transport) ListCurrentProcesses(nodes []clustermap.NodeID) (processes []Process) {
+	t.processes.mutex.Lock()
+	defer t.processes.mutex.Unlock()
+	for _, node := range nodes {
+		if current := t.processes.current[node]; current != nil {
+			processes = append(processes, Process{node, current.incarnation})
+		}
+	}
+	return processes
+}
+
+// RestoreProcesses takes an earlier ListCurrentProcesses of this node. Any other process that connects, or has since, supersedes them.
+func (t *Transport) RestoreProcesses(processes []Process) {
+	table := &t.processes
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	for _, process := range processes {
+		if current := table.current[process.Node]; current == nil && !slices.Contains(table.restored, process) {
+			table.restored = append(table.restored, process)
+		} else if current != nil && current.incarnation != process.Incarnation {
+			table.addSuperseded(process)
+		}
+	}
+}
+
+// listPredecessors returns the processes that the admission of process would supersede. It needs t.mutex.
+func (t *processTable) listPredecessors(process Process) []Process {
+	known := slices.Clone(t.restored)
+	if current := t.current[process.Node]; current != nil {
+		known = []Process{{process.Node, current.incarnation}}
+	}
+	return slices.DeleteFunc(known, func(other Process) bool { return other.Node != process.Node || other == process })
 }
 
 // admitDialler is admitProcess, except that a process which answers at the node's address takes precedence.
