@@ -78,7 +78,7 @@ func TestNewOwnerWaitsForLeasesBeforeItDeletesRemoteObjects(t *testing.T) {
 	runAtEachFormat(t, func(t *testing.T, c *testCluster) {
 		c.startLifecycle()
 		sequence := c.putTieredObject("key")
-		time.Sleep(catalog.ReadLeaseDuration)
+		time.Sleep(catalog.ReadLeaseDuration + 500*time.Millisecond) // starts the epoch between two polls of the tasks
 		c.HandOff(catalog.GetAllSlots(), 2)
 		c.HandOff(catalog.GetAllSlots(), 1)
 		earliestDeleteTime := time.Now().Add(catalogserver.DropGracePeriod)
