@@ -11,6 +11,7 @@ import (
 	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/control/internal/policy"
+	"github.com/poolstore/poolstore/internal/replica"
 )
 
 // setUpdater performs the steps that ChooseSetStep names.
@@ -73,9 +74,6 @@ func (u *setUpdater) contactSet(s *controlstate.State, set clustermap.SetID, ste
 	return err
 }
 
-// minClockGeneration separates the generations that are Unix milliseconds from the counted ones of earlier releases.
-const minClockGeneration = 1 << 32
-
 // recordOverride adds a new generation of set to the history, which the command that started it may not have reached.
 // It precedes the observation, and so the commit mark of that generation and any end of a run that is based on it.
 func (u *setUpdater) recordOverride(set clustermap.SetID, generation uint64) error {
@@ -91,7 +89,7 @@ func (u *setUpdater) recordOverride(set clustermap.SetID, generation uint64) err
 	if _, exists := s.FindOperation(operation.ID); exists {
 		return nil
 	}
-	if startTime := time.UnixMilli(int64(generation)).UTC(); generation >= minClockGeneration && startTime.Before(operation.Time) {
+	if startTime := time.UnixMilli(int64(generation)).UTC(); !replica.IsCountedOverride(generation) && startTime.Before(operation.Time) {
 		operation.Time = startTime
 	}
 	return u.commitCommand(controlstate.Command{Operation: &operation})

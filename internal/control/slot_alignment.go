@@ -71,6 +71,9 @@ func (c *mapChanger) alignOverriddenSets() error {
 			return fmt.Errorf("set %d has slots of an epoch above the map's %d", set, s.Map.Epoch)
 		}
 	}
+	if c.reportDivergedSets(s, tables, holders, generations) {
+		return nil
+	}
 	// The ownership does not wait for a reset that fails, as each does until `cluster upgrade`.
 	steps, hasResets := c.planAlignment(tables, holders, generations)
 	c.setUpgradeNeeded(hasResets && s.Map.GetFormatVersion() < clustermap.FormatVersion4)
@@ -97,6 +100,9 @@ func (c *mapChanger) checkAlignable(next *clustermap.Map) error {
 	current := c.getState().Map
 	if c.isUpgradeNeeded && !slices.Equal(current.Assignments, next.Assignments) {
 		return errors.New("an overridden set still has slots that have moved away; run `poolstore cluster upgrade` first")
+	}
+	if err := c.checkCountedOverridesAligned(current, next); err != nil {
+		return err
 	}
 	for _, source := range current.ListLiveSets() {
 		if !c.needsAlignment(source) || len(current.ListLostSlots(next)[source]) == 0 {

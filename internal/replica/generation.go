@@ -13,6 +13,14 @@ import (
 // Every override starts a generation, and a replica that meets a higher generation discards its log.
 // The survivors of two overrides may share no replica and no witness, so the clock orders the generations.
 
+// minClockGeneration separates the generations that are Unix milliseconds from the counted ones of earlier releases.
+const minClockGeneration = 1 << 32
+
+// IsCountedOverride reports whether generation was started by an override of a release before format version 4.
+func IsCountedOverride(generation uint64) bool {
+	return generation > 1 && generation < minClockGeneration
+}
+
 // getNextGeneration returns the generation of an override. It is above markedGeneration too, so
 // that the commit marks of lost entries no longer apply, and above those in the log, which an absent voter may have applied.
 func (l *raftLoop) getNextGeneration(markedGeneration uint64) uint64 {

@@ -4,35 +4,48 @@ package upgrade_test
 
 import (
 	"context"
+	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/bench"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/devcluster"
+	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/test/harness"
 )
 
-// overrideAtFormat3 overrides set 1 from a copy of its catalogs that precedes a second pool and move.
-// It runs commands while the set waits for the override, and returns once `status` asks for the upgrade.
+// overrideAtFormat3 calls overrideFromCopy with this build, and returns once `status` asks for the upgrade.
 func overrideAtFormat3(t *testing.T, move func(*mixedCluster), commands ...string) *mixedCluster {
 	newBinary, err := os.Executable()
 	require.NoError(t, err)
 	c := startMixedCluster(t, buildRelease(t, clustermap.FormatVersion3))
+	c.overrideFromCopy(newBinary, move, commands...)
+	require.Eventually(t, c.isUpgradeAdvised, time.Minute, 100*time.Millisecond)
+	return c
+}
+
+// overrideFromCopy restarts the cluster with executable, and overrides set 1 from a copy of its catalogs
+// that precedes a second pool and move. It runs commands while the set waits for the override.
+func (c *mixedCluster) overrideFromCopy(executable string, move func(*mixedCluster), commands ...string) {
+	t := c.t
 	c.session = c.LoadVersions(bench.Mixed(), 100)
 	restored, copies := c.GetPoolNodes("pool-1"), t.TempDir()
 	require.NoError(t, devcluster.StopNodes(restored...))
 	for _, node := range restored {
 		require.NoError(t, os.CopyFS(filepath.Join(copies, node.Name), os.DirFS(filepath.Join(node.Drives[0], "catalog"))))
 	}
-	c.selectBinary(newBinary)
+	c.selectBinary(executable)
 	require.NoError(t, c.StartNodes(t.Context(), restored...))
-	_, err = c.AddPool(t.Context(), harness.SmallShape)
+	_, err := c.AddPool(t.Context(), harness.SmallShape)
 	require.NoError(t, err)
 	move(c)
 
@@ -46,15 +59,19 @@ func overrideAtFormat3(t *testing.T, move func(*mixedCluster), commands ...strin
 	defer cancel()
 	require.Error(t, c.StartNodes(ctx, restored...))
 	for _, command := range append(commands, "cluster recover 1 --yes") {
-		require.Eventually(t, func() bool { return c.RunCLI(strings.Fields(command)...).ExitCode == 0 }, time.Minute, time.Second, command)
+		c.retryCommand(command)
 	}
-	require.Eventually(t, c.isUpgradeAdvised, time.Minute, 100*time.Millisecond)
-	return c
 }
 
-func (c *mixedCluster) isUpgradeAdvised() bool {
-	return strings.Contains(c.RunCLI("status", "--json").Stdout, "override_needs_upgrade")
+func (c *mixedCluster) retryCommand(command string) {
+	require.Eventually(c.t, func() bool { return c.RunCLI(strings.Fields(command)...).ExitCode == 0 }, time.Minute, time.Second, command)
 }
+
+func (c *mixedCluster) hasProblem(kind fault.Kind) bool {
+	return strings.Contains(c.RunCLI("status", "--json").Stdout, string(kind))
+}
+
+func (c *mixedCluster) isUpgradeAdvised() bool { return c.hasProblem(fault.OverrideNeedsUpgrade) }
 
 func (c *mixedCluster) upgradeAsAdvised() {
 	c.MustRunCLI("cluster", "upgrade")
@@ -92,4 +109,49 @@ func TestSlotsThatLeaveAnOverriddenSetAreHandedOffAfterTheUpgrade(t *testing.T) 
 	c.MustRunCLI("migration", "resume")
 	require.Eventually(t, func() bool { return c.RunCLI("decommission", "start", "pool-2").ExitCode == 0 }, time.Minute, time.Second)
 	c.MustRunCLI("decommission", "status", "pool-2", "--wait")
+}
+
+// The last release lets a set take writes after an override that has lost a start and a stop. The other pool's
+// versions from between those commands have a higher epoch, so an alignment would rank them above the later writes.
+func TestUpgradeKeepsTheWritesSinceAnOverrideOfTheLastRelease(t *testing.T) {
+	t.Parallel()
+	newBinary, err := os.Executable()
+	require.NoError(t, err)
+	oldBinary, bucket, key := buildRelease(t, clustermap.FormatVersion3), new("poolbench"), new("overwritten")
+	c := startMixedCluster(t, oldBinary)
+	putBody := func(body string) {
+		require.EventuallyWithT(t, func(collector *assert.CollectT) {
+			_, err := c.ConnectS3(c.Nodes[0]).PutObject(t.Context(), &s3.PutObjectInput{Bucket: bucket, Key: key, Body: strings.NewReader(body)})
+			require.NoError(collector, err)
+		}, time.Minute, 100*time.Millisecond)
+	}
+	c.overrideFromCopy(oldBinary, func(c *mixedCluster) {
+		c.MustRunCLI("migration", "pause")
+		c.MustRunCLI("decommission", "start", "pool-1")
+		putBody("lost by the override")
+		c.MustRunCLI("decommission", "stop", "pool-1")
+	})
+	putBody("written after the override")
+
+	c.restartNodes(newBinary, c.Nodes...)
+	c.retryCommand("cluster upgrade")
+	isReported := func() bool { return c.hasProblem(fault.OverrideNeedsRepetition) }
+	assert.Eventually(t, isReported, time.Minute, 100*time.Millisecond)
+	output, err := c.ConnectS3(c.Nodes[0]).GetObject(t.Context(), &s3.GetObjectInput{Bucket: bucket, Key: key})
+	require.NoError(t, err)
+	body, err := io.ReadAll(output.Body)
+	require.NoError(t, errors.Join(err, output.Body.Close()))
+	require.Equal(t, "written after the override", string(body))
+	_, err = c.ConnectS3(c.Nodes[0]).ListObjectVersions(t.Context(), &s3.ListObjectVersionsInput{Bucket: bucket})
+	require.NoError(t, err)
+	c.requireRefusal("an earlier release has overridden set 1", "decommission", "start", "pool-1")
+
+	fenced := c.GetPoolNodes("pool-1")[1:]
+	require.NoError(t, devcluster.StopNodes(fenced...))
+	c.retryCommand("cluster recover 1 --yes --fence " + fenced[0].Name + "," + fenced[1].Name)
+	require.NoError(t, c.StartNodes(t.Context(), fenced...))
+	require.Eventually(t, func() bool { return !isReported() }, time.Minute, 100*time.Millisecond)
+	c.retryCommand("migration resume")
+	c.retryCommand("decommission start pool-1")
+	c.MustRunCLI("decommission", "status", "pool-1", "--wait")
 }

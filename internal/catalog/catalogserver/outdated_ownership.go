@@ -7,6 +7,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/replica"
 )
 
 // An override can remove handoffs from a set's log. Until the control leader has repeated them, the set owns slots at
@@ -14,14 +15,19 @@ import (
 
 func (s *Set) wasOverridden() bool { return s.group.GetStatus().Generation > 1 }
 
-func isOwnershipOutdated(state *catalog.SlotState, assignment clustermap.Assignment) bool {
+// isOwnershipOutdated exempts the slots that the set has kept serving since an override of an earlier release.
+// The control leader discards nothing of those.
+func (s *Set) isOwnershipOutdated(state *catalog.SlotState, assignment clustermap.Assignment) bool {
+	if assignment.Owner == s.ID() && replica.IsCountedOverride(s.group.GetStatus().Generation) {
+		return false
+	}
 	return state.Status == catalog.SlotOwned && state.Epoch < assignment.Epoch
 }
 
 // checkSlotCurrent refuses a key operation on a slot whose ownership is outdated.
 func (s *Set) checkSlotCurrent(slot clustermap.Slot) error {
 	clusterMap := s.server.config.View.GetMap()
-	if clusterMap == nil || !s.wasOverridden() || !isOwnershipOutdated(s.store.GetSlotState(slot), clusterMap.GetAssignment(slot)) {
+	if clusterMap == nil || !s.wasOverridden() || !s.isOwnershipOutdated(s.store.GetSlotState(slot), clusterMap.GetAssignment(slot)) {
 		return nil
 	}
 	return fmt.Errorf("%w: overridden set %d has not applied the last handoff of slot %d", catalog.ErrNotOwner, s.ID(), slot)
@@ -35,7 +41,7 @@ func (s *Set) checkAllSlotsCurrent() error {
 	}
 	table := catalog.SlotTable(s.GetSlotStates())
 	for _, assignment := range clusterMap.Assignments {
-		isOutdated := func(state catalog.SlotState) bool { return isOwnershipOutdated(&state, assignment) }
+		isOutdated := func(state catalog.SlotState) bool { return s.isOwnershipOutdated(&state, assignment) }
 		if slices.ContainsFunc(table.GetStates(assignment.Slots), isOutdated) {
 			return fmt.Errorf("%w: overridden set %d has not applied the last handoff of slots %v", catalog.ErrReplicaBehind,
 				s.ID(), assignment.Slots)
