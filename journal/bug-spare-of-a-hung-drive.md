@@ -1,11 +1,13 @@
-# The spare of a hung drive takes no vote until its node restarts
+# The spare of a hung drive does not join its set until its node restarts
 
-**Found by** a model testing frozen filesystems. **Open.**
+**Found by** a model testing frozen filesystems. **Open.** The [control vote](bug-spare-of-a-hung-drive-takes-no-control-vote.md) does move.
 
-After `drive replace` onto a spare of the same node, neither the control replica nor the set moves while the old drive hangs. A node runs one replica of a group and
-one drive of a set, and cannot close those whose I/O does not return. Starting a second control replica alone would not spare the restart, which the set needs too.
+After `drive replace` onto a spare of the same node, the set does not move while the old drive hangs. A node runs one drive of a set, and cannot close one whose I/O does not return.
 
-`docs/repair.md` and the remedy of `drive_hung` name the restart, and `status` shows the spare as catching up until then. In a cluster of six, the control vote moved to an idle node by itself.
+**Considered, not built.** The spare could attach without waiting. But the shard server, the catalog server and the replies to polls know a drive only by its set.
+An old drive that resumes in the middle of its attachment or detachment would then replace or detach the spare, and could take its writes.
+
+`docs/repair.md` and the remedy of `drive_hung` name the restart, and `status` shows the spare as catching up until then.
 
 **Test.** `TestSpareReplacesAHungDriveOfItsNodeAfterARestart` in `internal/node` restarts the node with the old drive still frozen.
-`TestKnownIssueSpareOfAHungDriveTakesNoControlVote` is expected to fail: without the restart, the loss of a second node of three stops the control group.
+`TestKnownIssueSpareOfAHungDriveDoesNotJoinItsSet` is expected to fail.

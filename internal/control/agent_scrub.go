@@ -27,7 +27,9 @@ func (h *voterHost) scrubFiles() error {
 	if current == nil {
 		return nil
 	}
-	if _, err := drive.ReadFile(current.drive.FS, voterStateFile, fileVersion); errors.Is(err, drive.ErrCorrupt) {
+	if _, err := callDrive(&h.agent.driveCalls, "scrub voter "+current.drive.UUID, func() ([]byte, error) {
+		return drive.ReadFile(current.drive.FS, voterStateFile, fileVersion)
+	}); errors.Is(err, drive.ErrCorrupt) {
 		h.config.Logger.Warn("rewriting the damaged state of the control replica", "drive", current.drive.Path)
 		if _, err := current.machine.Flush(); err != nil {
 			return err

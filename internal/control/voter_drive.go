@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/replica"
@@ -57,6 +58,25 @@ func (h *voterHost) canRestartVoter() bool {
 	votingCount := len(slices.DeleteFunc(statuses, func(status replica.Status) bool { return !isVoting(status) }))
 	return h.settledEpoch.Load() == uint32(m.Epoch) &&
 		(votingCount == len(m.ControlVoters) || votingCount-1 > len(m.ControlVoters)/2)
+}
+
+// abandonReplacedVoter stops a replica on a hung drive once `drive replace` has given its vote to a working drive of this node.
+// It can be neither closed nor copied, so its successor starts empty, as after a failure of the drive.
+func (h *voterHost) abandonReplacedVoter(m *clustermap.Map, drives []LocalDrive) {
+	current := h.voter.Load()
+	if current == nil || m.GetDriveByUUID(current.drive.UUID) != nil ||
+		!slices.ContainsFunc(drives, func(local LocalDrive) bool { return local.UUID == current.drive.UUID && local.MayReturn }) ||
+		!slices.ContainsFunc(drives, func(local LocalDrive) bool { return !local.Failed && isVoterDrive(m, local) }) {
+		return
+	}
+	h.config.Logger.Warn("abandoning the control replica of a hung drive that was replaced", "drive", current.drive.Path)
+	h.voter.Store(nil)
+	current.group.Abandon()
+	h.abandonedDrives.Store(current.drive.UUID, true)
+	h.agent.workers.Go(func() {
+		h.closeGroup(current.group)
+		h.abandonedDrives.Delete(current.drive.UUID)
+	})
 }
 
 // moveVoter restarts the running replica from a copy on target. It keeps its vote, so the group is never a voter short.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +27,7 @@ type voterHost struct {
 	// A replicated state below minTrustedVersion may have lost changes in a forced recovery.
 	minTrustedVersion atomic.Uint64
 	isDriveLost       atomic.Bool // no drive that works, or may return, holds a replica
+	abandonedDrives   sync.Map    // the UUIDs of the drives whose replica has not closed yet
 	nextMoveTime      time.Time   // after a failed move of the replica; only runVoterLoop uses it
 }
 
@@ -88,7 +90,11 @@ func (h *voterHost) runVoterLoop() {
 // because the group may need its vote to make that change.
 func (h *voterHost) reconcileVoter() error {
 	m, allDrives := h.agent.GetMap(), h.config.GetDrives()
-	drives := slices.DeleteFunc(slices.Clone(allDrives), func(local LocalDrive) bool { return local.Failed })
+	h.abandonReplacedVoter(m, allDrives)
+	drives := slices.DeleteFunc(slices.Clone(allDrives), func(local LocalDrive) bool {
+		_, isClosing := h.abandonedDrives.Load(local.UUID)
+		return local.Failed || isClosing
+	})
 	if current := h.voter.Load(); current != nil && current.group.Err() != nil {
 		h.config.Logger.Error("control replica stopped", "drive", current.drive.Path, "error", current.group.Err())
 		h.closeVoter()
@@ -223,8 +229,12 @@ func (h *voterHost) getNewestMap(machine *stateMachine) *clustermap.Map {
 
 func (h *voterHost) closeVoter() {
 	if current := h.voter.Swap(nil); current != nil {
-		if err := current.group.Close(); err != nil {
-			h.config.Logger.Warn("cannot close the control replica", "error", err)
-		}
+		h.closeGroup(current.group)
+	}
+}
+
+func (h *voterHost) closeGroup(group *replica.Group) {
+	if err := group.Close(); err != nil {
+		h.config.Logger.Warn("cannot close the control replica", "error", err)
 	}
 }

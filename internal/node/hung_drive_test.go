@@ -118,12 +118,36 @@ func replaceHungDrive(c *nodetest.Cluster) (thaw func()) {
 	return thaw
 }
 
-func TestKnownIssueSpareOfAHungDriveTakesNoControlVote(t *testing.T) {
+func TestSpareOfAHungDriveTakesItsControlVote(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
 		defer replaceHungDrive(c)()
 		c.CrashServers(c.Servers[1])
 		time.Sleep(time.Minute)
-		knownissue.ExpectFailure(t, "bug-spare-of-a-hung-drive.md", c.Servers[2].GetAgent().Sync(t.Context()))
+		require.NoError(t, c.Servers[2].GetAgent().Sync(t.Context()))
+	})
+}
+
+func TestReplacedDriveThatResumesLosesItsControlReplica(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		thaw := replaceHungDrive(c)
+		thaw()
+		c.WaitUntilHealthy()
+		c.WaitUntil("the former replica is deleted", func() bool { return len(c.Servers[0].Drives[0].ListFiles("control/voter")) == 0 })
+		c.CrashServers(c.Servers[1])
+		time.Sleep(time.Minute)
+		require.NoError(t, c.Servers[2].GetAgent().Sync(t.Context()))
+		c.RequireObjectsReadable()
+	})
+}
+
+func TestKnownIssueSpareOfAHungDriveDoesNotJoinItsSet(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		defer replaceHungDrive(c)()
+		var violation error
+		if state := c.GetStatus().Sets[0].State; state != control.Healthy {
+			violation = fmt.Errorf("the set is %s a minute after the replacement", state)
+		}
+		knownissue.ExpectFailure(t, "bug-spare-of-a-hung-drive.md", violation)
 	})
 }
 

@@ -209,6 +209,12 @@ func (g *Group) Resign(ctx context.Context) error {
 	return err
 }
 
+// Abandon stops the replica without waiting for its I/O, so that the node can start one on another drive. Close must follow.
+func (g *Group) Abandon() {
+	g.cancel(errClosed)
+	g.host.removeGroup(g)
+}
+
 // Close stops the replica and waits for its goroutines. It neither transfers the
 // leadership nor flushes the state machine; call Resign first for a graceful stop.
 func (g *Group) Close() error {
