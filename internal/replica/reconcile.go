@@ -50,9 +50,6 @@ func (s *supervisor) reconcileMembership(self report) {
 		return
 	}
 	mayTransfer := time.Since(s.roleTime) > preferredTransferInterval && time.Now().After(s.nextTransferTime)
-	if mayTransfer && !self.IsLogUnconfirmed && !slices.Contains(unresponsive, nodes[0]) {
-		mayTransfer = !s.pollPeers(self, nodes[:1], 0).reports[nodes[0]].IsLogUnconfirmed
-	}
 	if mayTransfer {
 		s.nextTransferTime = time.Now().Add(preferredTransferInterval)
 	}
@@ -166,7 +163,7 @@ func (l *raftLoop) changeMembership(target membershipTarget) bool {
 	case 0:
 		return false
 	case l.state.id:
-		return l.startTransfer(target.currentIDs[target.nodes[0]]) || l.transferToBestVoter()
+		return l.startOptionalTransfer(target.currentIDs[target.nodes[0]]) || l.transferToBestVoter()
 	}
 	if l.proposeMembership(kind, id, l.state.membership.applyChange(kind, id)) {
 		l.group.logger.Info("changing the membership", "change", kind.String(), "node", getNode(id))
