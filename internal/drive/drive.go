@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -31,6 +32,7 @@ type Drive struct {
 	fail    context.CancelCauseFunc
 
 	identityLock chan struct{} // held by VerifyIdentity
+	wasReplaced  atomic.Bool
 }
 
 // Open locks filesystem against other processes, and gives it a random UUID if it has none.

@@ -112,6 +112,7 @@ func (d *Drive) GetUUID() string { return d.uuid }
 func (d *Drive) compareIdentity() error {
 	uuid, err := readIdentity(d.FS)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && uuid != d.uuid {
+		d.wasReplaced.Store(true)
 		return errReplaced
 	}
 	return err
@@ -119,6 +120,9 @@ func (d *Drive) compareIdentity() error {
 
 // IsReplaced reports whether the path now holds a blank or a different drive.
 func (d *Drive) IsReplaced() bool { return errors.Is(d.compareIdentity(), errReplaced) }
+
+// WasReplaced is IsReplaced, but stays true when the drive is mounted again.
+func (d *Drive) WasReplaced() bool { return d.wasReplaced.Load() || d.IsReplaced() }
 
 // VerifyIdentity fails the drive if it was replaced or its device no longer answers. Files that are
 // already open would otherwise keep accepting writes. It rewrites a damaged identity file.
@@ -129,7 +133,9 @@ func (d *Drive) VerifyIdentity() {
 	if err == nil || errors.Is(err, ErrCorrupt) {
 		err = repairIdentity(d.FS, d.uuid)
 	}
-	if errors.Is(err, errReplaced) || IsDeviceError(err) {
+	if d.wasReplaced.Load() {
+		d.MarkFailed(errReplaced)
+	} else if IsDeviceError(err) {
 		d.MarkFailed(err)
 	}
 }

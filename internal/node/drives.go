@@ -190,6 +190,10 @@ func (d *localDrive) superviseDrive() {
 		changed := d.node.agent.Changed()
 		if assigned := d.getAssignment(); assigned != nil {
 			d.serveSet(d.opened.Load(), *assigned)
+			// A write to the mount point may have failed the drive, which can be back before openReplacement runs.
+			if opened := d.opened.Load(); opened.Err() != nil && opened.WasReplaced() {
+				d.logger.Info("waiting for a drive to be mounted")
+			}
 		}
 		d.waitForChange(changed)
 		if d.getWorkingDrive() == nil {
@@ -217,14 +221,14 @@ func (d *localDrive) waitForChange(mapChanged <-chan struct{}) {
 	}
 }
 
-// openReplacement opens a different drive that has appeared at the path. The drive
-// that failed stays out of service until the process restarts.
+// openReplacement opens a drive that has appeared at the path. The drive that
+// failed stays out of service until it has been unmounted or the process restarts.
 func (d *localDrive) openReplacement() {
 	if d.isOpenHung.Load() {
 		return
 	}
 	if previous := d.opened.Load(); previous != nil {
-		if !previous.IsReplaced() {
+		if !previous.WasReplaced() {
 			return
 		}
 		_ = previous.Close() // its filesystem is gone
