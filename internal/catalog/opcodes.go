@@ -13,6 +13,9 @@ import (
 // snapshots have the set's format version instead.
 const RequestVersion = 2
 
+// RequestVersionWithRevision replaces it in a key operation from format version 4. The reply then has the set's settings revision.
+const RequestVersionWithRevision = 3
+
 // The catalog's RPC methods.
 const (
 	MethodSetOperation = rpc.MethodBaseCatalog + iota // a command or a query

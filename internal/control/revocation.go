@@ -53,6 +53,7 @@ func (a *Agent) checkNotRevoked(keyID string) error {
 func (a *Agent) syncWithAnyQuorum(ctx context.Context, timeout time.Duration) error {
 	ctx, cancelTimeout := context.WithTimeout(ctx, timeout)
 	defer cancelTimeout()
+	defer context.AfterFunc(a.ctx, cancelTimeout)()
 	ctx, cancel := context.WithCancelCause(ctx)
 	errSynced := errors.New("synced")
 	var calls sync.WaitGroup

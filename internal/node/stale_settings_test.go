@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -10,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/auth"
-	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
 
@@ -42,20 +40,19 @@ func TestStaleGatewayStoresALegalHoldThatIsOff(t *testing.T) {
 	})
 }
 
-func TestKnownIssueStaleGatewayPredictsExpirationFromFormerRules(t *testing.T) {
+func TestStaleGatewayPredictsExpirationFromCurrentRules(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
 		time.Sleep(10 * time.Second)
 		gateway, leader := c.Servers[5], c.GetLeader()
-		requireS3Success(t, gateway, http.MethodPut, "/archive?lifecycle", "<LifecycleConfiguration><Rule><ID>former</ID><Filter/>"+
-			"<Status>Enabled</Status><Expiration><Days>30</Days></Expiration></Rule></LifecycleConfiguration>")
-		require.NotEmpty(t, requireS3Success(t, gateway, http.MethodPut, "/archive/key", "").Get("X-Amz-Expiration"))
+		requireS3Success(t, gateway, http.MethodPut, "/archive/key", "")
 		cutLink(c, gateway, leader)
-		requireS3Success(t, leader, http.MethodDelete, "/archive?lifecycle", "")
-
-		var violation error
-		if expiration := requireS3Success(t, gateway, http.MethodHead, "/archive/key", "").Get("X-Amz-Expiration"); expiration != "" {
-			violation = fmt.Errorf("x-amz-expiration is %s after the rule was deleted", expiration)
+		for _, method := range []string{http.MethodHead, http.MethodGet, http.MethodPut} {
+			requireS3Success(t, leader, http.MethodPut, "/archive?lifecycle", "<LifecycleConfiguration><Rule><ID>"+method+"</ID><Filter/>"+
+				"<Status>Enabled</Status><Expiration><Days>30</Days></Expiration></Rule></LifecycleConfiguration>")
+			require.Empty(t, gateway.GetAgent().GetSettings().Buckets[nodetest.BucketName].Lifecycle)
+			require.Contains(t, requireS3Success(t, gateway, method, "/archive/key", "").Get("X-Amz-Expiration"), `rule-id="`+method)
+			requireS3Success(t, leader, http.MethodDelete, "/archive?lifecycle", "")
+			require.Empty(t, requireS3Success(t, gateway, method, "/archive/key", "").Get("X-Amz-Expiration"), method)
 		}
-		knownissue.ExpectFailure(t, "bug-stale-expiration-header.md", violation)
 	})
 }

@@ -72,6 +72,7 @@ func newClusterGateway(cluster *catalogtest.Cluster, config Config) *testGateway
 		cluster.UpdateSettings(func(settings *clustermap.Settings) {
 			settings.Buckets, settings.Keys = committed.Buckets, committed.Keys
 		})
+		committed.Revision = cluster.View.GetSettings().Revision
 	}
 	gateway.publish(gateway.GetSettings())
 	return gateway
@@ -101,10 +102,10 @@ func (g *testGateway) commitChange(change func(*clustermap.Settings)) {
 	settings := *g.committed.Load()
 	settings.Buckets, settings.Keys = maps.Clone(settings.Buckets), maps.Clone(settings.Keys)
 	change(&settings)
-	g.committed.Store(&settings)
 	if g.publish != nil {
 		g.publish(&settings)
 	}
+	g.committed.Store(&settings)
 }
 
 func (g *testGateway) CreateBucket(ctx context.Context, bucket clustermap.Bucket) error {

@@ -76,6 +76,7 @@ type Handler struct {
 	metrics        *metrics
 	observeLatency func(time.Duration)
 	lastRequestID  atomic.Uint64
+	settingsFetch  settingsFetch
 }
 
 // NewHandler returns a Handler.

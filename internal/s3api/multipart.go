@@ -255,7 +255,8 @@ func (h *Handler) completeMultipartUpload(r *request) error {
 	if err != nil {
 		return err
 	}
-	r.setNewVersionHeaders(&result, h.readTagsForExpiration(r, complete.Target, result.Sequence))
+	rules := h.getCurrentLifecycle(r)
+	r.setNewVersionHeaders(&result, rules, h.readTagsForExpiration(r, rules, complete.Target, result.Sequence))
 	return r.writeXML("CompleteMultipartUploadResult", struct {
 		Location, Bucket string
 		Key              keyXML
@@ -272,8 +273,10 @@ func (h *Handler) completeMultipartUpload(r *request) error {
 
 // readTagsForExpiration returns a new version's tags if an expiration rule filters by tag.
 // A failed read only omits x-amz-expiration, because the version is already committed.
-func (h *Handler) readTagsForExpiration(r *request, target catalog.Target, sequence record.Sequence) []clustermap.Pair {
-	if !slices.ContainsFunc(r.bucket.Lifecycle, func(rule clustermap.LifecycleRule) bool { return rule.Expiration != nil && len(rule.Tags) > 0 }) {
+func (h *Handler) readTagsForExpiration(
+	r *request, rules []clustermap.LifecycleRule, target catalog.Target, sequence record.Sequence,
+) []clustermap.Pair {
+	if !slices.ContainsFunc(rules, func(rule clustermap.LifecycleRule) bool { return rule.Expiration != nil && len(rule.Tags) > 0 }) {
 		return nil
 	}
 	version, err := h.objects.GetVersion(r.Context(), &catalog.GetRequest{Target: target, Version: catalog.Selector{Sequence: sequence}})

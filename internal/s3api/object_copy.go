@@ -173,7 +173,7 @@ func (h *Handler) attemptCopy(r *request) error {
 	if err != nil {
 		return err
 	}
-	r.setNewVersionHeaders(&result, put.Mutable.Tags)
+	r.setNewVersionHeaders(&result, h.getCurrentLifecycle(r), put.Mutable.Tags)
 	return r.writeCopyResult("CopyObjectResult", &result, formatChecksumType(result.Checksum))
 }
 

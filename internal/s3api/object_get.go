@@ -81,7 +81,7 @@ func (h *Handler) startObjectResponse(r *request, version *catalog.Version, sele
 	r.setStoredHeaders(version.Headers)
 	r.setMutableHeaders(&version.Mutable)
 	if !r.query.Has("versionId") {
-		r.setExpirationHeader(&version.Record)
+		r.setExpirationHeader(h.getCurrentLifecycle(r), &version.Record)
 	}
 	if strings.EqualFold(r.getHeader("X-Amz-Checksum-Mode"), "ENABLED") {
 		if selected.part != nil && len(selected.part.Checksum) > 0 && version.Checksum.Algorithm != record.ChecksumNone {

@@ -63,7 +63,7 @@ func (h *Handler) postObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	r.setNewVersionHeaders(&result, put.Mutable.Tags)
+	r.setNewVersionHeaders(&result, h.getCurrentLifecycle(r), put.Mutable.Tags)
 	return r.writePostResponse(quoteETag(result.ETag))
 }
 

@@ -29,7 +29,7 @@ func (h *Handler) putObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	r.setNewVersionHeaders(&result, put.Mutable.Tags)
+	r.setNewVersionHeaders(&result, h.getCurrentLifecycle(r), put.Mutable.Tags)
 	return r.writeStatus(http.StatusOK)
 }
 
@@ -65,14 +65,14 @@ func (h *Handler) storeBody(r *request, put *objects.PutRequest, body *requestBo
 	return result, err
 }
 
-func (r *request) setNewVersionHeaders(result *catalog.PutResult, tags []clustermap.Pair) {
+func (r *request) setNewVersionHeaders(result *catalog.PutResult, rules []clustermap.LifecycleRule, tags []clustermap.Pair) {
 	r.notes.versionID = result.VersionID()
 	if !result.Null {
 		r.setHeader("X-Amz-Version-Id", r.notes.versionID)
 	}
-	if len(r.bucket.Lifecycle) > 0 {
+	if len(rules) > 0 {
 		var version record.Record
 		version.Key, version.Size, version.ModTime, version.Tags = r.key, result.Size, result.ModTime, tags
-		r.setExpirationHeader(&version)
+		r.setExpirationHeader(rules, &version)
 	}
 }

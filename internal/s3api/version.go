@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"net/http"
-	"net/url"
 	"strconv"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/lifecycle"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -105,12 +103,6 @@ func (r *request) setMutableHeaders(mutable *record.Mutable) {
 		r.setHeader("X-Amz-Restore", `ongoing-request="true"`)
 	} else if mutable.IsRestored() {
 		r.setHeader("X-Amz-Restore", `ongoing-request="false", expiry-date="`+formatHTTPTime(time.UnixMilli(mutable.RestoreExpiry))+`"`)
-	}
-}
-
-func (r *request) setExpirationHeader(current *record.Record) {
-	if expiry, ruleID, expires := lifecycle.PredictExpiration(r.bucket.Lifecycle, current); expires {
-		r.setHeader("X-Amz-Expiration", `expiry-date="`+formatHTTPTime(expiry)+`", rule-id="`+url.PathEscape(ruleID)+`"`)
 	}
 }
 

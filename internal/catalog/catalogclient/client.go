@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -33,6 +34,7 @@ const (
 	minRetryDelay = time.Millisecond
 	maxRetryDelay = 100 * time.Millisecond
 	positionBytes = 8
+	revisionBytes = 8
 )
 
 // ClientConfig configures a Client.
@@ -82,6 +84,8 @@ type router struct {
 	logger    *slog.Logger
 	routes    sync.Map // of *route by clustermap.SetID
 	leaders   clustermap.LeaderCache
+
+	reportedRevision atomic.Uint64 // the highest settings revision in any set's reply
 
 	failedLinks sync.Map // of *failedLink by clustermap.NodeID
 	faults      *fault.Registry
@@ -147,6 +151,20 @@ func (c *router) GetOwner(bucket clustermap.BucketID, key string) (clustermap.Sl
 	clusterMap := c.view.GetMap()
 	slot := clusterMap.HashSlot(bucket, key)
 	return slot, clusterMap.GetAssignment(slot).Owner
+}
+
+func (c *router) hasFormatVersion4() bool {
+	return c.view.GetMap().GetFormatVersion() >= clustermap.FormatVersion4
+}
+
+// GetReportedSettingsRevision returns the highest settings revision that a set has reported to this node. From format
+// version 4, it covers every bucket change that was acknowledged before a successful key operation began.
+func (c *ObjectClient) GetReportedSettingsRevision() uint64 { return c.reportedRevision.Load() }
+
+func (c *router) recordSettingsRevision(revision uint64) {
+	for known := c.reportedRevision.Load(); known < revision; known = c.reportedRevision.Load() {
+		c.reportedRevision.CompareAndSwap(known, revision)
+	}
 }
 
 func matchesAny(err error, targets ...error) bool {
@@ -296,12 +314,19 @@ func (c *router) attemptKeyCall(
 	}
 	request := header.AppendTo(catalog.AppendRequestHeader(make([]byte, 0, header.EstimateSize()), call.op, route.set))
 	request = record.AppendLocation(codec.AppendUvarint(request, call.oldestEpoch), call.body.Location)
+	trailerBytes := positionBytes
+	if c.hasFormatVersion4() {
+		request[0], trailerBytes = catalog.RequestVersionWithRevision, revisionBytes+positionBytes
+	}
 	reply, err := route.callLeader(ctx, leaderCall{rpc.ClassInteractive, catalog.MethodKeyOperation, isRead}, request,
 		call.body.Data)
 	switch {
-	case err == nil && len(reply) >= positionBytes:
-		end := len(reply) - positionBytes
-		route.position.Store(binary.BigEndian.Uint64(reply[end:]))
+	case err == nil && len(reply) >= trailerBytes:
+		end := len(reply) - trailerBytes
+		route.position.Store(binary.BigEndian.Uint64(reply[len(reply)-positionBytes:]))
+		if trailerBytes > positionBytes {
+			c.recordSettingsRevision(binary.BigEndian.Uint64(reply[end:]))
+		}
 		return reply[:end], nil
 	case err == nil:
 		return nil, fmt.Errorf("%w: reply of %d bytes", codec.ErrMalformed, len(reply))

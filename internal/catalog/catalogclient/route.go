@@ -239,6 +239,9 @@ func (r *route) findLeader() {
 		case result := <-results:
 			fields := codec.NewReader(result.reply)
 			isLeader, hint, position := fields.Bool(), clustermap.NodeID(fields.Uvarint()), fields.Uvarint()
+			if fields.Len() > 0 { // for the writes that are resolved after this probe
+				r.client.recordSettingsRevision(fields.Uvarint())
+			}
 			if isLeader {
 				r.setLeader(previous, result.node, position)
 				return

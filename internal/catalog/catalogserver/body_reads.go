@@ -61,8 +61,8 @@ func (s *Set) readBodies(bodySet clustermap.SetID, reads []bodyRead) {
 	bodies := rpc.GetBuffer(int(ranges.Size()))
 	defer rpc.ReleaseBuffer(bodies)
 	errs := s.server.config.Bodies.ReadRanges(s.ctx, bodySet, ranges, bodies)
-	// finish appends 8 bytes and copies the reply, so one buffer serves all.
-	buffer := rpc.GetBuffer(len(reads[0].reply) + int(reads[0].location.Size()) + 8)
+	// finish appends up to 16 bytes and copies the reply, so one buffer serves all.
+	buffer := rpc.GetBuffer(len(reads[0].reply) + int(reads[0].location.Size()) + 16)
 	defer rpc.ReleaseBuffer(buffer)
 	for _, read := range reads {
 		size, rangeCount := read.location.Size(), min(len(read.location), len(errs))

@@ -39,6 +39,8 @@ type keyRequest struct {
 	data        []byte // the body that this leader appends to an extent
 	respond     func([]byte, error)
 
+	repliesWithRevision bool
+
 	admittedBytes  int64
 	sourceRounds   int
 	startTime      time.Time // zero unless the request is sampled
@@ -46,14 +48,18 @@ type keyRequest struct {
 }
 
 func (s *Server) handleKeyOperation(_ clustermap.NodeID, request []byte, respond func([]byte, error)) {
-	r := codec.NewReader(request)
-	set, op, err := s.enterSet(r)
+	r, version := codec.NewReader(request), byte(catalog.RequestVersion)
+	if len(request) > 0 && request[0] == catalog.RequestVersionWithRevision {
+		version = request[0]
+	}
+	set, op, err := s.enterSet(r, version)
 	if err != nil {
 		respond(nil, err)
 		return
 	}
 	s.config.Transport.GetLink().RecordClient()
 	q := &keyRequest{set: set, kind: statemachine.GetOperationKind(op), respond: respond}
+	q.repliesWithRevision = version == catalog.RequestVersionWithRevision
 	q.Op, q.Header, q.oldestEpoch = op, catalog.ReadKeyHeader(r), clustermap.Epoch(r.Uvarint())
 	q.Location, q.data = record.ReadLocation(r), r.Rest()
 	if q.Header.ID.Nonce%stageSampleDivisor == 0 {
@@ -166,6 +172,9 @@ func (q *keyRequest) finish(reply []byte, err error) {
 	if err != nil {
 		q.respond(nil, err)
 	} else {
+		if q.repliesWithRevision {
+			reply = codec.AppendUint64(reply, q.set.store.GetSettingsRevision())
+		}
 		q.respond(codec.AppendUint64(reply, q.set.store.GetPosition()), nil)
 	}
 	if !q.startTime.IsZero() && !errors.Is(err, catalog.ErrOverloaded) {

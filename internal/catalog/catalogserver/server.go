@@ -156,8 +156,8 @@ func (s *Server) Close() (err error) {
 }
 
 // enterSet reads a request's header. On success, the caller must leave the set's requests gate.
-func (s *Server) enterSet(r *codec.Reader) (*Set, catalog.Opcode, error) {
-	r.ExpectVersion("catalog request", catalog.RequestVersion)
+func (s *Server) enterSet(r *codec.Reader, version byte) (*Set, catalog.Opcode, error) {
+	r.ExpectVersion("catalog request", version)
 	op, id := catalog.Opcode(r.Byte()), clustermap.SetID(r.Uvarint())
 	if r.Err() != nil {
 		return nil, 0, r.Err()
@@ -171,7 +171,7 @@ func (s *Server) enterSet(r *codec.Reader) (*Set, catalog.Opcode, error) {
 
 func (s *Server) handleSetOperation(ctx context.Context, from clustermap.NodeID, request []byte) ([]byte, error) {
 	r := codec.NewReader(request)
-	set, op, err := s.enterSet(r)
+	set, op, err := s.enterSet(r, catalog.RequestVersion)
 	if err != nil {
 		return nil, err
 	}
@@ -209,11 +209,11 @@ func (s *Server) handleSetOperation(ctx context.Context, from clustermap.NodeID,
 }
 
 func (s *Server) handleGetLeader(_ context.Context, _ clustermap.NodeID, request []byte) ([]byte, error) {
-	set, _, err := s.enterSet(codec.NewReader(request))
+	set, _, err := s.enterSet(codec.NewReader(request), catalog.RequestVersion)
 	if err != nil {
 		return nil, err
 	}
 	defer set.requests.Leave()
 	reply := codec.AppendUvarint(codec.AppendBool(nil, set.group.IsLeader()), set.group.GetLeader())
-	return codec.AppendUvarint(reply, set.store.GetPosition()), nil
+	return codec.AppendUvarint(codec.AppendUvarint(reply, set.store.GetPosition()), set.store.GetSettingsRevision()), nil
 }
