@@ -70,3 +70,26 @@ func TestIdleGatewayResolvesItsFirstWriteAfterAColdStart(t *testing.T) {
 		require.Equal(t, http.StatusOK, gateway.SendS3Request(http.MethodPut, largePath, nil).Code)
 	})
 }
+
+func TestIdleGatewayWritesAfterAColdStartAlthoughTheLeaderPauses(t *testing.T) {
+	for name, isConnected := range map[string]bool{"connected": true, "not connected": false} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+				gateway := c.Servers[5]
+				require.Equal(t, http.StatusOK, gateway.SendS3Request(http.MethodPut, largePath, nil).Code)
+				c.CrashServers(c.Servers[:3]...)
+				c.StartServers(c.Servers[:3]...)
+				time.Sleep(time.Minute)
+				caller := c.Servers[4]
+				if isConnected {
+					caller = gateway
+				}
+				summary, err := caller.GetServices().Catalog.GetSummary(t.Context(), 1)
+				require.NoError(t, err)
+				c.Pause(c.GetAgent().GetMap().GetNode(summary.Leader).Address)
+				response := gateway.SendS3Request(http.MethodPut, largePath, nil)
+				require.Equal(t, http.StatusOK, response.Code, response.Body.String())
+			})
+		})
+	}
+}

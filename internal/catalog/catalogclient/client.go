@@ -306,7 +306,9 @@ func (c *router) attemptKeyCall(
 ) ([]byte, error) {
 	isRead := call.op == catalog.OpGetVersion || call.op == catalog.OpReadRecords
 	if !isRead {
-		route.refreshPosition(ctx)
+		if err := route.refreshPosition(ctx); err != nil {
+			return nil, err
+		}
 	}
 	header := catalog.KeyHeader{
 		Target: call.target, Slot: slot, SettingsRevision: c.view.GetSettings().Revision,

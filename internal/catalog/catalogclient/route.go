@@ -54,6 +54,7 @@ type route struct {
 	position atomic.Uint64 // a position that the set has reached
 	// peerRestartCount is Transport.CountPeerRestarts at the last successful probe.
 	peerRestartCount atomic.Uint64
+	isPositionStale  atomic.Bool // position may precede a cold start of the set
 
 	pendingCalls        atomic.Int64
 	unansweredIntervals atomic.Int64 // since the last reply or successful probe
@@ -120,10 +121,7 @@ func (r *route) callLeader(ctx context.Context, call leaderCall, parts ...[]byte
 	if result.err != nil && r.leader.Load().node == leader.node && !errors.Is(result.err, rpc.ErrRelayFailed) &&
 		matchesAny(result.err, replica.ErrNotLeader, replica.ErrOutcomeUnknown, catalog.ErrNoReplica,
 			catalog.ErrRequestExpired, rpc.ErrNotSent, rpc.ErrConnectionLost) {
-		select {
-		case <-r.startProbe():
-		case <-ctx.Done():
-		}
+		r.waitForProbe(ctx)
 	}
 	return result.reply, result.err
 }
@@ -237,11 +235,7 @@ func (r *route) findLeader() {
 	for answerCount := 0; answerCount < len(asked); {
 		select {
 		case result := <-results:
-			fields := codec.NewReader(result.reply)
-			isLeader, hint, position := fields.Bool(), clustermap.NodeID(fields.Uvarint()), fields.Uvarint()
-			if fields.Len() > 0 { // for the writes that are resolved after this probe
-				r.client.recordSettingsRevision(fields.Uvarint())
-			}
+			isLeader, hint, position := r.readProbeReply(result.reply)
 			if isLeader {
 				r.setLeader(previous, result.node, position)
 				return
@@ -270,20 +264,64 @@ func (r *route) findLeader() {
 	}
 }
 
-// refreshPosition probes the leader if the position is unknown, or a node has restarted since the last probe. A cold start skips
-// positions, and a write with an earlier one could not be resolved after a lost reply.
-func (r *route) refreshPosition(ctx context.Context) {
-	if r.position.Load() == 0 || r.peerRestartCount.Load() != r.client.transport.CountPeerRestarts() {
-		select {
-		case <-r.startProbe():
-		case <-ctx.Done():
-		}
+func (r *route) waitForProbe(ctx context.Context) {
+	select {
+	case <-r.startProbe():
+	case <-ctx.Done():
 	}
+}
+
+// readProbeReply returns zero values for an empty reply.
+func (r *route) readProbeReply(reply []byte) (isLeader bool, hint clustermap.NodeID, position uint64) {
+	fields := codec.NewReader(reply)
+	isLeader, hint, position = fields.Bool(), clustermap.NodeID(fields.Uvarint()), fields.Uvarint()
+	if fields.Len() > 0 { // for the writes that are resolved after this probe
+		r.client.recordSettingsRevision(fields.Uvarint())
+	}
+	return isLeader, hint, position
+}
+
+// refreshPosition asks the leader for the position if that is unknown, or the leader may have restarted since it was read.
+// From format version 4 a cold start skips positions, and a write with an earlier one could not be resolved after a lost
+// reply. So no write may be sent after an error.
+func (r *route) refreshPosition(ctx context.Context) error {
+	hint, transport := r.leader.Load(), r.client.transport
+	if !r.client.hasFormatVersion4() {
+		if r.position.Load() == 0 {
+			r.waitForProbe(ctx)
+		}
+		return nil
+	}
+	if r.position.Load() == 0 || r.peerRestartCount.Load() != transport.CountPeerRestarts() ||
+		transport.NeedsDial(hint.node) && r.client.getLinkRelay(hint.node) == 0 {
+		r.isPositionStale.Store(true)
+	} else if !r.isPositionStale.Load() {
+		return nil
+	}
+	// Unlike findLeader, this call waits for a slow leader as long as the write would.
+	reply, err := r.callLeader(ctx, leaderCall{rpc.ClassInteractive, catalog.MethodGetLeader, true},
+		catalog.AppendRequestHeader(nil, 0, r.set))
+	if isLeader, _, position := r.readProbeReply(reply); isLeader {
+		r.setLeader(hint, hint.node, position)
+		return nil
+	}
+	if err == nil {
+		err = replica.ErrNotLeader
+		r.waitForProbe(ctx)
+	}
+	switch {
+	case ctx.Err() != nil:
+		return fmt.Errorf("%w: set %d: %w", catalog.ErrUnavailable, r.set, ctx.Err())
+	case r.isPositionStale.Load():
+		return err
+	}
+	return nil
 }
 
 func (r *route) setLeader(previous *leaderHint, node clustermap.NodeID, position uint64) {
 	r.position.Store(position)
 	r.peerRestartCount.Store(r.client.transport.CountPeerRestarts())
+	r.isPositionStale.Store(false)
 	r.isUnresponsive.Store(false)
 	r.unansweredIntervals.Store(0)
 	if node != previous.node {
