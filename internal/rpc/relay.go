@@ -47,6 +47,7 @@ type fanIn struct {
 	// These count since the last tick of the monitor. requestCount covers the methods that allow relays.
 	requestCount, relayedCount atomic.Int64
 	asksForRelays, isForced    atomic.Bool
+	stalls                     stallDetector
 }
 
 // HandleRelayable is HandleAsync for a method that may be called with CallThroughRelay. Its handler gets the relay as from.
@@ -102,7 +103,8 @@ func (t *Transport) handleRelay(from clustermap.NodeID, request []byte, respond 
 	}
 	node, method := clustermap.NodeID(binary.LittleEndian.Uint32(request)), Method(binary.LittleEndian.Uint16(request[4:]))
 	t.fanIn.relayedCount.Add(1)
-	if method != methodProbe && (!t.getHandler(method).allowsRelay || from != t.GetNodeID() && t.link.isSlowerThanPeers()) {
+	if method != methodProbe && (!t.getHandler(method).allowsRelay ||
+		from != t.GetNodeID() && (t.link.isSlowerThanPeers() || t.fanIn.stalls.hasRecentStall())) {
 		respond(nil, errNotRelayed)
 		return
 	}
@@ -120,6 +122,7 @@ func (t *Transport) handleRelay(from clustermap.NodeID, request []byte, respond 
 // updateFanIn runs once in each monitorInterval. callerCount connections have carried its requests.
 func (t *Transport) updateFanIn(callerCount int) {
 	f := &t.fanIn
+	f.stalls.recordTick()
 	requestCount, relayedCount := f.requestCount.Swap(0), f.relayedCount.Swap(0)
 	if requestCount+relayedCount >= minProbedRate || t.link.HasClients() || t.link.isSlowerThanPeers() {
 		for index := range time.Duration(probesPerTick) {

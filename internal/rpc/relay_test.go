@@ -100,3 +100,21 @@ func TestErrorsThroughARelayTellWhetherTheRequestWasSent(t *testing.T) {
 		}
 	})
 }
+
+func TestRelayDeclinesTheRequestsThatWaitedDuringItsPause(t *testing.T) {
+	runWithRelays(t, 3, func() {}, func(t *testing.T, cluster *rpctest.Cluster) {
+		callThroughRelay := func() error {
+			result := make(chan error)
+			cluster.GetTransport(3).CallThroughRelay(2, 1, testMethod, func(_ []byte, err error) { result <- err }, []byte{1})
+			return <-result
+		}
+		time.Sleep(1500 * time.Millisecond)
+		require.NoError(t, callThroughRelay())
+		cluster.GetTransport(2).BackdateLastTick(1500 * time.Millisecond)
+		require.ErrorIs(t, callThroughRelay(), rpc.ErrNotSent, "before the monitor has resumed")
+		time.Sleep(time.Second)
+		require.ErrorIs(t, callThroughRelay(), rpc.ErrNotSent, "after the monitor has resumed")
+		time.Sleep(2 * time.Second)
+		require.NoError(t, callThroughRelay())
+	})
+}

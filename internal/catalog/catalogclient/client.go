@@ -320,6 +320,7 @@ func (c *router) attemptKeyCall(
 	if c.hasFormatVersion4() {
 		request[0], trailerBytes = catalog.RequestVersionWithRevision, revisionBytes+positionBytes
 	}
+	relayedCallCount := route.relayedCallCount.Load()
 	reply, err := route.callLeader(ctx, leaderCall{rpc.ClassInteractive, catalog.MethodKeyOperation, isRead}, request,
 		call.body.Data)
 	switch {
@@ -335,7 +336,7 @@ func (c *router) attemptKeyCall(
 	case isRead:
 		return nil, err
 	case ctx.Err() != nil:
-		if _, mayBeRelayed := c.failedLinks.Load(route.leader.Load().node); mayBeRelayed {
+		if route.relayedCallCount.Load() != relayedCallCount {
 			// A paused relay would forward the request when it resumes. Resolving it makes the leader refuse it.
 			go func() { _, _ = c.resolveRequest(context.Background(), route.set, header.ID) }()
 		}

@@ -59,6 +59,7 @@ type route struct {
 	pendingCalls        atomic.Int64
 	unansweredIntervals atomic.Int64 // since the last reply or successful probe
 	replyCount          atomic.Int64 // since the last tick
+	relayedCallCount    atomic.Int64
 	isWatched           atomic.Bool
 	isUnresponsive      atomic.Bool // the hinted leader did not answer the last probe
 
@@ -118,7 +119,7 @@ func (r *route) callLeader(ctx context.Context, call leaderCall, parts ...[]byte
 	r.startWatchdog()
 	result := r.awaitReply(ctx, leader, call, parts)
 	r.pendingCalls.Add(-1)
-	if result.err != nil && r.leader.Load().node == leader.node && !errors.Is(result.err, rpc.ErrRelayFailed) &&
+	if result.err != nil && r.leader.Load().node == leader.node &&
 		matchesAny(result.err, replica.ErrNotLeader, replica.ErrOutcomeUnknown, catalog.ErrNoReplica,
 			catalog.ErrRequestExpired, rpc.ErrNotSent, rpc.ErrConnectionLost) {
 		r.waitForProbe(ctx)
@@ -128,6 +129,9 @@ func (r *route) callLeader(ctx context.Context, call leaderCall, parts ...[]byte
 
 func (r *route) awaitReply(ctx context.Context, hint *leaderHint, call leaderCall, parts [][]byte) callResult {
 	node, results := hint.node, make(chan callResult, 2)
+	if _, mayBeRelayed := r.client.failedLinks.Load(node); mayBeRelayed {
+		r.relayedCallCount.Add(1)
+	}
 	if call.method != catalog.MethodKeyOperation || !r.sendThroughRelay(results, node, parts) {
 		r.send(results, node, call.class, call.method, parts...)
 	}

@@ -73,6 +73,7 @@ func (r *route) sendThroughRelay(results chan<- callResult, leader clustermap.No
 		}
 	}
 	timer := time.AfterFunc(relayCheckInterval, checkRelay)
+	r.relayedCallCount.Add(1)
 	r.client.transport.CallThroughRelay(node, leader, catalog.MethodKeyOperation, func(reply []byte, err error) {
 		timer.Stop()
 		finish(reply, err)

@@ -57,3 +57,9 @@ func (s *Server) BlockEvaluations(ctx context.Context, ordinals ...int64) {
 		return time.Now()
 	}
 }
+
+// RelayOnlyKeyOperations makes the node decline to relay other methods, as the release with format version 3 does.
+func (s *Server) RelayOnlyKeyOperations() {
+	s.config.Transport.Handle(catalog.MethodSetOperation, s.handleSetOperation)
+	s.config.Transport.Handle(catalog.MethodGetLeader, s.handleGetLeader)
+}

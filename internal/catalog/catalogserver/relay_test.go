@@ -1,6 +1,7 @@
 package catalogserver_test
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -60,5 +61,42 @@ func TestRelayThatCannotReachTheLeaderIsAvoided(t *testing.T) {
 		require.Len(t, delays, 1)
 		require.Less(t, delays[0], time.Second)
 		require.EqualValues(t, 3+writeCount, f.getTally(1).Versions)
+	})
+}
+
+func TestAbandonedWriteIsRefusedAfterARequestedRelayResumes(t *testing.T) {
+	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+		relayAddress := f.writeThroughRelay()
+		f.Network.Pause(relayAddress)
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		_, err := f.Gateway.Client.DeleteVersion(ctx, &catalog.DeleteRequest{Target: newTarget("key")})
+		require.ErrorIs(t, err, catalog.ErrOutcomeUnknown)
+		time.Sleep(100 * time.Millisecond)
+		f.Network.Resume(relayAddress)
+		time.Sleep(time.Minute)
+		require.EqualValues(t, 3, f.getTally(1).Versions)
+	})
+}
+
+func TestSetOperationFindsTheNewLeaderAlthoughRelaysDeclineIt(t *testing.T) {
+	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
+		f.putVersion("key", "body")
+		former := f.WaitForLeader(1)
+		formerAddresses := []string{rpctest.GetAddress(former.ID)}
+		f.Network.Partition(formerAddresses, []string{f.Gateway.Transport.GetAddress()})
+		f.putVersion("key", "body")
+		for _, node := range f.Nodes {
+			node.Server.RelayOnlyKeyOperations()
+		}
+		for _, voter := range catalog.GetVoters(f.View.GetMap(), 1) {
+			if voter != former.ID {
+				f.Network.Partition(formerAddresses, []string{rpctest.GetAddress(voter)})
+			}
+		}
+		time.Sleep(5 * time.Second)
+		summary, err := f.client.GetSummary(t.Context(), 1)
+		require.NoError(t, err)
+		require.NotEqual(t, former.ID, summary.Leader)
 	})
 }
