@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -26,6 +27,7 @@ type executor struct {
 
 	mutex        sync.Mutex
 	tierFailures map[string]int
+	postponed    []job
 }
 
 // job is one action. tier and bodyBytes are zero if it involves no tier or no body.
@@ -45,8 +47,23 @@ func (s *Service) newExecutor(ctx context.Context) *executor {
 
 func computeWeight(bodyBytes int64) int64 { return min(1+bodyBytes>>20, maxActionWeight) }
 
-// startJob blocks until the job can start, and reports whether it has.
+// startJob reports whether the job is accepted. It leaves an upload that has timed out before to waitForJobs:
+// if that one always hangs, it would otherwise make each pass skip the tier at the same key.
 func (e *executor) startJob(j job) bool {
+	if j.uploads == nil || !j.uploads.hasTimedOut(j.key) {
+		return e.admitJob(j)
+	}
+	e.mutex.Lock()
+	isPostponed := len(e.postponed) < maxPostponedUploads
+	if isPostponed {
+		e.postponed = append(e.postponed, j)
+	}
+	e.mutex.Unlock()
+	return isPostponed || e.admitJob(j)
+}
+
+// admitJob blocks until the job can start, and reports whether it has.
+func (e *executor) admitJob(j job) bool {
 	weight := computeWeight(j.bodyBytes)
 	if e.isTierDown(j.tier) || j.uploads.acquireWeight(e.ctx, weight) != nil {
 		return false
@@ -66,8 +83,11 @@ func (e *executor) startJob(j job) bool {
 			err, result = fmt.Errorf("%s %q: %w", j.name, j.key, err), "failed"
 		}
 		e.actions.WithLabelValues(j.name, result).Inc()
-		failureCount := 1
-		if j.uploads != nil && time.Since(startTime) >= uploadBaseTimeout {
+		failureCount, isSlow := 1, time.Since(startTime) >= uploadBaseTimeout
+		if j.uploads != nil {
+			j.uploads.setTimedOut(j.key, isSlow && err != nil)
+		}
+		if j.uploads != nil && isSlow {
 			failureCount = j.uploads.getReductionFactor() // so that fewer concurrent uploads do not prolong the pass
 		}
 		e.mutex.Lock()
@@ -97,8 +117,13 @@ func (e *executor) isTierDown(name string) bool {
 	return name != "" && e.tierFailures[name] >= maxTierFailures
 }
 
-// waitForJobs returns the first failure.
-func (e *executor) waitForJobs() error { return errors.Join(e.group.Wait(), e.ctx.Err()) }
+// waitForJobs runs the postponed uploads, in random order so that each gets a turn, and returns the first failure.
+func (e *executor) waitForJobs() error {
+	for _, index := range rand.Perm(len(e.postponed)) {
+		e.admitJob(e.postponed[index])
+	}
+	return errors.Join(e.group.Wait(), e.ctx.Err())
+}
 
 // isObsolete reports whether an action was refused because its key has changed since the scan.
 func isObsolete(err error) bool {

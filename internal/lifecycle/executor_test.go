@@ -2,15 +2,15 @@ package lifecycle
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/poolstore/poolstore/internal/knownissue"
+	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
 func TestSilentTierDelaysOtherTransitionsOnlyUntilItsUploadsTimeOut(t *testing.T) {
@@ -46,13 +46,51 @@ func TestTierWhoseUploadsHangIsSkippedAsSoonAtALowConcurrency(t *testing.T) {
 	})
 }
 
-func TestKnownIssueOneHungUploadEndsTheConcurrencyOfAnIdleSet(t *testing.T) {
+func TestOneHungUploadKeepsTheConcurrencyOfAnIdleSet(t *testing.T) {
 	limiter := newUploadLimiter()
 	require.NoError(t, limiter.acquireWeight(t.Context(), 1))
 	limiter.recordUpload(1000, time.Now().Add(-uploadBaseTimeout), uploadBaseTimeout, context.DeadlineExceeded)
-	var violation error
-	if limiter.getReductionFactor() == maxTotalWeight {
-		violation = errors.New("one upload that ran alone and timed out has lowered the concurrency to 1")
+	require.Equal(t, 4, limiter.getReductionFactor())
+}
+
+// checkTransitionsBesideHungUploads fails unless 600 small versions are tiered within deadline,
+// after the PUTs of hungCount versions of hungBytes have timed out for minutes.
+func checkTransitionsBesideHungUploads(t *testing.T, hungCount int, hungBytes int64, deadline time.Duration) (violation error) {
+	const versionCount = 600
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, clustermap.FormatVersion4)
+		c.beforeRequest.Store(new(func(request *http.Request) {
+			if request.ContentLength == hungBytes {
+				<-request.Context().Done()
+			} else if request.Method == http.MethodPut {
+				time.Sleep(200 * time.Millisecond)
+			}
+		}))
+		for index := range hungCount {
+			c.putBody(fmt.Sprint("hung/", index), make([]byte, hungBytes))
+		}
+		c.putRules(newTransitionRule("hung/", testTier))
+		c.startLifecycle()
+		time.Sleep(10 * time.Minute)
+		for index := range versionCount {
+			c.putBody(fmt.Sprint("working/", index), make([]byte, 3000))
+		}
+		c.putRules(newTransitionRule("", testTier))
+		time.Sleep(deadline)
+		if count := len(c.stores[oldHost].ListKeys()); count != versionCount {
+			violation = fmt.Errorf("%d of %d versions are tiered after %v", count, versionCount, deadline)
+		}
+	})
+	return violation
+}
+
+func TestConcurrencyRecoversBesideUploadsThatAlwaysHang(t *testing.T) {
+	for _, hungCount := range []int{3, 10} {
+		require.NoError(t, checkTransitionsBesideHungUploads(t, hungCount, 7777, time.Minute))
 	}
-	knownissue.ExpectFailure(t, "bug-hung-upload-slows-later-transitions.md", violation)
+}
+
+func TestHungLargeUploadsDoNotStarveLaterKeys(t *testing.T) {
+	// The pass in progress can first wait for two timeouts of 276 s.
+	require.NoError(t, checkTransitionsBesideHungUploads(t, 10, 1<<20, 12*time.Minute))
 }

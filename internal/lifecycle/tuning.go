@@ -31,6 +31,8 @@ const (
 	maxActionWeight = 16
 	// maxTierFailures consecutive failures make a pass skip a tier's other actions.
 	maxTierFailures = 16
+	// maxPostponedUploads bounds the memory for uploads that have timed out to about 1 MiB for a set and a tier.
+	maxPostponedUploads = 1024
 	// settingsTimeout is how long a refused action waits for the node to receive its owner's settings,
 	// which the control leader sends to both at once.
 	settingsTimeout = 5 * time.Second

@@ -21,8 +21,10 @@ type uploadLimiter struct {
 	timeoutFactor time.Duration
 	changeTime    time.Time // of maxWeight or timeoutFactor
 	decreaseTime  time.Time // of the last decreaseLoad
+	failedSize    int64     // of the upload that caused it
 	// fastStartTimes has the start of the latest fast upload, by bits.Len64 of its size.
 	fastStartTimes [64]time.Time
+	timedOutKeys   map[string]bool // the object keys whose last upload failed slowly
 }
 
 type uploadLimiterKey struct {
@@ -37,7 +39,7 @@ func (s *Service) getUploadLimiter(set clustermap.SetID, tierName string) *uploa
 }
 
 func newUploadLimiter() *uploadLimiter {
-	return &uploadLimiter{released: make(chan struct{}), maxWeight: maxTotalWeight, timeoutFactor: 1}
+	return &uploadLimiter{released: make(chan struct{}), maxWeight: maxTotalWeight, timeoutFactor: 1, timedOutKeys: map[string]bool{}}
 }
 
 // acquireWeight waits until weight fits below maxWeight, or no upload is active. A nil limiter admits everything.
@@ -73,6 +75,24 @@ func (l *uploadLimiter) releaseWeight(weight int64) {
 	l.released = make(chan struct{})
 }
 
+func (l *uploadLimiter) hasTimedOut(key string) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.timedOutKeys[key]
+}
+
+func (l *uploadLimiter) setTimedOut(key string, hasTimedOut bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if delete(l.timedOutKeys, key); !hasTimedOut {
+		return
+	}
+	if len(l.timedOutKeys) >= maxPostponedUploads { // some may belong to deleted versions
+		clear(l.timedOutKeys)
+	}
+	l.timedOutKeys[key] = true
+}
+
 // getReductionFactor returns the factor by which the concurrency is below its maximum.
 func (l *uploadLimiter) getReductionFactor() int {
 	l.mutex.Lock()
@@ -100,12 +120,17 @@ func (l *uploadLimiter) recordUpload(size int64, startTime time.Time, timeout ti
 	if isFast {
 		l.fastStartTimes[sizeClass], increaseInterval = startTime, uploadIncreaseInterval
 	}
+	fastWeight := l.estimateFastWeight(size, duration, timeout)
 	switch {
 	case err != nil && duration > timeout/2:
 		// If a later upload of a similar or larger size was fast, the link is not the cause.
 		if !slices.ContainsFunc(l.fastStartTimes[sizeClass:], startTime.Before) {
 			l.decreaseLoad(computeWeight(size), duration >= timeout)
+			l.failedSize = size
 		}
+	// Uploads like the failed one would stay fast at a much higher concurrency, so the link was not the cause.
+	case isFast && !startTime.Before(l.changeTime) && fastWeight >= 2*l.maxWeight:
+		l.maxWeight, l.changeTime = fastWeight, time.Now()
 	case err == nil && time.Since(l.changeTime) >= increaseInterval:
 		l.changeTime = time.Now()
 		// A body whose timeout is mostly uploadBaseTimeout is too small to measure the bandwidth.
@@ -117,6 +142,16 @@ func (l *uploadLimiter) recordUpload(size int64, startTime time.Time, timeout ti
 	}
 }
 
+// estimateFastWeight returns the weight at which an upload of size bytes that took duration, or a larger
+// one of failedSize, would take a quarter of timeout if only the bandwidth limits it. The caller holds mutex.
+func (l *uploadLimiter) estimateFastWeight(size int64, duration, timeout time.Duration) int64 {
+	weight := l.activeWeight * int64(timeout/4/max(duration, time.Millisecond))
+	if size < l.failedSize {
+		weight = int64(float64(weight) * float64(size) / float64(l.failedSize))
+	}
+	return min(weight, maxTotalWeight)
+}
+
 // decreaseLoad follows a slow, failed upload of the given weight. The caller holds mutex.
 func (l *uploadLimiter) decreaseLoad(weight int64, hasTimedOut bool) {
 	if l.activeWeight <= weight {
@@ -126,6 +161,9 @@ func (l *uploadLimiter) decreaseLoad(weight int64, hasTimedOut bool) {
 	if hasTimedOut {
 		divisor = 4
 	}
-	l.maxWeight = max(min(l.maxWeight, l.activeWeight)/divisor, 1)
+	if l.activeWeight != weight { // an upload that ran alone has not measured the concurrency
+		l.maxWeight = min(l.maxWeight, l.activeWeight)
+	}
+	l.maxWeight = max(l.maxWeight/divisor, 1)
 	l.decreaseTime, l.changeTime = time.Now(), time.Now()
 }
