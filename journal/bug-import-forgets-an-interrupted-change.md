@@ -7,9 +7,9 @@
 
 **Cause.** The repeated step finds nothing to change. Copies are counted again, because their records name the pass.
 
-**Fix.** From format version 4, steps update and delete nothing until the checkpoint says that the pass has found such a change. The first step that finds one reports it, and is repeated after that checkpoint.
+**Fix.** From format version 4, steps update and delete nothing until the checkpoint says that the pass has found such a change.
 Refusing every pass with an interrupted step was rejected: one restart would then prolong the source's write freeze by a whole pass.
 
-**Cost.** The steps that meet a pass's first changes run twice.
+**Cost.** The steps that met a pass's first changes ran twice, until [each change was logged](bug-import-omits-interrupted-counts.md).
 
 **Test.** `TestImportPassRemembersAChangeOfAnInterruptedStep`.

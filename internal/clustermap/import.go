@@ -164,6 +164,18 @@ type ImportFailure struct {
 	Cause     string      `json:"cause"`
 }
 
+// ImportChange identifies the deletion of an imported version, or an update of its tags and locks.
+type ImportChange struct {
+	Key KeyBound
+	// Epoch and Position are the version's sequence.
+	Epoch    Epoch
+	Position uint64
+	IsUpdate bool `json:",omitempty"`
+	// RevisionEpoch and RevisionPosition are the revision that an update replaces.
+	RevisionEpoch    Epoch  `json:",omitempty"`
+	RevisionPosition uint64 `json:",omitempty"`
+}
+
 // ImportProgress is the checkpoint of a bucket's newest pass.
 type ImportProgress struct {
 	Pass       uint32
@@ -176,8 +188,9 @@ type ImportProgress struct {
 	// UnconfirmedDeletions were granted to steps that have not replied. It is logged from format version 4.
 	UnconfirmedDeletions int64 `json:",omitempty"`
 	// HasFoundChange is logged, from format version 4, before the pass first updates or deletes a version.
-	// Counts omits those changes if their step is interrupted.
 	HasFoundChange bool `json:",omitempty"`
+	// PendingChanges may have been made, and are not in Counts. They are logged from format version 4.
+	PendingChanges []ImportChange `json:",omitempty"`
 
 	VersionsPerSecond, BytesPerSecond float64
 	RemainingSeconds                  *float64 `json:",omitempty"`

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"reflect"
 
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/importer/source"
 )
 
@@ -40,15 +41,18 @@ func (k *keyReconciler) updateAttributes(kept []versionPair) error {
 			return err
 		}
 	}
+	var changes []clustermap.ImportChange
+	var outdated []*storedVersion
 	for _, pair := range kept {
 		current := cmp.Or(pair.original.Attributes, attributes[pair.original.ID])
-		if current == nil || reflect.DeepEqual(current, &pair.stored.attributes) || k.deletions.deferChange() {
-			continue
-		}
-		k.result.Counts.UpdatedVersions++ // counted first, because a change whose reply is lost may have been made
-		if err := k.changeVersion(pair.stored, current); err != nil {
-			return err
+		if current != nil && !reflect.DeepEqual(current, &pair.stored.attributes) {
+			attributes[pair.stored.id] = current
+			changes, outdated = append(changes, identifyUpdate(k.target.Key, pair.stored)), append(outdated, pair.stored)
 		}
 	}
-	return nil
+	return k.reporter.makeChanges(k.ctx, changes, func(index int) (bool, error) {
+		k.result.Counts.UpdatedVersions++ // counted first, because a change whose reply is lost may have been made
+		err := k.changeVersion(outdated[index], attributes[outdated[index].id])
+		return err == nil, err
+	})
 }

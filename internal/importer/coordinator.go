@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -22,9 +23,13 @@ type coordinator struct {
 	log     control.ImportLog
 	bucket  *clustermap.Bucket
 	queue   *rangeQueue
-	// checkpoint has the failures since the last commit, and no ranges.
-	checkpoint   clustermap.ImportProgress
-	failureBytes int
+	// checkpoint has the failures since the last commit, and no ranges or pending changes.
+	checkpoint     clustermap.ImportProgress
+	failureBytes   int
+	pendingChanges map[clustermap.ImportChange]bool
+	inbox          *changeInbox
+	// checkpointLogged is closed by the next checkpoint. It is nil unless a report of begun changes waits for that.
+	checkpointLogged chan struct{}
 
 	calls      sync.WaitGroup
 	results    chan stepResult
@@ -57,6 +62,9 @@ func (s *Service) coordinatePass(ctx context.Context, log control.ImportLog, buc
 		return
 	}
 	c.loadCheckpoint()
+	c.inbox = &changeInbox{calls: make(chan changeCall), closed: make(chan struct{})}
+	s.changeInboxes.Store(getPassID(bucket), c.inbox)
+	defer s.changeInboxes.Delete(getPassID(bucket))
 	if c.runSteps(ctx) == nil {
 		c.reportFault()
 		<-ctx.Done()
@@ -76,13 +84,19 @@ func (c *coordinator) loadCheckpoint() {
 		c.failureBytes += measureFailure(failure)
 	}
 	c.queue = newRangeQueue(c.checkpoint.Ranges)
-	c.checkpoint.Ranges, c.checkpoint.Failures = nil, nil
+	c.pendingChanges = map[clustermap.ImportChange]bool{}
+	for _, change := range c.checkpoint.PendingChanges {
+		c.pendingChanges[change] = true
+	}
+	c.checkpoint.Ranges, c.checkpoint.Failures, c.checkpoint.PendingChanges = nil, nil, nil
 }
 
 // runSteps returns nil once the end of the pass is logged.
 func (c *coordinator) runSteps(ctx context.Context) error {
+	defer close(c.inbox.closed)
 	ticker := time.NewTicker(checkpointInterval)
 	defer ticker.Stop()
+	var changesDue <-chan time.Time
 	for len(c.queue.tasks) > 0 {
 		if err := c.startSteps(ctx); err != nil {
 			return err
@@ -91,7 +105,14 @@ func (c *coordinator) runSteps(ctx context.Context) error {
 		select {
 		case result := <-c.results:
 			c.recordResult(result)
-			isDue = len(c.queue.tasks) == 0 || result.reply.HasDeferredChange
+			isDue = len(c.queue.tasks) == 0
+		case call := <-c.inbox.calls:
+			call.logged <- c.recordChanges(call.report)
+			if c.checkpointLogged != nil && changesDue == nil {
+				changesDue = time.After(changeCheckpointDelay)
+			}
+		case <-changesDue:
+			isDue, changesDue = c.checkpointLogged != nil, nil
 		case reported := <-c.activities:
 			c.receivedBytes += reported.ReceivedBytes
 			c.problem = cmp.Or(reported.Problem, c.problem)
@@ -149,7 +170,11 @@ func (c *coordinator) assignSteps(ctx context.Context) (steps []func(), hasLarge
 			}
 			request := stepRequest{
 				passID: getPassID(c.bucket), Keys: task.keys, SplitCount: task.splitCount, MaxDeletions: &maxDeletions,
-				DefersDeletions: allowsMore, DefersChanges: !c.checkpoint.HasFoundChange && c.hasFormatVersion4(),
+				DefersDeletions: allowsMore,
+			}
+			if task.splitCount == 0 && c.hasFormatVersion4() {
+				task.stepID = rand.Uint64() | 1
+				request.StepID, request.PendingChanges = task.stepID, c.listPendingChanges(task.keys.KeyRange)
 			}
 			hasLargeGrant = hasLargeGrant || task.deferredDeletions > 0
 			steps = append(steps, func() {
@@ -199,6 +224,9 @@ func sendUnlessDone[T any](ctx context.Context, channel chan<- T, value T) {
 
 func (c *coordinator) recordResult(result stepResult) {
 	if result.err != nil {
+		if task := result.task; task.stepID != 0 { // it can begin no further change
+			task.grantedDeletions = min(task.grantedDeletions, int64(len(c.listPendingChanges(task.keys.KeyRange))))
+		}
 		if !errors.Is(result.err, rpc.ErrNotSent) {
 			c.checkpoint.UnconfirmedDeletions += result.task.grantedDeletions
 			result.task.deferredDeletions = 0 // the next step counts those that remain
@@ -208,8 +236,10 @@ func (c *coordinator) recordResult(result stepResult) {
 		c.queue.releaseTask(result.task)
 		return
 	}
-	c.checkpoint.HasFoundChange = c.checkpoint.HasFoundChange || result.reply.HasDeferredChange
-	if deferredCount := result.reply.DeferredDeletions; deferredCount > 0 || result.reply.HasDeferredChange {
+	if result.task.stepID != 0 { // recordChanges has counted them
+		result.reply.Counts.UpdatedVersions, result.reply.Counts.DeletedVersions = 0, 0
+	}
+	if deferredCount := result.reply.DeferredDeletions; deferredCount > 0 {
 		result.task.deferredDeletions, result.task.isIndivisible = deferredCount, true
 		c.queue.releaseTask(result.task)
 	} else {
@@ -257,12 +287,18 @@ func (c *coordinator) commitCheckpoint() error {
 	}
 	logged := *checkpoint
 	logged.Ranges, logged.UpdateTime = c.queue.listRanges(), now.UTC()
+	logged.PendingChanges = c.listPendingChanges(clustermap.KeyRange{})
 	if logged.UnconfirmedDeletions += c.sumRunningGrants(nil); !c.hasFormatVersion4() {
 		logged.UnconfirmedDeletions = 0
 	}
 	c.problem, checkpoint.Failures = "", nil
 	c.reportFault()
-	return c.log.CommitProgress(c.bucket.ID, logged)
+	err := c.log.CommitProgress(c.bucket.ID, logged)
+	if err == nil && c.checkpointLogged != nil {
+		close(c.checkpointLogged)
+		c.checkpointLogged = nil
+	}
+	return err
 }
 
 func (c *coordinator) hasFormatVersion4() bool {

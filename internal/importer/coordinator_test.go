@@ -50,3 +50,21 @@ func TestStepThatWasNotSentReturnsItsDeletions(t *testing.T) {
 	c.recordResult(stepResult{task: task, err: rpc.ErrNotSent})
 	require.Equal(t, getDeletionLimit(testVersionCount), c.grantAfterDeferral(task, testVersionCount))
 }
+
+func TestChangeOfAReplacedStepIsCountedOnce(t *testing.T) {
+	c, task := startSecondPass()
+	changes := []clustermap.ImportChange{{Key: "reel", Epoch: 1, Position: 1}}
+	task.stepID = 1
+	require.NotNil(t, c.recordChanges(changeReport{StepID: 1, Begun: changes}))
+	c.recordResult(stepResult{task: task, err: rpc.ErrConnectionLost})
+	require.Equal(t, changes, c.listPendingChanges(task.keys.KeyRange))
+	task.stepID = 2
+	require.Nil(t, c.recordChanges(changeReport{StepID: 1, Made: changes}))
+	require.NotNil(t, c.recordChanges(changeReport{StepID: 2, Begun: changes}))
+	for range 2 { // as the step's own change, and as a pending one of its request
+		require.NotNil(t, c.recordChanges(changeReport{StepID: 2, Made: changes}))
+	}
+	c.recordResult(stepResult{task: task, reply: stepReply{outcome: outcome{Counts: clustermap.ImportCounts{DeletedVersions: 1}}}})
+	require.EqualValues(t, 1, c.checkpoint.Counts.DeletedVersions)
+	require.Empty(t, c.pendingChanges)
+}

@@ -16,7 +16,8 @@ type rangeTask struct {
 	isIndivisible bool
 	// deferredDeletions is the number that the previous step of this range was not granted.
 	deferredDeletions int64
-	grantedDeletions  int64 // to the running step
+	grantedDeletions  int64  // to the running step
+	stepID            uint64 // of that step; zero before format version 4
 }
 
 // rangeQueue holds the disjoint ranges that a pass has not finished. Ranges are split only while there are fewer than
@@ -72,7 +73,7 @@ func (q *rangeQueue) assignTask(node clustermap.NodeID, stepLimit int) *rangeTas
 }
 
 // releaseTask makes the range of a failed step idle again.
-func (q *rangeQueue) releaseTask(task *rangeTask) { task.node, task.splitCount = 0, 0 }
+func (q *rangeQueue) releaseTask(task *rangeTask) { task.node, task.splitCount, task.stepID = 0, 0, 0 }
 
 // replaceTask ends a step, which has left the given ranges.
 func (q *rangeQueue) replaceTask(task *rangeTask, remaining []source.Range) {

@@ -21,6 +21,7 @@ import (
 type storedVersion struct {
 	id         string
 	sequence   record.Sequence
+	revision   record.Sequence
 	modTime    time.Time
 	isMarker   bool
 	size       int64
@@ -35,8 +36,8 @@ type storedVersion struct {
 func newStoredVersion(stored *record.Record) *storedVersion {
 	version := &storedVersion{
 		id: stored.VersionID(), sequence: stored.Sequence, modTime: time.Unix(0, stored.ModTime),
-		isMarker: stored.Marker,
-		size:     stored.Size, hasParts: len(stored.Parts) > 0, foreign: stored.Foreign,
+		isMarker: stored.Marker, revision: stored.Revision,
+		size: stored.Size, hasParts: len(stored.Parts) > 0, foreign: stored.Foreign,
 		attributes: stored.Mutable, headers: stored.Headers,
 	}
 	// The source knows nothing of this cluster's revisions and tiers.
@@ -72,6 +73,7 @@ type keyReconciler struct {
 	target    catalog.Target
 	result    outcome
 	deletions *deletionBudget
+	reporter  *changeReporter
 
 	stored map[string]*storedVersion // by version ID
 	latest record.Sequence           // of the key in the bucket, or zero
@@ -80,7 +82,9 @@ type keyReconciler struct {
 }
 
 // reconcileKey repeats its attempt until the cluster has accepted every change. Its error ends the step.
-func (w *worker) reconcileKey(ctx context.Context, job *keyJob, deletions *deletionBudget) (outcome, error) {
+func (w *worker) reconcileKey(
+	ctx context.Context, job *keyJob, deletions *deletionBudget, reporter *changeReporter,
+) (outcome, error) {
 	var earlier clustermap.ImportCounts // changes that a later attempt cannot see
 	holdsFullRetry := false
 	defer func() {
@@ -92,12 +96,13 @@ func (w *worker) reconcileKey(ctx context.Context, job *keyJob, deletions *delet
 	for backoff := (wait.Backoff{Min: minKeyRetryDelay, Max: maxKeyRetryDelay}); ; {
 		k := &keyReconciler{
 			worker: w, ctx: ctx, target: catalog.Target{Bucket: w.id.Bucket, Key: job.Key}, deletions: deletions,
+			reporter: reporter,
 		}
 		err := k.reconcile(job)
 		switch {
 		case ctx.Err() != nil:
 			return outcome{}, ctx.Err()
-		case errors.Is(err, catalog.ErrImportFenced) || errors.Is(err, catalog.ErrNoSuchBucket):
+		case isStepFatal(err):
 			return outcome{}, err
 		case errors.Is(err, record.ErrCorrupt) || errors.Is(err, catalog.ErrInvalidRequest):
 			k.addFailure("", clustermap.FailureUnverified, err)
@@ -242,20 +247,23 @@ func (k *keyReconciler) restoreOrder(expected []source.Version) (kept []versionP
 
 // deleteVersions deletes versions for whose IDs the source has answered that they do not exist, up to the pass's limit.
 func (k *keyReconciler) deleteVersions(absent []*storedVersion) error {
-	if len(absent) > 0 && k.deletions.deferChange() {
-		return nil
-	}
+	var changes []clustermap.ImportChange
 	for _, version := range absent {
+		changes = append(changes, identifyDeletion(k.target.Key, version))
+	}
+	return k.reporter.makeChanges(k.ctx, changes, func(index int) (bool, error) {
 		if k.deletions.remaining.Add(-1) < 0 {
 			if !k.deletions.defersExcess {
-				k.addFailure(version.id, clustermap.FailureUnverified, errDeletionLimit)
+				k.addFailure(absent[index].id, clustermap.FailureUnverified, errDeletionLimit)
 			}
-		} else if err := k.deleteVersion(version); err != nil {
-			k.deletions.remaining.Add(1) // the key's next attempt takes it again
-			return err
+			return false, nil
 		}
-	}
-	return nil
+		err := k.deleteVersion(absent[index])
+		if err != nil {
+			k.deletions.remaining.Add(1) // the key's next attempt takes it again
+		}
+		return err == nil, err
+	})
 }
 
 func (k *keyReconciler) changeVersion(version *storedVersion, mutable *record.Mutable) error {

@@ -61,7 +61,14 @@ func (s *Service) GetStatus(ctx context.Context, query StatusQuery) (Status, err
 	if found.Bucket == nil || found.Bucket.Import == nil {
 		return Status{}, newNoImportError(query.Bucket)
 	}
-	return describeImport(found.Bucket, found.Progress), nil
+	if found.Bucket.GetActivePass() == 0 && found.Progress.Pass == found.Bucket.Import.Pass {
+		err = s.countPendingChanges(ctx, found.Bucket.ID, &found.Progress)
+	}
+	status := describeImport(found.Bucket, found.Progress)
+	if err != nil {
+		status.Message = fmt.Sprintf("the counts may omit up to %d updates and deletions: %v", len(found.Progress.PendingChanges), err)
+	}
+	return status, nil
 }
 
 func describeImport(bucket *clustermap.Bucket, checkpoint clustermap.ImportProgress) Status {

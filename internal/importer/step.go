@@ -3,6 +3,7 @@ package importer
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -21,23 +22,16 @@ type stepRequest struct {
 	MaxDeletions *int64
 	// DefersDeletions is set if the pass allows more than MaxDeletions, so that further ones are no failures.
 	DefersDeletions bool `json:",omitempty"`
-	// DefersChanges forbids every update and deletion, because the pass has not logged HasFoundChange.
-	DefersChanges bool `json:",omitempty"`
+	// StepID is set from format version 4. The step then reports its updates and deletions, and its reply's counts of them are ignored.
+	StepID uint64 `json:",omitempty"`
+	// PendingChanges are those that interrupted steps have left in Keys.
+	PendingChanges []clustermap.ImportChange `json:",omitempty"`
 }
 
 // deletionBudget is shared by the keys of one step.
 type deletionBudget struct {
 	remaining    atomic.Int64 // if negative, it counts the refused deletions
 	defersExcess bool
-	// defersChanges applies to updates of tags and locks as well.
-	defersChanges     bool
-	hasDeferredChange atomic.Bool
-}
-
-// deferChange reports whether an update or a deletion is left to a repeated step.
-func (b *deletionBudget) deferChange() bool {
-	b.hasDeferredChange.Store(b.defersChanges)
-	return b.defersChanges
 }
 
 // outcome is the account of some keys.
@@ -51,12 +45,10 @@ type stepReply struct {
 	Remaining []source.Range // the part of the request's keys that the outcome does not cover
 	// DeferredDeletions exceeded MaxDeletions. If there are any, Remaining is the whole range of the request.
 	DeferredDeletions int64 `json:",omitempty"`
-	// HasDeferredChange answers DefersChanges, and also leaves the whole range remaining.
-	HasDeferredChange bool `json:",omitempty"`
 }
 
 func (s *Service) handleStep(
-	ctx context.Context, _ clustermap.NodeID, request stepRequest,
+	ctx context.Context, from clustermap.NodeID, request stepRequest,
 ) (reply stepReply, err error) {
 	w, err := s.acquireWorker(ctx, request.passID)
 	if err != nil {
@@ -75,14 +67,14 @@ func (s *Service) handleStep(
 		return reply, err
 	}
 	page.limitNewBytes()
-	deletions := deletionBudget{defersExcess: request.DefersDeletions, defersChanges: request.DefersChanges}
+	deletions := deletionBudget{defersExcess: request.DefersDeletions}
 	if deletions.remaining.Store(math.MaxInt64); request.MaxDeletions != nil {
 		deletions.remaining.Store(*request.MaxDeletions)
 	}
 	reply.Remaining = page.listRemaining(request.Keys)
-	reply.outcome, err = w.reconcileKeys(ctx, page.jobs, &deletions)
-	if deletions.hasDeferredChange.Load() {
-		return stepReply{Remaining: []source.Range{request.Keys}, HasDeferredChange: true}, err
+	reporter := &changeReporter{worker: w, coordinator: from, stepID: request.StepID}
+	if reply.outcome, err = w.reconcileKeys(ctx, page.jobs, &deletions, reporter); err != nil {
+		return reply, err
 	}
 	if excess := -deletions.remaining.Load(); excess > 0 && deletions.defersExcess {
 		// The repeated step counts everything else again.
@@ -91,7 +83,11 @@ func (s *Service) handleStep(
 		}
 		reply = stepReply{outcome: outcome{Counts: changes}, Remaining: []source.Range{request.Keys}, DeferredDeletions: excess}
 	}
-	return reply, err
+	// Until its key is finished, the interrupted step of a paused node could still make a pending change.
+	finished := slices.DeleteFunc(request.PendingChanges, func(change clustermap.ImportChange) bool {
+		return slices.ContainsFunc(reply.Remaining, func(keys source.Range) bool { return keys.Contains(string(change.Key)) })
+	})
+	return reply, reporter.endChanges(ctx, changeReport{}, finished)
 }
 
 // limitNewBytes ends the page at the key with which it has maxStepBytes to copy.
@@ -109,12 +105,12 @@ func (p *jobPage) limitNewBytes() {
 }
 
 func (w *worker) reconcileKeys(
-	ctx context.Context, jobs []*keyJob, deletions *deletionBudget,
+	ctx context.Context, jobs []*keyJob, deletions *deletionBudget, reporter *changeReporter,
 ) (total outcome, err error) {
 	var mutex sync.Mutex
 	failureBytes := 0
 	err = runLimited(ctx, w.keySlots, jobs, func(ctx context.Context, job *keyJob) error {
-		result, err := w.reconcileKey(ctx, job, deletions)
+		result, err := w.reconcileKey(ctx, job, deletions, reporter)
 		mutex.Lock()
 		defer mutex.Unlock()
 		total.Counts.Add(result.Counts)

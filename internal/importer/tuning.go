@@ -47,6 +47,13 @@ const (
 
 	// checkpointInterval bounds the work that a new control leader repeats, and the age of a status.
 	checkpointInterval = time.Second
+	// changeCheckpointDelay lets the changes of many keys share one checkpoint.
+	changeCheckpointDelay = 50 * time.Millisecond
+	// maxPendingChangeBytes bounds the changes in progress on all nodes, about 1,000, which each checkpoint repeats.
+	maxPendingChangeBytes = 256 << 10
+	changeOverheadBytes   = 100
+	// pendingReadTimeout keeps a set that is down from delaying the status of a stopped pass for long.
+	pendingReadTimeout = 3 * time.Second
 	// leadershipInterval is how often a node checks whether it has become the control leader.
 	leadershipInterval = 250 * time.Millisecond
 	// nodeRetryDelay keeps a dead node from taking and failing one range after another.

@@ -25,6 +25,9 @@ type worker struct {
 	copyBytes *semaphore.Weighted
 	close     func()
 
+	maxChangeBytes int64 // this node's share of maxPendingChangeBytes
+	changeBytes    *semaphore.Weighted
+
 	stepCount     atomic.Int64 // changed only under the service's mutex
 	idleTimer     *time.Timer
 	receivedBytes atomic.Int64 // since the last activity report
@@ -124,6 +127,8 @@ func (s *Service) newWorker(bucket *clustermap.Bucket) (*worker, error) {
 		service:   s, id: id, bucket: bucket, close: cancel, copyBytes: semaphore.NewWeighted(maxCopyBytes),
 		fullRetry: semaphore.NewWeighted(1),
 	}
+	w.maxChangeBytes = int64(maxPendingChangeBytes / len(clusterMap.ListMemberNodes()))
+	w.changeBytes = semaphore.NewWeighted(w.maxChangeBytes)
 	// The throttle divides its rate among source sets. Each worker counts as one, under an ID that no set has.
 	throttleID := clustermap.SetID(1<<31 | uint32(id.Bucket)<<16 ^ uint32(s.config.Transport.GetNodeID()))
 	w.limiter = s.config.Throttle.NewLimiter(ctx, throttleID, func() throttle.Demand {
