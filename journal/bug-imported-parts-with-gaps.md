@@ -24,4 +24,7 @@ The last is given up, because that failure is visible. MinIO RELEASE.2025-01-20 
 | 2, 3 | 1: 2; 2: 3; 3: 3 |
 | 10, 20 | 1: 10; 2: `InvalidPartNumber`; 10: 20; 20: 20 |
 
+One more rule was rejected by reading: report the highest number as the parts count, and answer each gap as an empty part.
+`x-amz-mp-parts-count` would then contradict the ETag and the source, and `Content-Range` cannot describe an empty part.
+
 **Tests.** `TestImportedVersionWithGapsIsDownloadedByPosition`; `TestKnownIssueImportedVersionWithAnAmbiguousNumberIsDownloadedByPosition` is expected to fail.
