@@ -37,6 +37,9 @@ func (s *Service) spoolAndStore(
 		return err
 	}
 	getUploadTimer(ctx).recordProgress(int(size))
+	if err := s.checkOwnerAnswers(ctx, target); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
 	bufferBytes := min(size, 2*extent.MaxPackedBytes)
 	if !reserveBuffer(ctx, s.replayBytes, bufferBytes, maxStartWait-time.Since(getUploadTimer(ctx).getWaitStart())) {
 		return cmp.Or(context.Cause(ctx), errNoReplayBuffer)
@@ -48,6 +51,16 @@ func (s *Service) spoolAndStore(
 	err = s.retryOnFullSet(target, func() error { return s.packAndCommit(ctx, target, parts, body, commit) })
 	if err == nil { // after a cancellation, a packer may still read the buffer
 		rpc.ReleaseBuffer(buffer)
+	}
+	return err
+}
+
+// checkOwnerAnswers makes a body wait for a set without a quorum before it takes buffers that all sets share.
+func (s *Service) checkOwnerAnswers(ctx context.Context, target catalog.Target) error {
+	_, owner := s.GetOwner(target.Bucket, target.Key)
+	_, _, err := s.GetExtent(ctx, owner, 1) // Unlike a read of the key, this needs no source.
+	if _, currentOwner := s.GetOwner(target.Bucket, target.Key); currentOwner != owner {
+		return nil
 	}
 	return err
 }
