@@ -1,7 +1,6 @@
 package extent
 
 import (
-	"cmp"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -22,6 +21,10 @@ const (
 	spoolDivisor = 10
 	// spoolPenalty is how long no file is handed out after an error.
 	spoolPenalty = 10 * time.Second
+	// spoolMetadataTimeout bounds the wait for a file's creation and closing, without which an upload can proceed.
+	spoolMetadataTimeout = 2 * time.Second
+	// spoolTransferTimeout bounds a read or write, whose failure fails the upload.
+	spoolTransferTimeout = 20 * time.Second
 )
 
 // spool hands out temporary files on the SSD, which hold what a client sends until it is enough
@@ -31,6 +34,7 @@ type spool struct {
 
 	mutex         sync.Mutex
 	fileCount     int
+	hungCount     int // of operations that have timed out and not returned
 	reservedBytes int64
 	retryTime     time.Time
 	isPrepared    bool
@@ -43,14 +47,61 @@ type SpoolFile struct {
 	reservedBytes int64
 	length        int64
 	checksum      uint32
+	readErr       error
 }
 
-// NewSpoolFile returns an empty file for up to size bytes, or nil if the node has no SSD or too little room on it.
+// NewSpoolFile returns an empty file for up to size bytes, or nil if the node has no working SSD or too little room on it.
 func (c *Client) NewSpoolFile(size int64) *SpoolFile {
 	s := &c.spool
-	if s.fs == nil {
+	if !s.isWorking() {
 		return nil
 	}
+	var created *SpoolFile
+	closeLateFile := func() {
+		if created != nil {
+			created.Close()
+		}
+	}
+	if s.runOperation(spoolMetadataTimeout, func() error { created = s.createFile(size); return nil }, closeLateFile) != nil {
+		return nil
+	}
+	return created
+}
+
+func (s *spool) isWorking() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.fs != nil && s.hungCount == 0 && !time.Now().Before(s.retryTime)
+}
+
+// runOperation returns after timeout at the latest, although a hung SSD blocks operation.
+// It then calls cleanUp, which may be nil, when operation returns.
+func (s *spool) runOperation(timeout time.Duration, operation func() error, cleanUp func()) error {
+	result := make(chan error, 1)
+	go func() { result <- operation() }()
+	select {
+	case err := <-result:
+		return s.recordFailure(err)
+	case <-time.After(timeout):
+	}
+	s.addHungCount(1)
+	go func() {
+		_ = s.recordFailure(<-result) // The caller has had its error.
+		s.addHungCount(-1)
+		if cleanUp != nil {
+			cleanUp()
+		}
+	}()
+	return fmt.Errorf("%w: buffer a body in catalog-dir: no response within %v", ErrUnavailable, timeout)
+}
+
+func (s *spool) addHungCount(difference int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.hungCount += difference
+}
+
+func (s *spool) createFile(size int64) *SpoolFile {
 	usage, err := s.fs.GetUsage()
 	if err != nil ||
 		!s.tryReserve(size, (usage.AvailableBytes-format.GetReservedBytes(usage.TotalBytes))/spoolDivisor) {
@@ -71,7 +122,7 @@ func (c *Client) NewSpoolFile(size int64) *SpoolFile {
 
 func (s *spool) tryReserve(size, limit int64) bool {
 	s.mutex.Lock()
-	if s.fileCount >= maxSpoolFiles || s.reservedBytes+size > limit || time.Now().Before(s.retryTime) {
+	if s.fileCount >= maxSpoolFiles || s.reservedBytes+size > limit {
 		s.mutex.Unlock()
 		return false
 	}
@@ -99,26 +150,32 @@ func (s *spool) recordFailure(err error) error {
 
 // Write implements io.Writer.
 func (f *SpoolFile) Write(data []byte) (int, error) {
-	count, err := f.file.WriteAt(data, f.length)
-	f.length, f.checksum = f.length+int64(count), crc32.Update(f.checksum, format.Castagnoli, data[:count])
-	return count, f.spool.recordFailure(err)
+	offset := f.length
+	if err := f.spool.runOperation(spoolTransferTimeout, func() error {
+		_, err := f.file.WriteAt(data, offset)
+		return err
+	}, nil); err != nil {
+		return 0, err
+	}
+	f.length, f.checksum = f.length+int64(len(data)), crc32.Update(f.checksum, format.Castagnoli, data)
+	return len(data), nil
 }
 
 // Replay passes the file's bytes to visit, in parts that fill each of buffers in turn. It
 // fails before the last part if the bytes differ from those that were written.
+// After an error a read may still fill one of buffers, so the caller must not reuse them.
 func (f *SpoolFile) Replay(visit func(data []byte) error, buffers ...[]byte) error {
 	var checksum uint32
 	var data []byte
 	for index, offset := 0, int64(0); offset < f.length; index, offset = index+1, offset+int64(len(data)) {
 		data = buffers[index%len(buffers)]
 		data = data[:min(int64(len(data)), f.length-offset)]
-		_, err := io.ReadFull(io.NewSectionReader(f.file, offset, int64(len(data))), data)
+		if err := f.readFull(data, offset); err != nil {
+			return err
+		}
 		checksum = crc32.Update(checksum, format.Castagnoli, data)
 		if offset+int64(len(data)) == f.length && checksum != f.checksum {
-			err = cmp.Or(err, drive.ErrCorrupt)
-		}
-		if err != nil {
-			return f.spool.recordFailure(err)
+			return f.spool.recordFailure(drive.ErrCorrupt)
 		}
 		if err := visit(data); err != nil {
 			return err
@@ -127,10 +184,21 @@ func (f *SpoolFile) Replay(visit func(data []byte) error, buffers ...[]byte) err
 	return nil
 }
 
+// readFull keeps failing after an error, so that no repeated Replay shares a buffer with a late read.
+func (f *SpoolFile) readFull(data []byte, offset int64) error {
+	if f.readErr == nil {
+		f.readErr = f.spool.runOperation(spoolTransferTimeout, func() error {
+			_, err := io.ReadFull(io.NewSectionReader(f.file, offset, int64(len(data))), data)
+			return err
+		}, nil)
+	}
+	return f.readErr
+}
+
 // Close frees the file.
 func (f *SpoolFile) Close() {
 	if f.file != nil {
-		_ = f.file.Close() // Its bytes are no longer needed.
+		_ = f.spool.runOperation(spoolMetadataTimeout, f.file.Close, nil) // Its bytes are no longer needed.
 	}
 	f.spool.mutex.Lock()
 	defer f.spool.mutex.Unlock()

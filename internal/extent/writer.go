@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/extent/format"
@@ -64,7 +66,8 @@ type writerSegment struct {
 
 type writerChunk struct {
 	*chunk
-	reservedBytes int64 // taken from Client.getStreamBuffers
+	budget        *semaphore.Weighted
+	reservedBytes int64 // taken from budget
 	flags         protocol.WriteFlags
 	result        chan error
 }
@@ -307,7 +310,7 @@ func (w *Writer) openSegment() error {
 			stragglers:    longWritePolicy,
 		}
 		segment.syncInterval *= dataShards
-	case w.sizeHint > MinOwnedBytes && w.client.spool.fs != nil:
+	case w.sizeHint > MinOwnedBytes && w.client.canSpool():
 		options = extentOptions{maxCellFrames: format.LargeCellFrames, streamBytes: w.sizeHint, stragglers: longWritePolicy}
 		segment.syncInterval, segment.flags = largeUploadSyncBytes*dataShards, w.flags|protocol.WriteQueued
 	}
@@ -335,11 +338,11 @@ func (w *Writer) startChunk() error {
 	if remaining := w.sizeHint - w.current.submitted; remaining > 0 {
 		capacity = min(capacity, remaining)
 	}
-	reservedBytes := extent.GetChunkMemory(capacity)
+	budget, reservedBytes := w.client.getStreamBuffers(w.ctx), extent.GetChunkMemory(capacity)
 	switch {
 	case w.usesLargeIO():
 		reservedBytes = 0
-	case w.client.getStreamBuffers(w.ctx).TryAcquire(reservedBytes):
+	case budget.TryAcquire(reservedBytes):
 	case w.isBackground() || w.current.flags&protocol.WriteQueued == 0 || w.failovers > 0:
 		capacity, reservedBytes = min(capacity, smallBufferBytes), 0 // It still takes at least one stripe.
 	case w.inFlight != nil:
@@ -347,11 +350,12 @@ func (w *Writer) startChunk() error {
 	case w.startSpooling(capacity):
 		return nil
 	default:
-		if err := w.client.getStreamBuffers(w.ctx).Acquire(w.ctx, reservedBytes); err != nil {
-			return err
+		budget, reservedBytes = w.client.unspooledBuffers, min(reservedBytes, maxUnspooledBytes)
+		if !w.acquireUnspooled(reservedBytes) {
+			return w.ctx.Err()
 		}
 	}
-	w.filling = &writerChunk{chunk: newChunk(extent, w.current.submitted, capacity), reservedBytes: reservedBytes}
+	w.filling = &writerChunk{chunk: newChunk(extent, w.current.submitted, capacity), budget: budget, reservedBytes: reservedBytes}
 	if w.current.submitted == 0 && w.sizeHint > w.filling.capacity && w.isBackground() {
 		w.filling.allocatedLength = w.sizeHint
 	}
@@ -361,7 +365,9 @@ func (w *Writer) startChunk() error {
 func (w *Writer) releaseChunk(released *writerChunk) {
 	if released != nil {
 		released.release()
-		w.client.getStreamBuffers(w.ctx).Release(released.reservedBytes)
+		if released.reservedBytes > 0 {
+			released.budget.Release(released.reservedBytes)
+		}
 	}
 }
 

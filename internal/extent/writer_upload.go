@@ -2,6 +2,7 @@ package extent
 
 import (
 	"context"
+	"time"
 
 	"github.com/poolstore/poolstore/internal/extent/format"
 	"github.com/poolstore/poolstore/internal/extent/protocol"
@@ -23,6 +24,11 @@ const (
 	largeUploadSyncBytes = 32 << 20
 	// maxReplayBytes bounds the stripes that are being written from temporary files. No client can hold them.
 	maxReplayBytes = 2 * rpc.MaxPayloadBytes
+	// maxUnspooledBytes bounds the stripes of uploads that get neither stream buffers nor a temporary file.
+	// No Reader can hold them: that of a copy would wait for its Writer.
+	maxUnspooledBytes = 64 << 20
+	// unspooledWaitTimeout is the interval at which such an upload tries the other two again.
+	unspooledWaitTimeout = time.Second
 )
 
 // ClaimSpace has the drives allocate the whole stream, so that it does not run out of space after its
@@ -66,6 +72,22 @@ func (e *extentHandle) claimShards(ctx context.Context, length int64) error {
 	})
 }
 
+// canSpool reports whether an upload would now get a temporary file. Without one, a large stripe must wait for memory.
+func (c *Client) canSpool() bool {
+	file := c.NewSpoolFile(MaxPackedBytes)
+	if file != nil {
+		file.Close()
+	}
+	return file != nil
+}
+
+// acquireUnspooled reports whether it has taken byteCount from Client.unspooledBuffers within unspooledWaitTimeout.
+func (w *Writer) acquireUnspooled(byteCount int64) bool {
+	ctx, cancel := context.WithTimeout(w.ctx, unspooledWaitTimeout)
+	defer cancel()
+	return w.client.unspooledBuffers.Acquire(ctx, byteCount) == nil
+}
+
 // startSpooling collects the next capacity bytes in a temporary file, and reports whether it could.
 // No chunk is in flight meanwhile, so a failover never has to repeat the file's bytes.
 func (w *Writer) startSpooling(capacity int64) bool {
@@ -84,9 +106,9 @@ func (w *Writer) submitSpooled(flags protocol.WriteFlags) error {
 	}
 	w.filling = &writerChunk{chunk: newChunk(extent, w.current.submitted, file.length)}
 	buffer := rpc.GetBuffer(format.IOBytes)
-	defer rpc.ReleaseBuffer(buffer)
 	err := file.Replay(func(data []byte) error { w.filling.appendData(data); return nil }, buffer)
 	if err == nil {
+		rpc.ReleaseBuffer(buffer)
 		err = w.submitChunk(flags)
 	}
 	if err == nil {

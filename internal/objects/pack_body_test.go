@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"io"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -19,6 +22,7 @@ import (
 	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/objects"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
 
 // addGatewaySSD gives the gateway an SSD for its temporary files.
@@ -95,5 +99,61 @@ func TestPartsOfASpooledBodyAreAppendedTwoAtATime(t *testing.T) {
 		_, err := c.Put(t.Context(), newPutRequest("key", body))
 		require.ErrorIs(t, err, catalog.ErrOverloaded)
 		require.EqualValues(t, 2, unansweredCount.Load())
+	})
+}
+
+func TestUploadBypassesAHungSpool(t *testing.T) {
+	for hung, expectedErr := range map[drivetest.Operation]error{
+		drivetest.OperationOpen: nil, drivetest.OperationWrite: extent.ErrUnavailable, drivetest.OperationRead: extent.ErrUnavailable,
+	} {
+		t.Run(string(hung), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c, body := newTestCluster(t), generateBody(1, largeBytes)
+				const hangTime = 2 * time.Minute
+				c.addGatewaySSD().SetFaultHook(func(operation drivetest.Operation, _ string) error {
+					if operation == hung {
+						time.Sleep(hangTime)
+					}
+					return nil
+				})
+				defer time.Sleep(hangTime)
+				startTime := time.Now()
+				_, err := c.Put(t.Context(), newPutRequest("key", body))
+				require.Less(t, time.Since(startTime), 24*time.Second)
+				require.ErrorIs(t, err, expectedErr)
+
+				time.Sleep(30 * time.Second)
+				startTime = time.Now()
+				c.putObject("key", body)
+				require.Less(t, time.Since(startTime), time.Second, "an upload waited for the SSD again")
+				version := c.getVersion("key", catalog.Selector{})
+				require.True(t, bytes.Equal(body, c.readBody(version, 0, version.Size)))
+			})
+		})
+	}
+}
+
+func TestSpooledBodiesOfASetWithoutAQuorumDelayNoOtherSet(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, body := newTestCluster(t), generateBody(1, extent.MaxPackedBytes)
+		c.addGatewaySSD()
+		slot, _ := c.GetOwner(bucketID, "unavailable")
+		c.HandOff(clustermap.SlotRange{First: slot, Last: slot}, 2)
+		for _, member := range c.View.GetMap().GetSet(2).Members {
+			c.Network.Pause(rpctest.GetAddress(member.Node))
+			defer c.Network.Resume(rpctest.GetAddress(member.Node))
+		}
+		var uploads sync.WaitGroup
+		defer uploads.Wait()
+		for range 9 {
+			uploads.Go(func() {
+				_, err := c.Put(t.Context(), newPutRequest("unavailable", body))
+				assert.Error(t, err)
+			})
+		}
+		time.Sleep(time.Second)
+		startTime := time.Now()
+		c.putObject("available", body)
+		require.Less(t, time.Since(startTime), time.Second)
 	})
 }

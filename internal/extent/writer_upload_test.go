@@ -1,0 +1,48 @@
+package extent
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+)
+
+// Slow clients can hold all buffers, and so can the Readers of copies, which wait for their Writers.
+func TestLargeUploadProceedsWithoutBuffersAndWithAFullSSD(t *testing.T) {
+	skipIfShort(t)
+	for name, isFullAtStart := range map[string]bool{"full at the start": true, "full in mid-upload": false} {
+		t.Run(name, func(t *testing.T) {
+			runStagedCluster(t, 4, 1, func(t *testing.T, c *testCluster) {
+				fillSSD := func() { c.writer.spool.fs.(*drivetest.FS).SetCapacity(1) }
+				require.True(t, c.writer.streamBuffers.TryAcquire(maxStreamBufferBytes))
+				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+				defer cancel()
+				data := c.generateData(MinOwnedBytes + 1<<20)
+				startUpload := func() *Writer {
+					writer := c.writer.NewWriter(ctx, testSet, clustermap.SlotRange{}, int64(len(data)))
+					require.NoError(t, writer.ClaimSpace())
+					fillSSD()
+					_, err := writer.Write(data[:1])
+					require.NoError(t, err)
+					return writer
+				}
+				for index := 0; isFullAtStart && index < 10; index++ {
+					fillSSD()
+					defer startUpload().Close()
+				}
+				writer := startUpload()
+				defer writer.Close()
+				_, err := writer.Write(data[1:])
+				require.NoError(t, err)
+				location, err := writer.Finish()
+				require.NoError(t, err)
+				c.commitBody(data, location)
+				c.requireBodies(c.reader)
+			})
+		})
+	}
+}
