@@ -1,6 +1,6 @@
-# A set without a spare voter stops when one more restarts, or its best log is on a full filesystem
+# A set without a spare voter stops when one more restarts
 
-**Found by** models reviewing [voters](racks-and-voters.md) and [deletions](replica-deletion.md). **Open.** All three cases lose no data.
+**Found by** models reviewing [voters](racks-and-voters.md) and [deletions](replica-deletion.md). **Open.** Neither case loses data. A third, [the best log on a full filesystem](bug-cold-start-waits-for-full-replica.md), has its own file.
 
 ## m voters are down and another restarts
 
@@ -10,16 +10,6 @@ was rolled back and A is now cut off. The second has one bad disk, so its write 
 So no fix inside the group is safe. A witness outside it would have to store every acknowledgement.
 
 **Expected failure:** `TestIntactMajorityCommitsAfterOneOfItRestarts`.
-
-## The best log is on a full filesystem at a cold start
-
-The others cannot go on without its tail: one rolled-back voter may have acknowledged it (`TestStoppedReplicaIsNeitherOutvotedNorOverridden`). A safe fix exists: the stopped replica would serve that tail, or a snapshot, from
-its read-only files. That needs a new request and a way into a log that bypasses Raft, and was not attempted. Freeing space ends the wait.
-
-The smallest form lets a voter append that tail only if its own log is a prefix of the stopped one. It acknowledges nothing and loses no entry, so Raft's invariants should hold; `models/recovery` would have to show it.
-A diverged or truncated log would still wait. `TestStoppedReplicaIsNeitherOutvotedNorOverridden` requires the wait in exactly this state, and would need a replacement.
-
-**Expected failure:** `TestColdStartProceedsWhileTheBestLogIsOnAFullFilesystem`.
 
 ## One vote is missing while another moves
 

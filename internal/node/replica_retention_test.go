@@ -3,6 +3,7 @@ package node_test
 import (
 	"fmt"
 	"net/http"
+	"path"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -89,16 +90,39 @@ func TestFullReplicasAreNotOverridden(t *testing.T) {
 	})
 }
 
+// leaveWritesOnAFullVoter restarts the cluster so that only the first server, whose SSD is full, has the result of write.
+func leaveWritesOnAFullVoter(c *nodetest.Cluster, write func()) {
+	c.CrashServers(c.Servers[2])
+	image := c.Servers[1].SSD.CrashClone(nil)
+	write()
+	c.CrashServers(c.Servers...)
+	denyWrites(c.Servers[0].SSD)
+	c.Servers[1].SSD = image
+	c.StartServers(c.Servers...)
+	time.Sleep(time.Minute)
+}
+
+func TestRolledBackVoterCopiesTheWritesOfAFullOne(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{3}, func(_ *testing.T, c *nodetest.Cluster) {
+		leaveWritesOnAFullVoter(c, func() { c.PutObjects(50, 100) })
+		c.RequireObjectsReadable()
+		c.Servers[0].SSD.SetFaultHook(nil)
+		c.WaitUntilHealthy()
+		c.RequireObjectsReadable()
+	})
+}
+
 func TestRolledBackVoterWaitsForAFullOne(t *testing.T) {
 	nodetest.RunWithSSDs(t, []int{3}, func(_ *testing.T, c *nodetest.Cluster) {
-		c.CrashServers(c.Servers[2])
-		image := c.Servers[1].SSD.CrashClone(nil)
-		c.PutObjects(50, 100)
-		c.CrashServers(c.Servers...)
-		denyWrites(c.Servers[0].SSD)
-		c.Servers[1].SSD = image
-		c.StartServers(c.Servers...)
-		time.Sleep(time.Minute)
+		leaveWritesOnAFullVoter(c, func() {
+			firstSegment := nodetest.ListCatalogFiles(c.Servers[0], "/log/")[0]
+			for len(nodetest.ListCatalogFiles(c.Servers[0], "/log/")) == 1 {
+				c.PutObjects(50, 100)
+			}
+			time.Sleep(11 * time.Minute) // The log then no longer keeps what the other voters lack.
+			require.Empty(c.T, nodetest.ListCatalogFiles(c.Servers[0], firstSegment))
+			require.NoError(c.T, c.Servers[0].SSD.SyncDirectory(path.Dir(firstSegment))) // or the crash restores the segment
+		})
 		requireWaitingForSpace(c)
 		c.Servers[0].SSD.SetFaultHook(nil)
 		c.WaitUntilHealthy()

@@ -84,6 +84,7 @@ func TestStoppedReplicaIsNeitherOutvotedNorOverridden(t *testing.T) {
 				host.MarkStopped(7, c.disks[1], "missing")
 				expected = &AbsentVotersError{Unfenced: []nodeID{1}}
 			}
+			c.disks[1].SetFaultHook(func(drivetest.Operation, string) error { return syscall.EMFILE }) // The others cannot copy its tail.
 			c.disks[2] = old
 			c.start(2, 3)
 			time.Sleep(time.Minute)

@@ -22,6 +22,7 @@ const (
 	methodReadSnapshot
 	methodCachePayload
 	methodConfirmRead
+	methodReadTail
 )
 
 // Host routes the Raft traffic of one node to its groups.
@@ -81,6 +82,7 @@ func NewHost(config HostConfig) *Host {
 	registerHandler(h, methodReadSnapshot, (*Group).serveReadSnapshot)
 	registerHandler(h, methodConfirmRead, (*Group).serveConfirmRead)
 	h.transport.Handle(methodCachePayload, h.handleCachePayload)
+	h.transport.Handle(methodReadTail, h.handleReadTail)
 	h.registerGateMetrics(config.Registerer)
 	return h
 }
@@ -125,19 +127,24 @@ func (h *Host) receiveMessage(from clustermap.NodeID, data []byte) {
 	}
 }
 
-// registerHandler serves a method whose request is a version, a group ID and a JSON value.
+// decodeRequest reads a version, a group ID and a JSON value.
+func decodeRequest[Request any](data []byte) (id GroupID, request Request, err error) {
+	reader := codec.NewReader(data)
+	reader.ExpectVersion("Raft request", wireFormatVersion)
+	id = GroupID(reader.Uint32())
+	if err = reader.Err(); err == nil {
+		err = codec.DecodeJSON(reader.Rest(), &request)
+	}
+	return id, request, err
+}
+
+// registerHandler serves a method of a running replica.
 func registerHandler[Request any](
 	h *Host, method rpc.Method, serve func(*Group, context.Context, Request) ([]byte, error),
 ) {
 	h.transport.Handle(method, func(ctx context.Context, _ clustermap.NodeID, data []byte) ([]byte, error) {
-		reader := codec.NewReader(data)
-		reader.ExpectVersion("Raft request", wireFormatVersion)
-		id := GroupID(reader.Uint32())
-		if err := reader.Err(); err != nil {
-			return nil, err
-		}
-		var request Request
-		if err := codec.DecodeJSON(reader.Rest(), &request); err != nil {
+		id, request, err := decodeRequest[Request](data)
+		if err != nil {
 			return nil, err
 		}
 		if g := h.getGroup(id); g != nil && g.Err() == nil {

@@ -30,16 +30,21 @@ func TestIntactMajorityCommitsAfterOneOfItRestarts(t *testing.T) {
 	})
 }
 
-func TestColdStartProceedsWhileTheBestLogIsOnAFullFilesystem(t *testing.T) {
+func TestKnownIssueColdStartWaitsForAStoppedLogThatCannotBeCopied(t *testing.T) {
 	runCluster(t, 3, 3, func(t *testing.T, c *testCluster) {
-		c.commitCommands(5)
-		c.waitUntilSettled()
-		require.EqualValues(t, 1, c.findLeader())
-		c.crash(2, 3)
-		require.ErrorIs(t, c.proposeAt(1), ErrOutcomeUnknown) // Only node 1 has this entry.
+		c.crash(3)
+		old := c.disks[2].CrashClone(nil)
+		c.commitCommands(100)
+		time.Sleep(2 * laggingFollowerTimeout) // The leader truncates its log.
+		c.crash(2)
 		c.stopReplica(1, 2)
+		c.disks[2] = old
 		c.start(2, 3)
-		knownissue.ExpectFailure(t, "bug-restart-stops-bare-majority.md", c.checkCommitAfterMinute())
+		violation := c.checkCommitAfterMinute()
+		c.crash(1)
+		c.start(1)
+		c.waitUntilSettled()
+		knownissue.ExpectFailure(t, "bug-cold-start-waits-for-full-replica.md", violation)
 	})
 }
 

@@ -19,15 +19,16 @@ var (
 type stoppedReply struct {
 	report report
 	err    error
+	log    *stoppedLog // set with report
 }
 
 // MarkStopped records that the group's replica cannot run, although its files may be intact. Until
-// it starts again, polls are answered from the log in directory, which is read once and not written.
+// it starts again, polls are answered from the log in directory, which is not written.
 func (h *Host) MarkStopped(group GroupID, filesystem drive.FS, directory string) {
 	reply := stoppedReply{err: errNotRunning}
 	if storage, err := readLogStorage(logDirectory{filesystem, directory}); err == nil && storage.getLast().Index > 0 {
 		state := storage.state
-		reply = stoppedReply{report: report{
+		reply = stoppedReply{log: &stoppedLog{storage: storage}, report: report{
 			ID: state.id, Term: state.term, Last: storage.getLast(), Commit: state.commit,
 			Membership: state.membership, IsStopped: true,
 		}}

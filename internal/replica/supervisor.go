@@ -225,6 +225,7 @@ func (s *supervisor) recover(self report) {
 	case len(p.getRecoveredVoters()) >= members.getQuorum() && time.Since(s.startTime) < coldStartGracePeriod:
 		s.setWaitReason(self, "waiting for the other voters to elect a leader")
 	default:
+		s.copyStoppedTail(p)
 		s.setWaitReason(self, s.recoverCold(p))
 	}
 }

@@ -144,6 +144,9 @@ type visitor = func(action string, next State)
 func (m Model) VisitSuccessors(s State, visit visitor) {
 	visitNormalized := func(action string, next State) { visit(action, next.normalize()) }
 	for i, v := range s.voters {
+		if !v.isRecovered() {
+			visitTailCopies(s, i, visitNormalized)
+		}
 		if v[isPolling] != 0 {
 			m.visitPolls(s, i, visitNormalized)
 			continue
@@ -250,6 +253,21 @@ func (m Model) visitPolls(s State, i int, visit visitor) {
 			if next, ok := m.recoverCold(s, i, subset|1<<i, stopped); ok {
 				visit("recover by the cold rule", next)
 			}
+		}
+	}
+}
+
+// visitTailCopies extends the log of voter i from a stopped voter. The reply may be
+// arbitrarily late, so it may hold any log that has existed, which is a leader's.
+func visitTailCopies(s State, i int, visit visitor) {
+	own := s.voters[i][log]
+	for _, copied := range s.leaderLogs {
+		isPrefix := copied&(1<<bits.Len8(own)-1) == own
+		if copied != 0 && copied != own && isPrefix {
+			next := s
+			next.voters[i].raiseTerm(uint8(bits.Len8(copied) - 1))
+			next.voters[i][log] = copied
+			visit("copy a stopped voter's tail", next)
 		}
 	}
 }

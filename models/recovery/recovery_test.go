@@ -10,7 +10,7 @@ import (
 	"github.com/poolstore/poolstore/models/explorer"
 )
 
-var fullFlag = flag.Bool("full", false, "also search two candidacies with two restarts: 13 million states, 4 GiB")
+var fullFlag = flag.Bool("full", false, "also search two candidacies with two restarts: 19 million states, over 4 GiB")
 
 func TestProtocolIsSafe(t *testing.T) {
 	models := []Model{{MaxCandidacies: 2, MaxRestarts: 1}, {MaxCandidacies: 1, MaxRestarts: 2}}
