@@ -116,7 +116,7 @@ type Role string
 // The roles.
 const (
 	RoleIdle       Role = "idle"       // not a member
-	RoleRecovering Role = "recovering" // restarted and not yet caught up
+	RoleRecovering Role = "recovering" // restarted or far behind, and not yet caught up
 	RoleLearner    Role = "learner"
 	RoleFollower   Role = "follower"
 	RoleLeader     Role = "leader"

@@ -28,6 +28,7 @@ type raftLoop struct {
 	hasDispatched   bool // the applier has been given entries, perhaps of a log that was discarded since
 	resigned        bool
 	restoring       bool // a snapshot is being fetched
+	lag             followerLag
 
 	leaderID   uint64
 	raftState  raft.StateType
@@ -87,7 +88,7 @@ func (l *raftLoop) createRawNode() {
 	if err != nil {
 		panic(err)
 	}
-	l.raft = node
+	l.raft, l.lag = node, followerLag{}
 	l.updateLeader(&raft.SoftState{})
 }
 
@@ -201,6 +202,8 @@ func (l *raftLoop) getRole() Role {
 		return RoleRecovering
 	case l.leadership != nil && l.leadership.cancel != nil:
 		return RoleLeader
+	case l.isCatchingUp():
+		return RoleRecovering
 	case l.state.membership.isVoter(l.state.id):
 		return RoleFollower
 	case l.state.membership.contains(l.state.id) || l.leaderID != 0:

@@ -125,12 +125,14 @@ func (l *raftLoop) receiveLeaderMessage(m *raftpb.Message) {
 	}
 	l.timer.recordLeaderMessage(l.now)
 	l.resetElectionTimer(l.timer.getTimeout())
+	commitIndex := m.GetCommit()
 	switch m.GetType() {
 	case raftpb.MsgHeartbeat:
 		if l.checkAcknowledgedEntry(m) {
 			l.step(m)
 		}
 	case raftpb.MsgSnap:
+		commitIndex = m.GetIndex()
 		l.receiveSnapshotOffer(m)
 	default:
 		// A dropped append is sent again after a later heartbeat.
@@ -139,4 +141,5 @@ func (l *raftLoop) receiveLeaderMessage(m *raftpb.Message) {
 			l.step(m)
 		}
 	}
+	l.lag.recordProgress(m.GetTerm(), commitIndex, l.storage.getLast().Index, l.now)
 }
