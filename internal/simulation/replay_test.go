@@ -77,8 +77,9 @@ func hashKey(typ *abi.MapType, key unsafe.Pointer, seed uintptr) uintptr {
 		{`(?m)^func internal_sync_nanotime\(\) int64 \{$`, "$0\nif getg().bubble != nil { return 1 }"},
 		// The runtime's own goroutines advance this counter.
 		{`pp\.schedtick%61 == 0`, "gomaxprocs > 1 && $0"},
-		// In exchange for preemption, a goroutine that is woken runs either next or last.
-		{`if randomizeScheduler && next && randn\(2\) == 0 \{`, "if gp.bubble != nil && next && bubbleRandom()&1 == 0 {"},
+		// In exchange for preemption, a goroutine that is woken runs either next or last. The bubble's root draws
+		// no number: whether a stale timer wakes it depends on the order in the heap, and so on addresses.
+		{`if randomizeScheduler && next && randn\(2\) == 0 \{`, "if gp.bubble != nil && gp != gp.bubble.root && next && bubbleRandom()&1 == 0 {"},
 		{`(?m)^func syscall_runtime_envs\(\) \[\]string \{.*$`,
 			`func syscall_runtime_envs() []string { return append([]string{"` + replayableVariable + `=1"}, envs...) }`},
 	} {
