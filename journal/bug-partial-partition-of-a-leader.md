@@ -18,7 +18,7 @@ A model testing the fix found three gaps:
 | A paused relay forwarded an abandoned PUT 70 s later, over the client's next write | The gateway resolves that request in the background, after which the leader refuses it | `TestAbandonedPutDoesNotCommitWhenItsRelayForwardsItLate` |
 | Between two pools, each check forgot the working relay and often found none | It stays a candidate, beside random members | `TestGatewayKeepsItsRelayIfFewNodesReachTheLeader` |
 
-With two whole pools cut from each other, it then saw no 503, but still stalls of up to 10 s, which are not traced.
+With two whole pools cut from each other, it then saw no 503, but still [stalls of up to 10 s](bug-slow-relay-declines-a-failed-link.md).
 
 **Cost.** A node that calls a dead one sends up to six more probes a second. The first requests after a link fails still wait 5 s for its connection's timeout.
 

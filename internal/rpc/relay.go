@@ -29,6 +29,8 @@ const (
 
 	// methodRelay has the request | node u32 | method u16 | request |, and the reply of that method.
 	methodRelay Method = 2
+	// methodRelayAroundLink is methodRelay for a caller that has no direct link, which a slow relay does not decline.
+	methodRelayAroundLink Method = 6
 
 	// relayHeaderBytes precede the relayed request.
 	relayHeaderBytes = 6
@@ -76,9 +78,22 @@ func (t *Transport) AsksForRelays(node clustermap.NodeID) bool {
 // CallThroughRelay is CallAsync through relay, which may be this node. Its errors have the same meaning,
 // and the relay sends the request at most once.
 func (t *Transport) CallThroughRelay(relay, node clustermap.NodeID, method Method, callback Callback, parts ...[]byte) {
+	t.startRelayedCall(methodRelay, relay, node, method, callback, parts)
+}
+
+// CallAroundFailedLink is CallThroughRelay for a caller that cannot reach node directly.
+func (t *Transport) CallAroundFailedLink(relay, node clustermap.NodeID, method Method, callback Callback, parts ...[]byte) {
+	relayMethod := methodRelay
+	if t.identity.Load().getMap().GetFormatVersion() >= clustermap.FormatVersion4 {
+		relayMethod = methodRelayAroundLink
+	}
+	t.startRelayedCall(relayMethod, relay, node, method, callback, parts)
+}
+
+func (t *Transport) startRelayedCall(relayMethod Method, relay, node clustermap.NodeID, method Method, callback Callback, parts [][]byte) {
 	header := binary.LittleEndian.AppendUint32(make([]byte, 0, relayHeaderBytes), uint32(node))
 	header = binary.LittleEndian.AppendUint16(header, uint16(method))
-	t.CallAsync(relay, ClassInteractive, methodRelay, func(reply []byte, err error) {
+	t.CallAsync(relay, ClassInteractive, relayMethod, func(reply []byte, err error) {
 		switch {
 		case errors.Is(err, ErrConnectionLost), errors.Is(err, errRelayReplyLost):
 			err = fmt.Errorf("%w: %w: %v", ErrConnectionLost, ErrRelayFailed, err)
@@ -97,6 +112,14 @@ func (t *Transport) PingThroughRelay(relay, node clustermap.NodeID) <-chan error
 }
 
 func (t *Transport) handleRelay(from clustermap.NodeID, request []byte, respond func([]byte, error)) {
+	t.relayRequest(from, request, t.link.isSlowerThanPeers(), respond)
+}
+
+func (t *Transport) handleRelayAroundLink(from clustermap.NodeID, request []byte, respond func([]byte, error)) {
+	t.relayRequest(from, request, false, respond)
+}
+
+func (t *Transport) relayRequest(from clustermap.NodeID, request []byte, isTooSlow bool, respond func([]byte, error)) {
 	if len(request) < relayHeaderBytes {
 		respond(nil, fmt.Errorf("%w: %w", errNotRelayed, errMalformedFrame))
 		return
@@ -104,7 +127,7 @@ func (t *Transport) handleRelay(from clustermap.NodeID, request []byte, respond 
 	node, method := clustermap.NodeID(binary.LittleEndian.Uint32(request)), Method(binary.LittleEndian.Uint16(request[4:]))
 	t.fanIn.relayedCount.Add(1)
 	if method != methodProbe && (!t.getHandler(method).allowsRelay ||
-		from != t.GetNodeID() && (t.link.isSlowerThanPeers() || t.fanIn.stalls.hasRecentStall())) {
+		from != t.GetNodeID() && (isTooSlow || t.fanIn.stalls.hasRecentStall())) {
 		respond(nil, errNotRelayed)
 		return
 	}

@@ -117,6 +117,7 @@ func NewTransport(config Config) (*Transport, error) {
 	registerLinkMetrics(config.Registerer, &t.link)
 	t.HandleAsync(methodProbe, t.link.handleProbe)
 	t.HandleAsync(methodRelay, t.handleRelay)
+	t.HandleAsync(methodRelayAroundLink, t.handleRelayAroundLink)
 	t.Handle(methodForward, t.handleForward)
 	t.HandleAsync(methodGetTimestamp, t.handleGetTimestamp)
 	t.Handle(methodDeliver, t.handleDeliver)

@@ -38,7 +38,7 @@ func (r *route) send(
 		results <- callResult{node, reply, err}
 	}
 	if relay := r.client.getLinkRelay(node); relay != 0 {
-		r.client.transport.CallThroughRelay(relay, node, method, finish, parts...)
+		r.client.transport.CallAroundFailedLink(relay, node, method, finish, parts...)
 	} else {
 		r.client.transport.CallAsync(node, class, method, finish, parts...)
 	}
