@@ -14,7 +14,7 @@ Failing the run would bring nothing back. The final scan still proves the pool e
 
 **Cost.** The account does not balance after an override that lost nothing, either.
 
-**Limits.** The report does not say how many versions were lost. The source has deleted its records and the target has forgotten its own; a count needs a second account in the targets' logs, which was not built.
+**Limits.** The lost versions are [counted separately](bug-report-counts-lost-versions.md), from format version 4.
 An override is no longer seen once 2,000 commands have displaced it from [the history](bug-override-missing-from-history.md).
 
 **Tests.** `TestAccountDoesNotBalanceAfterAnOverrideHasLostMovedVersions`, `TestMovedCountsDoNotFallAfterAnOverrideOfTheSource`, `TestReportNamesASetThatWasOverriddenDuringTheRun`.

@@ -37,10 +37,20 @@ type WalkReport struct {
 	UnreadableVersions int64  `json:",omitempty"`
 	SourceDigest       uint64 // sum over moved records, computed by the source
 	TargetDigest       uint64 // the same sum, computed by the targets from their catalogs
+	// Received is what the set has imported as a target, and did not count before.
+	Received Tally `json:",omitzero"`
+	// IsReceivedCounted is set if the set began the run at format version 4 or later.
+	IsReceivedCounted bool `json:",omitempty"`
 	// Finished is set when every sealed slot is released or holds only failed records.
 	Finished bool
 	// UnusedStallReason is always empty. Format version 1 stored it, and all replicas must store equal bytes.
 	UnusedStallReason string `json:"StallReason"`
+}
+
+// HasSameSourceAccount compares everything except Received, which goes on changing after Finished.
+func (r WalkReport) HasSameSourceAccount(other WalkReport) bool {
+	other.Received = r.Received
+	return r == other
 }
 
 // ProgressDeadline is the time without progress after which a run reports failure. It outlasts the reboot of a set.

@@ -61,6 +61,8 @@ func TestReportNamesASetThatWasOverriddenDuringAnEarlierRunOfThePool(t *testing.
 		runs, err := c.GetAgent().ListRuns(t.Context(), control.RunQuery{})
 		require.NoError(t, err)
 		drain := runs[0].Drain
+		require.Positive(t, drain.Missing.Versions)
+		require.Equal(t, drain.Runs[0].Account.Missing, drain.Missing)
 		require.Equal(t, []bool{false, false, true}, []bool{drain.Balanced, drain.Runs[0].Account.Balanced, drain.Runs[1].Account.Balanced})
 	})
 }
@@ -74,6 +76,8 @@ func TestAccountDoesNotBalanceAfterAnOverrideHasLostMovedVersions(t *testing.T) 
 			}
 		}
 		require.Greater(t, run.MovedVersions, storedCount)
+		require.Equal(t, storedCount, run.Account.Moved.Versions)
+		require.Equal(t, int64(len(c.Objects))-storedCount, run.Account.Missing.Versions)
 		require.False(t, run.Account.Balanced)
 	})
 }
@@ -100,6 +104,9 @@ func TestMovedCountsDoNotFallAfterAnOverrideOfTheSource(t *testing.T) {
 		require.Equal(t, before.MovedVersions, after.MovedVersions)
 		require.Equal(t, before.MovedBytes, after.MovedBytes)
 		require.False(t, after.Account.Balanced)
+		c.SetThrottle(0)
+		c.RequireApplied(resumeMigration)
+		require.Zero(t, c.RequireRunCompletes().Account.Missing)
 	})
 }
 

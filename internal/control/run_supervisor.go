@@ -106,6 +106,11 @@ func (r *runSupervisor) endRunIfFinished() error {
 		}
 	}
 	run := s.GetLastRun()
+	if len(s.ListOverriddenSets(run.StartTime, time.Time{})) > 0 {
+		if err := r.recordFinalReports(); err != nil {
+			return err
+		}
+	}
 	return r.maps.changeMapAutomatically(controlstate.KindRunEnd, func(change *controlstate.MapChange) bool {
 		change.Map.EndRun(end.State == controlstate.RunCompleted)
 		change.RunEnd = &end
@@ -113,6 +118,21 @@ func (r *runSupervisor) endRunIfFinished() error {
 		change.Operation.Message = cmp.Or(end.Message, string(end.State))
 		return r.getState().Map == s.Map // otherwise the reports are out of date
 	})
+}
+
+// recordFinalReports logs a new report of every set. A target's last one may predate its last imports, which would count as missing.
+func (r *runSupervisor) recordFinalReports() error {
+	startTime := time.Now()
+	silent, err := r.monitor.waitForSets(func(_ clustermap.SetID, observation clusterhealth.SetObservation) bool {
+		return observation.Err == nil && observation.StartTime.After(startTime)
+	})
+	if err != nil {
+		return err
+	}
+	if len(silent) > 0 {
+		return fmt.Errorf("%w: no answer from %s", ErrUnavailable, r.monitor.describeSets(r.getState().Map, silent))
+	}
+	return r.recordProgress(true)
 }
 
 // correctRebalance replaces m, and so keeps its run active, if the pools are out of balance again.

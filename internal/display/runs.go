@@ -96,6 +96,9 @@ func DescribeRunReport(run control.RunStatus) RunReport {
 			len(run.Drain.Runs), run.Pool, FormatTime(run.Drain.Runs[0].StartTime)))
 	}
 	addRow("Moved and verified", account.Moved)
+	if account.Missing != (control.Counts{}) {
+		addRow("Missing after an override", account.Missing)
+	}
 	addRow("Deleted by clients", account.Deleted)
 	addRow("Still on the sources", account.Remaining)
 	return report

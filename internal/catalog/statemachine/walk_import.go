@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -44,11 +45,16 @@ func applyImport(a *applyContext, command importCommand) ([]byte, error) {
 			return nil, err
 		}
 	}
+	var received clustermap.Tally
 	a.joinStored(entries, func(entry *catalog.WalkEntry, stored record.Value) {
 		// The entry is the first operand, so the location that was just verified replaces
 		// that of an earlier attempt. After a conflict, the stored record stays, and its
 		// receipt keeps the source's record from being removed.
 		merged, err := record.Merge(entry.Value, stored)
+		if tally := entry.Value.Tally(entry.Key.Kind()); err == nil && merged.IsLive() &&
+			(!stored.Exists() || a.getTally(entry.Key, stored).Versions < tally.Versions) {
+			received.Add(tally)
+		}
 		if err == nil && entry.Value.Tally(entry.Key.Kind()).Versions > 0 && a.isUncounted(entry.Key, stored) {
 			a.setUncounted(entry.Key, stored, false)
 		}
@@ -59,6 +65,9 @@ func applyImport(a *applyContext, command importCommand) ([]byte, error) {
 			a.queueRemoteDelete(entry.Key, entry.Value, stored)
 		}
 	})
+	if a.getWalkReport().IsReceivedCounted {
+		a.updateWalkReport(func(report *clustermap.WalkReport) { report.Received.Add(received) })
+	}
 	return nil, nil
 }
 

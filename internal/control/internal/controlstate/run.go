@@ -69,12 +69,14 @@ func (r *RunRecord) mergeReports(reports map[clustermap.SetID]clustermap.WalkRep
 		}
 		r.Reports[set] = report
 	}
-	r.Total = clustermap.WalkReport{Run: r.ID}
+	r.Total = clustermap.WalkReport{Run: r.ID, IsReceivedCounted: len(r.Reports) > 0}
 	for _, report := range r.Reports {
 		r.Total.Sealed.Add(report.Sealed)
 		r.Total.Moved.Add(report.Moved)
 		r.Total.Deleted.Add(report.Deleted)
 		r.Total.Remaining.Add(report.Remaining)
+		r.Total.Received.Add(report.Received)
+		r.Total.IsReceivedCounted = r.Total.IsReceivedCounted && report.IsReceivedCounted
 		r.Total.FailedVersions += report.FailedVersions
 		r.Total.UnreadableVersions += report.UnreadableVersions
 		r.Total.SourceDigest += report.SourceDigest

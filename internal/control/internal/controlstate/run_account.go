@@ -19,10 +19,12 @@ type Counts struct {
 
 // RunAccount is the proof of a run: Sealed = Moved + Deleted + Remaining, with equal digests.
 type RunAccount struct {
-	Sealed       Counts `json:"sealed"`
-	Moved        Counts `json:"moved"`
-	Deleted      Counts `json:"deleted_by_clients"`
-	Remaining    Counts `json:"remaining"` // failed versions included
+	Sealed    Counts `json:"sealed"`
+	Moved     Counts `json:"moved"`
+	Deleted   Counts `json:"deleted_by_clients"`
+	Remaining Counts `json:"remaining"` // failed versions included
+	// Missing is what the sources have removed and no target has counted, in an ended run with an override. It is not part of Moved.
+	Missing      Counts `json:"missing_after_override,omitzero"`
 	SourceDigest string `json:"source_digest"`
 	TargetDigest string `json:"target_digest"`
 	Balanced     bool   `json:"balanced"`
@@ -59,9 +61,20 @@ func DescribeAccount(total clustermap.WalkReport, isBalanced bool) RunAccount {
 }
 
 // DescribeRunAccount returns the account of run. It does not balance if a set was overridden during
-// the run: a target may have lost versions that count as moved, and a source its count.
+// the run: a target may have lost moved versions, and a source its count.
 func (s *State) DescribeRunAccount(run *RunRecord) RunAccount {
-	return DescribeAccount(run.Total, run.IsBalanced() && len(s.ListOverriddenSets(run.StartTime, run.EndTime)) == 0)
+	isOverridden := len(s.ListOverriddenSets(run.StartTime, run.EndTime)) > 0
+	total, missing := run.Total, clustermap.Tally{}
+	if isOverridden && total.IsReceivedCounted && !run.State.IsActive() { // An active run's reports are from different instants.
+		missing = total.Moved
+		missing.Subtract(total.Received) // A source that was overridden has counted less than its targets.
+		missing = clustermap.Tally{Versions: max(missing.Versions, 0), Markers: max(missing.Markers, 0),
+			Tiered: max(missing.Tiered, 0), Bytes: max(missing.Bytes, 0)}
+		total.Moved.Subtract(missing)
+	}
+	account := DescribeAccount(total, run.IsBalanced() && !isOverridden)
+	account.Missing = Counts(missing)
+	return account
 }
 
 // ListOverriddenSets returns the subjects of the history's overrides of sets after startTime, and before endTime unless that is zero.
@@ -80,7 +93,7 @@ func (s *State) ListOverriddenSets(startTime, endTime time.Time) (sets []string)
 func (s *State) DescribeDrain(last *RunRecord, lastState RunState) *DrainAccount {
 	var drain DrainAccount
 	var total clustermap.WalkReport
-	var changed clustermap.Tally
+	var changed, missing clustermap.Tally
 	isBalanced := true
 	for _, run := range s.Runs {
 		if run.Kind != clustermap.RunDecommission || run.Pool != last.Pool || run.ID > last.ID {
@@ -92,14 +105,15 @@ func (s *State) DescribeDrain(last *RunRecord, lastState RunState) *DrainAccount
 			changed.Add(run.Total.Sealed)
 			changed.Subtract(total.Remaining)
 		}
-		total.Moved.Add(run.Total.Moved)
+		account := s.DescribeRunAccount(&run)
+		total.Moved.Add(clustermap.Tally(account.Moved))
+		missing.Add(clustermap.Tally(account.Missing))
 		total.Deleted.Add(run.Total.Deleted)
 		total.Remaining = run.Total.Remaining
 		total.SourceDigest += run.Total.SourceDigest
 		total.TargetDigest += run.Total.TargetDigest
 		isBalanced = isBalanced && run.IsBalanced()
-		drain.Runs = append(drain.Runs,
-			DrainRun{run.ID, run.State, run.StartTime, s.DescribeRunAccount(&run)})
+		drain.Runs = append(drain.Runs, DrainRun{run.ID, run.State, run.StartTime, account})
 	}
 	if len(drain.Runs) < 2 {
 		return nil
@@ -107,5 +121,6 @@ func (s *State) DescribeDrain(last *RunRecord, lastState RunState) *DrainAccount
 	drain.Runs[len(drain.Runs)-1].State = lastState
 	isBalanced = isBalanced && len(s.ListOverriddenSets(drain.Runs[0].StartTime, last.EndTime)) == 0
 	drain.RunAccount, drain.ChangedBetweenRuns = DescribeAccount(total, isBalanced), Counts(changed)
+	drain.Missing = Counts(missing)
 	return &drain
 }

@@ -39,7 +39,7 @@ func isWalkFinished(s *clusterhealth.Snapshot) bool {
 	run := s.GetLastRun()
 	return s.IsOwnershipSettled() && !slices.ContainsFunc(s.Map.ListLiveSets(), func(set clustermap.SetID) bool {
 		summary := s.Sets[set].Summary
-		return summary.Epoch < s.Map.Epoch || !summary.Walk.Finished || summary.Walk != run.Reports[set]
+		return summary.Epoch < s.Map.Epoch || !summary.Walk.Finished || !summary.Walk.HasSameSourceAccount(run.Reports[set])
 	})
 }
 
@@ -69,7 +69,8 @@ func SelectChangedReports(s *clusterhealth.Snapshot, isDue bool) map[clustermap.
 		summary := s.Sets[set].Summary
 		isDiverting := summary.Epoch < s.Map.Epoch && len(s.Map.ListKeptSlots(set)) > 0
 		report, logged := summary.Walk, run.Reports[set]
-		if report.Run == run.ID && report != logged && !isDiverting && (isDue || report.Finished || logged.Run == 0) {
+		isLast := report.Finished && !report.HasSameSourceAccount(logged)
+		if report.Run == run.ID && report != logged && !isDiverting && (isDue || isLast || logged.Run == 0) {
 			changed[set] = report
 		}
 	}
