@@ -72,6 +72,10 @@ func (l *raftLoop) adoptMembership(members membership) {
 // after Restore can reset the log. It reports whether Restore may begin. The snapshot is
 // committed state past the local commit index, so it contains all that the state it replaces does.
 func (l *raftLoop) prepareRestore(header snapshotHeader) bool {
+	if generation := header.Membership.Generation; generation > l.state.membership.Generation {
+		l.observeGeneration(generation, poll{}) // Otherwise an interrupted restore would leave the old log in that generation.
+		return false
+	}
 	if header.Position.Index <= l.state.commit || l.truncation.flushing ||
 		header.Membership.Generation < l.state.membership.Generation {
 		return false

@@ -126,3 +126,19 @@ func TestStateOfAnEarlierGenerationAtTheSnapshotIndexIsNotTakenForTheSnapshot(t 
 		c.requireCommands(expected)
 	})
 }
+
+func TestSnapshotOfALaterGenerationDiscardsTheLog(t *testing.T) {
+	runCluster(t, 3, 3, func(t *testing.T, c *testCluster) {
+		c.commitCommands(20)
+		c.isolate(3)
+		before := c.queryReport(3)
+		header := snapshotHeader{Position: position{before.Term + 1, before.Last.Index + 1000}, Membership: before.Membership}
+		header.Membership.Generation++
+		_, err := queryLoop(t.Context(), c.getReplica(3).Group, func(l *raftLoop, reply func(bool)) { reply(l.prepareRestore(header)) })
+		require.NoError(t, err)
+		after := c.queryReport(3)
+		require.Equal(t, header.Membership.Generation, after.Membership.Generation)
+		require.Zero(t, after.Last, "the log of generation 1 counts as one of generation 2")
+		require.NotEqual(t, before.ID, after.ID)
+	})
+}
