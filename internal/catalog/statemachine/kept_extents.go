@@ -72,12 +72,18 @@ func (s *Store) ContradictsMark(mark clustermap.CommitMark) bool {
 	return s.positionSkips.Load().ContradictsMark(mark)
 }
 
-// HasReleasedExtentsAfter reports whether an entry after index, as in HasUsedPositionsAfter, has released the kept extents.
-func (s *Store) HasReleasedExtentsAfter(index uint64) bool { return s.releaseIndex.Load() > index }
+// HasReleasedExtentsAfter reports whether an entry after index has released the kept extents.
+func (s *Store) HasReleasedExtentsAfter(index uint64) bool {
+	return s.state.Load().ReleaseIndex > index
+}
 
 func applyReleaseKeptExtents(a *applyContext, _ struct{}) ([]byte, error) {
-	a.store.releaseIndex.Store(a.entryIndex)
-	a.updateState(func(state *setState) { state.KeptExtents = catalog.KeptExtents{} })
+	a.updateState(func(state *setState) {
+		state.KeptExtents = catalog.KeptExtents{}
+		if a.formatVersion >= clustermap.FormatVersion4 {
+			state.ReleaseIndex = a.entryIndex
+		}
+	})
 	return nil, nil
 }
 

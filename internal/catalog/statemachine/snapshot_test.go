@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/replica"
 )
 
@@ -61,4 +62,16 @@ func TestRequestIsResolvedAfterARestoreWithOtherBatches(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, formerLeader.Restore(readSnapshot(t, snapshot)))
 	requireApplied(ids[0])
+}
+
+func TestSnapshotCarriesTheReleaseOfKeptExtents(t *testing.T) {
+	leader, follower := newOwnerStore(t), newOwnerStore(t)
+	coldStartIndex := follower.GetAppliedIndex()
+	require.NoError(t, leader.applyPayload(catalog.OpRaiseFormat, []byte{byte(clustermap.FormatVersion4)}).err)
+	require.NoError(t, leader.applyPayload(catalog.OpReleaseKeptExtents, nil).err)
+	snapshot, err := leader.OpenSnapshot()
+	require.NoError(t, err)
+	require.NoError(t, follower.Restore(readSnapshot(t, snapshot)))
+	require.True(t, follower.HasReleasedExtentsAfter(coldStartIndex))
+	require.False(t, follower.HasReleasedExtentsAfter(follower.GetAppliedIndex()))
 }

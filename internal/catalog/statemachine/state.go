@@ -12,7 +12,8 @@ type setState struct {
 	Slots     catalog.SlotTable
 	KeptSlots []clustermap.SlotRange `json:",omitempty"` // as in catalog.EpochCommand
 
-	KeptExtents catalog.KeptExtents `json:",omitzero"`
+	KeptExtents  catalog.KeptExtents `json:",omitzero"`
+	ReleaseIndex uint64              `json:",omitempty"` // of the last release of KeptExtents, from format version 4
 
 	PositionSkips clustermap.PositionSkips `json:",omitempty"`
 

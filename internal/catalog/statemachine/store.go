@@ -50,7 +50,6 @@ type Store struct {
 	appliedIndex  atomic.Uint64
 	positionSkips atomic.Pointer[clustermap.PositionSkips] // of state, but published before appliedIndex
 	keyWriteIndex atomic.Uint64                            // of the last key write since the store was opened
-	releaseIndex  atomic.Uint64                            // of the last release of kept extents since then
 	position      atomic.Uint64
 	formatVersion atomic.Uint32
 	counters      counters

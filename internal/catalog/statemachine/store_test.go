@@ -59,7 +59,7 @@ func newOwnerStore(t testing.TB, sources ...clustermap.Source) *testStore {
 func (s *testStore) applyAll(entries ...[]byte) (results []commandResult) {
 	commands := make([]replica.Command, len(entries))
 	for i, data := range entries {
-		commands[i] = replica.Command{Data: data, Local: true}
+		commands[i] = replica.Command{Index: s.GetAppliedIndex() + 1, Data: data, Local: true}
 	}
 	require.NoError(s.t, s.Apply(commands, s.GetAppliedIndex()+1))
 	for _, command := range commands {
