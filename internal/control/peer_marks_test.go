@@ -3,6 +3,7 @@ package control_test
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -144,5 +145,43 @@ func TestIntactPoolDependsOnAnotherPoolOnlyAfterAColdStart(t *testing.T) {
 			time.Sleep(10 * time.Second)
 			require.True(t, s.GetServices().CatalogServer.GetSet(1).Group().IsLogConfirmed())
 		}
+	})
+}
+
+func TestOwnerExpiresNothingOnTheRecordsOfARestoredSource(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3, 5}, func(t *testing.T, c *nodetest.Cluster) {
+		c.PutObjects(300, 5000)
+		var markerPaths []string
+		for path := range c.Objects {
+			response := c.GetGateway().SendS3Request(http.MethodDelete, path, nil)
+			markerPaths = append(markerPaths, path+"?versionId="+response.Header().Get("X-Amz-Version-Id"))
+		}
+		c.SetThrottle(10_000)
+		c.RequireApplied(startDecommission)
+		time.Sleep(20 * time.Second)
+		source := c.Servers[:3]
+		swapDrives := clonePoolDrives(source)
+		time.Sleep(time.Minute)
+		for _, path := range markerPaths { // Only the copy then shows the versions as noncurrent.
+			require.Equal(t, http.StatusNoContent, c.GetGateway().SendS3Request(http.MethodDelete, path, nil).Code)
+		}
+		c.RequireApplied(pauseMigration)
+		time.Sleep(time.Minute)
+		setLifecycleRules(c, clustermap.LifecycleRule{Enabled: true, NoncurrentExpiration: &clustermap.LifecycleAction{Date: time.Now()}})
+		for range 2 { // Each new leader scans.
+			c.CrashServers(c.Servers...)
+			swapDrives()
+			c.StartServers(c.Servers...)
+			time.Sleep(2 * time.Minute)
+		}
+		c.RequireObjectsReadable()
+
+		path, _, _ := strings.Cut(markerPaths[0], "?")
+		versionPath := path + "?versionId=" + c.GetGateway().SendS3Request(http.MethodHead, path, nil).Header().Get("X-Amz-Version-Id")
+		c.GetGateway().SendS3Request(http.MethodDelete, path, nil)
+		c.CrashServers(c.Servers...)
+		c.StartServers(c.Servers...)
+		time.Sleep(2 * time.Minute)
+		require.Equal(t, http.StatusNotFound, c.GetGateway().SendS3Request(http.MethodHead, versionPath, nil).Code, "the rule must be in effect")
 	})
 }
