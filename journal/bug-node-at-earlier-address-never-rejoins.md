@@ -1,4 +1,4 @@
-# Open: a node at an earlier address never rejoins
+# A node at an earlier address never rejoined
 
 **Found by** a model reviewing address changes, on real processes.
 
@@ -10,4 +10,9 @@ Back at its first address, with a correct `--join`, the node stayed down and ans
 **Tried, and undone.** After a failed fetch, `findLeader` also probed the addresses of `--join`. A model testing that made a member take the leader of three evicted nodes for the control leader, and lose acknowledged commands.
 Accepting such a leader only if its map is newer passed one run of each case, and was not reviewed.
 
-**Test.** `TestKnownIssueNodeAtAnEarlierAddressNeverRejoins`, an expected failure.
+**Fix.** A process that no leader has reached asks one address of `--join` for a newer map after each failed fetch, and then finds the leader among that map's voters.
+A newer map is not enough: an evicted node has one after an override of its own. So the map must also have every eviction that the process knows.
+
+**Cost.** Until a leader answers, a failed fetch delays the next by up to 1 s.
+
+**Tests.** `TestNodeAtAnEarlierAddressRejoins`, `TestMemberIgnoresEvictedNodeAtItsJoinAddress`.

@@ -28,3 +28,12 @@ func (a *Agent) DivertFullSetsInTerm(ctx context.Context) error {
 	_, err := (&slotDiverter{leaderTerm: &term, monitor: c.monitor, maps: c.maps}).handleDivertFullSets(ctx, 1)
 	return err
 }
+
+// ClaimAddressWithoutIncarnation sends the fetch of a process at address that holds the previous map, as before format version 4.
+func (a *Agent) ClaimAddressWithoutIncarnation(ctx context.Context, address string) error {
+	request := syncRequest{Node: a.GetNodeID(), Held: a.view.Load().stamp, Location: a.refresher.getLocation()}
+	request.Held.MapEpoch--
+	request.Location.Address = address
+	_, err := queryLeader[*publication](ctx, a, methodSync, request)
+	return err
+}

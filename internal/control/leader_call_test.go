@@ -1,7 +1,6 @@
 package control_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
-	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
@@ -56,12 +54,41 @@ func returnToEarlierAddress(c *nodetest.Cluster) bool {
 	return hasAddress(returning)
 }
 
-func TestKnownIssueNodeAtAnEarlierAddressNeverRejoins(t *testing.T) {
+func TestNodeAtAnEarlierAddressRejoins(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{5}, func(t *testing.T, c *nodetest.Cluster) {
-		var violation error
-		if !returnToEarlierAddress(c) {
-			violation = errors.New("the node has not rejoined, although --join has running nodes")
+		require.True(t, returnToEarlierAddress(c))
+		c.WaitUntilHealthy()
+	})
+}
+
+func TestMemberIgnoresEvictedNodeAtItsJoinAddress(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.WaitUntilHealthy()
+		members, evicted := c.Servers[:2], c.Servers[2]
+		c.CrashServers(evicted)
+		time.Sleep(10 * time.Second)
+		c.RequireApplied(control.Request{Kind: control.KindNodeEvict, Nodes: []string{evicted.Name}})
+		c.CrashServers(members...)
+		c.StartServers(evicted)
+		time.Sleep(15 * time.Second)
+		// An override of its own gives the evicted node the newer view.
+		require.NoError(t, evicted.GetAgent().ForceRecovery(t.Context(), 0, nodetest.AccessKey, "node-1", "node-2"))
+		c.JoinServers = []*nodetest.Server{evicted}
+		c.StartServers(members[0])
+		expected := members[0].GetAgent().GetMap().Epoch
+		time.Sleep(time.Minute)
+		require.Greater(t, evicted.GetAgent().GetMap().Epoch, expected)
+		require.Equal(t, expected, members[0].GetAgent().GetMap().Epoch)
+	})
+}
+
+func TestLeaderIgnoresAnAddressThatWasCheckedAgainstAnOutdatedMap(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.WaitUntilHealthy()
+		for range 100 {
+			require.NoError(t, c.Servers[2].GetAgent().ClaimAddressWithoutIncarnation(t.Context(), "clone:9001"))
+			time.Sleep(100 * time.Millisecond)
+			require.Equal(t, c.Servers[2].Address, c.GetStatus().Nodes[2].Address)
 		}
-		knownissue.ExpectFailure(t, "bug-node-at-earlier-address-never-rejoins.md", violation)
 	})
 }

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/control/internal/policy"
+	"github.com/poolstore/poolstore/internal/rpc"
 )
 
 // syncRequest asks the leader for whatever is newer than Held. It also carries the
@@ -129,6 +132,9 @@ func (r *refresher) runRefreshLoop() {
 				r.agent.cancel()
 				return
 			}
+			if scheduled.err != nil && !r.wasContacted.Load() {
+				r.fetchViewFromJoinAddress()
+			}
 			waitForSignal(r.ctx, nil, refreshSpacing)
 		}
 	}
@@ -169,4 +175,29 @@ func (r *refresher) fetchView() error {
 		return fmt.Errorf("%w: the control leader reaches another process as node %s; run only one of them", ErrDuplicateNode, r.config.Name)
 	}
 	return nil
+}
+
+// fetchViewFromJoinAddress adopts a newer map from one address of --join, because every voter of the present one may have moved.
+// That node is never taken for the leader. It may be evicted, so its map must have every eviction that this node knows.
+func (r *refresher) fetchViewFromJoinAddress() {
+	if len(r.config.Join) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, probeTimeout)
+	defer cancel()
+	id, held := r.agent.GetNodeID(), r.agent.view.Load()
+	p, err := callNode[*publication](ctx, r.config.Transport, r.config.Join[rand.IntN(len(r.config.Join))], methodGetView,
+		syncRequest{Node: id, Held: held.stamp})
+	if err != nil || p == nil || p.Stamp.MapEpoch <= held.stamp.MapEpoch {
+		return
+	}
+	offered, err := held.decideAdoption(id, r.config.Name, p)
+	if err != nil || slices.ContainsFunc(offered.active.value.Nodes, func(node clustermap.Node) bool {
+		return !node.Evicted && rpc.IsFenced(held.active.value, node.ID)
+	}) {
+		return
+	}
+	if err := r.agent.adoptPublication(p); err != nil {
+		r.config.Logger.Warn("cannot adopt the cluster map of a --join address", "error", err)
+	}
 }

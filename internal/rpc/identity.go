@@ -94,7 +94,7 @@ func (i *identity) checkPeer(peer hello, current *clustermap.Map) error {
 		return fmt.Errorf("%w: %s and %s", ErrForeignCluster, peer.clusterID, i.clusterID)
 	case peer.to != 0 && peer.to != i.node:
 		return fmt.Errorf("%w: expected node %d, found node %d", ErrWrongNode, peer.to, i.node)
-	case peer.from != 0 && current != nil && isFenced(current, peer.from):
+	case peer.from != 0 && current != nil && IsFenced(current, peer.from):
 		return fmt.Errorf("%w: node %d", ErrEvicted, peer.from)
 	}
 	return nil
@@ -116,9 +116,9 @@ func checkFormats(peer hello, current *clustermap.Map) error {
 	return nil
 }
 
-// isFenced reports whether a node was evicted or removed. IDs only increase, so an
+// IsFenced reports whether a node was evicted or removed. IDs only increase, so an
 // ID above the last assigned one belongs to a node of a newer map.
-func isFenced(current *clustermap.Map, id clustermap.NodeID) bool {
+func IsFenced(current *clustermap.Map, id clustermap.NodeID) bool {
 	if node := current.GetNode(id); node != nil {
 		return node.Evicted
 	}
@@ -130,7 +130,7 @@ func (i *identity) resolveAddress(id clustermap.NodeID) (string, error) {
 	if current == nil {
 		return "", fmt.Errorf("%w: this node has not joined a cluster", ErrNotSent)
 	}
-	if isFenced(current, id) {
+	if IsFenced(current, id) {
 		return "", fmt.Errorf("%w: %w: node %d", ErrNotSent, ErrPeerEvicted, id)
 	}
 	node := current.GetNode(id)
