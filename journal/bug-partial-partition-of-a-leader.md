@@ -10,13 +10,7 @@
 and after 15 s `status` reports `link_down`. Relays already sent each request at most once, and now accept all three catalog methods. Those of format version 3 accept only key operations.
 Handing leadership over was rejected: two gateways with different failed links would pass it back and forth.
 
-A model testing the fix found three gaps:
-
-| Gap | Fix | Test |
-|---|---|---|
-| Read leases were not relayed, so a GET of an overwritten version could be cut short | They take the same path | `TestReadLeaseReachesTheLeaderThroughARelay` |
-| A paused relay forwarded an abandoned PUT 70 s later, over the client's next write | The gateway resolves that request in the background, after which the leader refuses it | `TestAbandonedPutDoesNotCommitWhenItsRelayForwardsItLate` |
-| Between two pools, each check forgot the working relay and often found none | It stays a candidate, beside random members | `TestGatewayKeepsItsRelayIfFewNodesReachTheLeader` |
+A model testing the fix found three gaps: [read leases](bug-read-leases-not-relayed.md), [an abandoned PUT](bug-relay-forwards-an-abandoned-put.md) and [a forgotten relay](bug-working-relay-is-forgotten.md).
 
 With two whole pools cut from each other, it then saw no 503, but still [stalls of up to 10 s](bug-slow-relay-declines-a-failed-link.md).
 

@@ -22,7 +22,7 @@ A model that wrote none of the changes read the differences between c2996e1 and 
 | `scenario.go` | as strict, with a changed workload | No checker or timeout changed. A run that outlasts half of its phase's target time is throttled further. |
 | `test/upgrade/released_test.go` | stricter | It upgrades from two releases; format 2 keeps every assertion. |
 
-## Still to restore
+## Less strict at 41755b9
 
 - The seed count of the power loss scenario, and the seed range of "retained tails".
 - `TestOverriddenTargetLosesNoVersionThatItsSourceStillHas` only lists after the second override, and reads no body.
@@ -37,3 +37,15 @@ A model that wrote none of the changes read the differences between c2996e1 and 
 - A download by positions works [unless a number is ambiguous](bug-imported-parts-with-gaps.md).
 - In `run-local.sh`, only a fault of the request's own node excuses a failure. Eight runs pass that rule. The other scripts keep the old one:
   while `run-operator.sh` had a whole pool down, no reply named a set.
+- "retained tails" tries 34 of the seeds up to 100 again.
+
+## From 41755b9 to 8a6609e
+
+Another model that wrote none of the changes checked these. It read the first three, and ran the others against broken builds.
+
+| Change | Verdict | Reason |
+|---|---|---|
+| `mutation_test.go` | as strict as c2996e1 | Its seeds are a subset of the former ones, and no symptom changed. |
+| `released_test.go`, 2fc6bbc | stricter | They only add checks. |
+| `TestInterruptedRestoreLeavesNoVotersInTheNextGeneration` | as strict | Without the fix, 10 of 10 runs fail. |
+| `TestNewOwnerWaitsForLeasesBeforeItDeletesRemoteObjects` | less strict, and restored | It passed with half of the wait. With the reviewer's correction, 20 of 20 such runs fail. |
