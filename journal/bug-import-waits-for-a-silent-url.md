@@ -6,8 +6,8 @@
 
 **Cause.** Requests went to each URL in turn, whatever its state. Each one to the paused node held a connection for a minute.
 
-**Fix.** With several URLs, requests go only to those that have answered in the last 3 s. The others are probed. A model testing the fix found that a proxy's quick 502 then took all of a command's attempts, so a 5xx is no answer. Cancelling slow requests was rejected: a tiered version or a listing can take long on a working node.
+**Fix.** With several URLs, requests go only to those that have answered in the last 3 s. The others are probed. [A 5xx is no answer](bug-import-prefers-a-proxy-without-a-backend.md). Cancelling slow requests was rejected: a tiered version or a listing can take long on a working node.
 
 **Cost.** Up to one HeadBucket a second from each node to each idle URL. Requests that a node has when it falls silent still wait for their minute.
 
-**Test.** `TestRequestsAvoidAURLUntilItAnswers`, `TestCommandPrefersASlowURLToAProxyWithoutABackend`.
+**Test.** `TestRequestsAvoidAURLUntilItAnswers`.

@@ -1,6 +1,7 @@
 package extent
 
 import (
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/admission"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/extent/format"
 )
@@ -103,5 +105,25 @@ func TestLargeUploadSurvivesARollingRestart(t *testing.T) {
 		})
 		require.NoError(t, err)
 		c.requireBodiesWithout(0, 1)
+	})
+}
+
+func TestLargeUploadSurvivesMoreThanMaxFailoversBetweenTwoSyncs(t *testing.T) {
+	skipIfShort(t)
+	runStagedCluster(t, 2, 1, func(t *testing.T, c *testCluster) {
+		data := c.generateData(MinOwnedBytes + 1)
+		writer := c.writer.NewWriter(t.Context(), testSet, clustermap.SlotRange{}, int64(len(data)))
+		defer writer.Close()
+		for part := range slices.Chunk(data, len(data)/(2*maxFailovers)) {
+			_, err := writer.Write(part)
+			require.NoError(t, err)
+			time.Sleep(time.Second)
+			c.restartMember(0, c.drives[0])
+			awaitReconnection()
+		}
+		location, err := writer.Finish()
+		require.NoError(t, err)
+		c.commitBody(data, location)
+		c.requireBodiesWithout(1)
 	})
 }

@@ -49,8 +49,11 @@ type Writer struct {
 	spooled       *SpoolFile
 	spoolCapacity int64
 	failovers     int
-	isFinished    bool
-	err           error
+	// acceptedBytes counts what Write has taken from its caller, and failoverOffset is its value at the last failover.
+	acceptedBytes, failoverOffset int64
+	failoverDepth                 int // positive while Write takes the bytes of a failed extent
+	isFinished                    bool
+	err                           error
 }
 
 // writerSegment is the part of a Writer's stream that is in one extent.
@@ -104,21 +107,23 @@ func (w *Writer) Write(data []byte) (written int, err error) {
 		return 0, ErrClosed
 	}
 	for w.err == nil && written < len(data) {
+		var count int
 		switch {
 		case w.spooled != nil && w.spooled.length == w.spoolCapacity:
 			w.err = w.submitSpooled(0)
 		case w.spooled != nil:
-			var count int
 			count, w.err = w.spooled.Write(
 				data[written:][:min(int64(len(data)-written), w.spoolCapacity-w.spooled.length)],
 			)
-			written += count
 		case w.filling == nil:
 			w.err = w.startChunk()
 		case w.filling.length == w.filling.capacity:
 			w.err = w.submitChunk(0)
 		default:
-			written += w.filling.appendData(data[written:])
+			count = w.filling.appendData(data[written:])
+		}
+		if written += count; w.failoverDepth == 0 {
+			w.acceptedBytes += int64(count)
 		}
 	}
 	return written, w.err
@@ -424,7 +429,12 @@ func (w *Writer) closeEmptySegment(segment *writerSegment) {
 // failOver ends the current segment at its synced length, the last point at which
 // it had full parity, and writes everything after that point to a new extent.
 func (w *Writer) failOver(failed *writerChunk, cause error) error {
+	if w.acceptedBytes > w.failoverOffset {
+		w.failovers, w.failoverOffset = 0, w.acceptedBytes
+	}
 	w.failovers++
+	w.failoverDepth++
+	defer func() { w.failoverDepth-- }()
 	hasQueuedBytes := w.usesLargeIO() && failed.start > w.current.synced
 	if w.failovers > maxFailovers || hasQueuedBytes || !w.current.extent.set.canFailOver(cause) {
 		return cause
