@@ -133,6 +133,7 @@ type testCluster struct {
 	observeApply         atomic.Pointer[func([]Command)]
 	onWitnessQuery       atomic.Pointer[func(nodeID)]
 	wrapNextSnapshot     atomic.Pointer[func(io.Reader) io.Reader]
+	mayRecoverFromHalf   atomic.Bool
 	mayDiverge           atomic.Bool
 	restoreCount         atomic.Int64
 	snapshotPaddingBytes int
@@ -188,7 +189,7 @@ func (c *testCluster) start(nodes ...nodeID) {
 			ID: 7, Node: node, FS: c.disks[node], Directory: "log", StateMachine: machine,
 			MayBootstrap: int(node) <= c.initialVoterCount, LogBytes: cmp.Or(c.logBytes, 256<<10),
 			GetVoters:   func() []nodeID { return *c.voters.Load() },
-			HasConflict: bytes.Equal,
+			HasConflict: bytes.Equal, MayRecoverFromHalf: c.mayRecoverFromHalf.Load,
 			GetWitnessedCommit: func(context.Context) (clustermap.CommitMark, error) {
 				if hook := c.onWitnessQuery.Load(); hook != nil {
 					(*hook)(node)
