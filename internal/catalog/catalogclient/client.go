@@ -326,7 +326,7 @@ func (c *router) attemptKeyCall(
 	switch {
 	case err == nil && len(reply) >= trailerBytes:
 		end := len(reply) - trailerBytes
-		route.position.Store(binary.BigEndian.Uint64(reply[len(reply)-positionBytes:]))
+		route.storePosition(binary.BigEndian.Uint64(reply[len(reply)-positionBytes:]))
 		if trailerBytes > positionBytes {
 			c.recordSettingsRevision(binary.BigEndian.Uint64(reply[end:]))
 		}

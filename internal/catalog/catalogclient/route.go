@@ -38,6 +38,8 @@ const (
 	hedgeDelay = 30 * time.Millisecond
 	// probeTimeout exceeds an election timeout, after which a new probe knows more.
 	probeTimeout = time.Second
+	// maxPositionAge is about a quarter of the time for which a set at its highest rate can resolve a request.
+	maxPositionAge = 2 * time.Second
 )
 
 var (
@@ -52,9 +54,12 @@ type route struct {
 	set      clustermap.SetID
 	leader   atomic.Pointer[leaderHint]
 	position atomic.Uint64 // a position that the set has reached
+	// positionTime is when position was stored, as a time.Duration since creationTime.
+	positionTime atomic.Int64
+	creationTime time.Time
 	// peerRestartCount is Transport.CountPeerRestarts at the last successful probe.
 	peerRestartCount atomic.Uint64
-	isPositionStale  atomic.Bool // position may precede a cold start of the set
+	isPositionStale  atomic.Bool // the set may be too far past position to resolve a write
 
 	pendingCalls        atomic.Int64
 	unansweredIntervals atomic.Int64 // since the last reply or successful probe
@@ -100,7 +105,7 @@ func (c *router) getRoute(set clustermap.SetID) *route {
 	if voters := catalog.GetVoters(c.view.GetMap(), set); len(voters) > 0 {
 		hint.node = voters[0]
 	}
-	created := &route{client: c, set: set}
+	created := &route{client: c, set: set, creationTime: time.Now()}
 	created.leader.Store(hint)
 	existing, _ := c.routes.LoadOrStore(set, created)
 	return existing.(*route)
@@ -285,19 +290,22 @@ func (r *route) readProbeReply(reply []byte) (isLeader bool, hint clustermap.Nod
 	return isLeader, hint, position
 }
 
-// refreshPosition asks the leader for the position if that is unknown, or the leader may have restarted since it was read.
-// From format version 4 a cold start skips positions, and a write with an earlier one could not be resolved after a lost
-// reply. So no write may be sent after an error.
+func (r *route) storePosition(position uint64) {
+	r.position.Store(position)
+	r.positionTime.Store(int64(time.Since(r.creationTime)))
+}
+
+// refreshPosition asks the leader for the position if that is unknown or old, because a write with it could not be resolved
+// after a lost reply. From format version 4 it also does if the leader may have restarted, because a cold start skips
+// positions. No write may be sent after an error.
 func (r *route) refreshPosition(ctx context.Context) error {
 	hint, transport := r.leader.Load(), r.client.transport
-	if !r.client.hasFormatVersion4() {
-		if r.position.Load() == 0 {
-			r.waitForProbe(ctx)
-		}
+	isRelayed, skipsPositions := r.client.getLinkRelay(hint.node) != 0, r.client.hasFormatVersion4()
+	if isRelayed && !skipsPositions { // a relay of the release with format version 3 passes the write, but not this call
 		return nil
 	}
-	if r.position.Load() == 0 || r.peerRestartCount.Load() != transport.CountPeerRestarts() ||
-		transport.NeedsDial(hint.node) && r.client.getLinkRelay(hint.node) == 0 {
+	if r.position.Load() == 0 || time.Since(r.creationTime)-time.Duration(r.positionTime.Load()) > maxPositionAge ||
+		skipsPositions && (r.peerRestartCount.Load() != transport.CountPeerRestarts() || !isRelayed && transport.NeedsDial(hint.node)) {
 		r.isPositionStale.Store(true)
 	} else if !r.isPositionStale.Load() {
 		return nil
@@ -323,7 +331,7 @@ func (r *route) refreshPosition(ctx context.Context) error {
 }
 
 func (r *route) setLeader(previous *leaderHint, node clustermap.NodeID, position uint64) {
-	r.position.Store(position)
+	r.storePosition(position)
 	r.peerRestartCount.Store(r.client.transport.CountPeerRestarts())
 	r.isPositionStale.Store(false)
 	r.isUnresponsive.Store(false)
