@@ -29,7 +29,7 @@ type follower struct {
 	contactTime   time.Time
 	contactTick   int // the leader's tickCount at the last response that counts for checkQuorum
 	dialledTick   int // the same at the last dialled response
-	// snapshotIndex is the index of the last snapshot that was opened for the follower.
+	// snapshotIndex is the index of the last snapshot that was opened for the follower, until it has caught up.
 	snapshotIndex uint64
 }
 
@@ -72,7 +72,14 @@ func (t *followerTracker) recordResponse(m *raftpb.Message, now time.Time) {
 		f.space, f.hasSpace = reserve.DecodeSpace(m.GetRejectHint()), true
 	} else if !m.GetReject() {
 		f.matchIndex = max(f.matchIndex, m.GetIndex())
+		if f.matchIndex >= f.snapshotIndex && t.hasCaughtUp(f) {
+			f.snapshotIndex = 0
+		}
 	}
+}
+
+func (t *followerTracker) hasCaughtUp(f *follower) bool {
+	return f.matchIndex+maxApplyLag/4 >= t.state.commit
 }
 
 func (t *followerTracker) dropFormerMembers() {
@@ -105,7 +112,7 @@ func (t *followerTracker) listResponsiveMembers(minimumIndex uint64, now time.Ti
 func (t *followerTracker) getTransferCandidate(id uint64, now time.Time) *follower {
 	f := t.byID[id]
 	if f == nil || !t.state.membership.isVoter(id) || !f.isFitToLead || now.Sub(f.contactTime) > responsiveAge ||
-		f.matchIndex+maxApplyLag/4 < t.state.commit {
+		!t.hasCaughtUp(f) {
 		return nil
 	}
 	return f

@@ -61,7 +61,7 @@ func (l *raftLoop) advanceTruncation() time.Time {
 	for len(storage.segments) > limit && storage.getLast().Index > 0 {
 		count, end := len(storage.segments), storage.getSegmentEnd(storage.segments[0])
 		isNeededByFollower := count <= laggingSegmentCount && end > l.followers.getReplicatedIndex(l.storage, l.now.Add(-laggingFollowerTimeout)) ||
-			count <= restoringSegmentCount && l.followers.isNeededAfterSnapshot(end, l.now)
+			count <= l.group.getRestoringSegmentLimit() && l.followers.isNeededAfterSnapshot(end, l.now)
 		if end > storage.appliedIndex || isNeededByFollower && level < reserve.LevelCritical {
 			break
 		}
@@ -76,6 +76,15 @@ func (l *raftLoop) advanceTruncation() time.Time {
 		l.saveState() // the segments that remain from an earlier process may hold no intact frame
 	}
 	return t.nextCheckTime
+}
+
+// getRestoringSegmentLimit leaves two thirds of a low filesystem's room to its other users, such as the staging of uploads.
+func (g *Group) getRestoringSegmentLimit() int {
+	space := g.getLocalSpace()
+	if space.Level == reserve.LevelNormal {
+		return restoringSegmentCount
+	}
+	return int(min(max(space.AvailableBytes/2/g.getSegmentBytes(), laggingSegmentCount), restoringSegmentCount))
 }
 
 func (l *raftLoop) startFlush() {
