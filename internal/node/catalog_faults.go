@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 
+	"github.com/poolstore/poolstore/internal/catalog/statemachine"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/fault"
@@ -47,6 +48,14 @@ func (d *localDrive) reportStoppedReplica(set clustermap.SetID, cause error) {
 	remedy := "none if it recovers by itself; otherwise see the node's log"
 	if reserve.IsNoSpace(cause) {
 		remedy = fmt.Sprintf("free space on the filesystem of %s, or enlarge it", d.describeCatalogLocation())
+		if opened := d.opened.Load(); opened != nil && statemachine.IsRestoreFailure(cause) {
+			directory := driveCatalogDirectory
+			if d.node.config.CatalogFS != nil {
+				directory = getCatalogDirectory(opened.GetUUID())
+			}
+			remedy += fmt.Sprintf(": a snapshot needs room for a second copy of the catalog. Otherwise, only while every other node of the set "+
+				"is healthy, stop this node, move the directory %s to another filesystem, and start it", directory)
+		}
 	}
 	d.setCatalogReport(fault.KindCatalogStopped, set,
 		fmt.Sprintf("the catalog replica of set %d on %s has stopped: %v", set, d.describeCatalogLocation(),

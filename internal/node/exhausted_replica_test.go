@@ -4,12 +4,16 @@ import (
 	"fmt"
 	"net/http"
 	"path"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
@@ -47,5 +51,37 @@ func TestKnownIssueReplicaThatDeletesHaveExhaustedStaysStopped(t *testing.T) {
 		c.StartServers(exhausted)
 		c.WaitUntilHealthy()
 		knownissue.ExpectFailure(t, "bug-compaction-backlog-exhausts-catalog.md", violation)
+	})
+}
+
+// A catalog that exceeds its reserve would take minutes to write, so the SSD refuses the tables of a snapshot instead.
+func TestKnownIssueSnapshotNeedsRoomForASecondCatalog(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		lagging := c.Servers[2]
+		c.CrashServers(lagging)
+		writeUntilLogIsTruncated(c)
+		directory := path.Dir(path.Dir(nodetest.ListCatalogFiles(lagging, "/log/")[0]))
+		var isFormerCatalogRemoved atomic.Bool
+		lagging.SSD.SetFaultHook(func(operation drivetest.Operation, name string) error {
+			isFormerCatalogRemoved.CompareAndSwap(false, strings.Contains(name, ".removed-"))
+			if operation == drivetest.OperationWrite && strings.Contains(name, "/restore/") && !isFormerCatalogRemoved.Load() {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		c.StartServers(lagging)
+		require.Contains(t, c.WaitForProblem(fault.KindCatalogStopped).Remedy, "move the directory "+directory)
+		time.Sleep(5 * time.Minute)
+		var violation error
+		if status := c.GetStatus(); status.Health != control.Healthy {
+			violation = fmt.Errorf("the replica has not caught up: %v", status.ProblemDetails)
+		}
+
+		c.CrashServers(lagging)
+		require.NoError(t, lagging.SSD.RemoveAll(directory))
+		c.StartServers(lagging)
+		c.WaitUntilHealthy()
+		c.RequireObjectsReadable()
+		knownissue.ExpectFailure(t, "bug-snapshot-needs-room-for-two-catalogs.md", violation)
 	})
 }

@@ -102,6 +102,17 @@ func leaveWritesOnAFullVoter(c *nodetest.Cluster, write func()) {
 	time.Sleep(time.Minute)
 }
 
+// writeUntilLogIsTruncated makes the first server drop the entries that a crashed voter lacks.
+func writeUntilLogIsTruncated(c *nodetest.Cluster) {
+	firstSegment := nodetest.ListCatalogFiles(c.Servers[0], "/log/")[0]
+	for len(nodetest.ListCatalogFiles(c.Servers[0], "/log/")) == 1 {
+		c.PutObjects(50, 100)
+	}
+	time.Sleep(11 * time.Minute) // A leader keeps them for 10 minutes.
+	require.Empty(c.T, nodetest.ListCatalogFiles(c.Servers[0], firstSegment))
+	require.NoError(c.T, c.Servers[0].SSD.SyncDirectory(path.Dir(firstSegment))) // or the crash restores the segment
+}
+
 func TestRolledBackVoterCopiesTheWritesOfAFullOne(t *testing.T) {
 	nodetest.RunWithSSDs(t, []int{3}, func(_ *testing.T, c *nodetest.Cluster) {
 		leaveWritesOnAFullVoter(c, func() { c.PutObjects(50, 100) })
@@ -114,15 +125,7 @@ func TestRolledBackVoterCopiesTheWritesOfAFullOne(t *testing.T) {
 
 func TestRolledBackVoterWaitsForAFullOne(t *testing.T) {
 	nodetest.RunWithSSDs(t, []int{3}, func(_ *testing.T, c *nodetest.Cluster) {
-		leaveWritesOnAFullVoter(c, func() {
-			firstSegment := nodetest.ListCatalogFiles(c.Servers[0], "/log/")[0]
-			for len(nodetest.ListCatalogFiles(c.Servers[0], "/log/")) == 1 {
-				c.PutObjects(50, 100)
-			}
-			time.Sleep(11 * time.Minute) // The log then no longer keeps what the other voters lack.
-			require.Empty(c.T, nodetest.ListCatalogFiles(c.Servers[0], firstSegment))
-			require.NoError(c.T, c.Servers[0].SSD.SyncDirectory(path.Dir(firstSegment))) // or the crash restores the segment
-		})
+		leaveWritesOnAFullVoter(c, func() { writeUntilLogIsTruncated(c) })
 		requireWaitingForSpace(c)
 		c.Servers[0].SSD.SetFaultHook(nil)
 		c.WaitUntilHealthy()

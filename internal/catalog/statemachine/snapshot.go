@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -102,7 +104,17 @@ func readChunk(stream io.Reader) ([]byte, error) {
 	return pairs, nil
 }
 
-func (s *Store) getRestoreDirectory() string { return s.options.FS.PathJoin(s.directory, "restore") }
+const restoreDirectoryName = "restore"
+
+func (s *Store) getRestoreDirectory() string {
+	return s.options.FS.PathJoin(s.directory, restoreDirectoryName)
+}
+
+// IsRestoreFailure reports whether err is from a table that Restore was writing beside the database.
+func IsRestoreFailure(err error) bool {
+	failure, hasPath := errors.AsType[*fs.PathError](err)
+	return hasPath && filepath.Base(filepath.Dir(failure.Path)) == restoreDirectoryName
+}
 
 // Restore implements replica.StateMachine. It writes the stream to tables, and then
 // replaces the whole key space with them in one manifest edit.
