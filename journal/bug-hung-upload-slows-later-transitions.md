@@ -15,7 +15,7 @@
 | 10 hung objects, in virtual time | Before | With 1 and 2 | With all three |
 |---|---|---|---|
 | of a few KB | 135 s | 30 s | 25 s |
-| of 1 MiB | not measured | 269 of 600 after 30 minutes | 2 minutes |
+| of 1 MiB | 92 of 600 after 12 minutes | 269 of 600 after 30 minutes | 2 minutes |
 
 **Cost.** Objects that become due during a pass still wait for it, and it can take two timeouts, each of 20 s plus the hung object's duration at 4 KiB/s.
 The adaptation stays, because without it a slow link tiered almost nothing.

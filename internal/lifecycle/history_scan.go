@@ -75,6 +75,9 @@ func (h *historyScan) skipCorruptKey(err error) error {
 }
 
 func (h *historyScan) scanMergedHistory() error {
+	clusterMap := h.config.View.GetMap()
+	assignment := clusterMap.GetAssignment(clusterMap.HashSlot(h.bucket.ID, h.key))
+	isOwnerInRun, hasNewVersion := clusterMap.Run != nil && assignment.Owner == h.set.ID(), false
 	for {
 		var after record.Sequence
 		if h.pending != nil {
@@ -89,9 +92,12 @@ func (h *historyScan) scanMergedHistory() error {
 			return nil
 		}
 		for _, version := range versions {
+			// A source does not see changes since the handoff, and waits for the run. If both upload, one commit is refused.
+			hasNewVersion = hasNewVersion || version.Sequence.Epoch >= assignment.Epoch
+			uploadsForSource := isOwnerInRun && (hasNewVersion || version.Revision.Epoch >= assignment.Epoch)
 			h.addVersion(&versionState{
 				sequence: version.Sequence, modTime: version.ModTime, size: version.Size, isMarker: version.Marker,
-				Mutable: version.Mutable, isBodyElsewhere: version.BodySet != 0 && version.BodySet != h.set.ID(),
+				Mutable: version.Mutable, isBodyElsewhere: version.BodySet != 0 && version.BodySet != h.set.ID() && !uploadsForSource,
 			})
 		}
 	}
