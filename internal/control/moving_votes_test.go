@@ -11,6 +11,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
 
@@ -45,7 +46,7 @@ func TestNodeCheckRefusesAControlVoterWhoseSuccessorsDoNotVoteYet(t *testing.T) 
 	})
 }
 
-func TestControlGroupThatARetirementLeftShortSurvivesTwoLostDrives(t *testing.T) {
+func TestKnownIssueRetirementLeavesTooFewControlVoters(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{5, 5}, func(t *testing.T, c *nodetest.Cluster) {
 		target := c.Servers[5:]
 		blockControlReplicas(target[4])
@@ -58,9 +59,7 @@ func TestControlGroupThatARetirementLeftShortSurvivesTwoLostDrives(t *testing.T)
 		}
 		c.StartServers(target...)
 		time.Sleep(time.Minute)
-		require.NoError(t, target[2].GetAgent().Sync(t.Context()))
-		c.WaitUntilHealthy()
-		c.RequireObjectsReadable()
+		knownissue.ExpectFailure(t, "bug-retirement-leaves-few-control-voters.md", target[2].GetAgent().Sync(t.Context()))
 	})
 }
 

@@ -186,10 +186,9 @@ func (h *voterHost) startVoter(local LocalDrive) error {
 		ID: replica.ControlGroup, Node: h.agent.GetNodeID(), FS: local.FS, Directory: voterLogDirectory,
 		StateMachine: machine, LogBytes: voterLogBytes,
 		// Only the view that `cluster init` installed has version 0.
-		MayBootstrap:       h.agent.view.Load().stamp.Version == 0,
-		GetVoters:          func() []clustermap.NodeID { return h.listDesiredVoters(machine) },
-		ListFencedNodes:    func() []clustermap.NodeID { return h.listEvictedNodes(machine) },
-		MayRecoverFromHalf: func() bool { return h.getNewestMap(machine).GetFormatVersion() >= clustermap.FormatVersion4 },
+		MayBootstrap:    h.agent.view.Load().stamp.Version == 0,
+		GetVoters:       func() []clustermap.NodeID { return h.listDesiredVoters(machine) },
+		ListFencedNodes: func() []clustermap.NodeID { return h.listEvictedNodes(machine) },
 		Lead: func(ctx context.Context) {
 			<-started
 			h.leadControlGroup(ctx, opened)

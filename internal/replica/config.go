@@ -78,8 +78,6 @@ type GroupConfig struct {
 	// FetchPeerMarks, if set beside GetWitnessedCommit, returns the marks of further witnesses, and whether all have answered.
 	// No cold start waits for an answer, but WaitUntilLogConfirmed does.
 	FetchPeerMarks func(ctx context.Context) (marks []clustermap.CommitMark, isComplete bool)
-	// MayRecoverFromHalf, if set, reports whether every replica supports half_recovery.go.
-	MayRecoverFromHalf func() bool
 	// ContradictsMark, if set, reports whether the state machine, which has applied the
 	// index of a witnessed mark in that mark's generation, has applied other entries than the witness saw.
 	ContradictsMark func(clustermap.CommitMark) bool

@@ -133,7 +133,6 @@ type testCluster struct {
 	observeApply         atomic.Pointer[func([]Command)]
 	onWitnessQuery       atomic.Pointer[func(nodeID)]
 	wrapNextSnapshot     atomic.Pointer[func(io.Reader) io.Reader]
-	mayRecoverFromHalf   atomic.Bool
 	mayDiverge           atomic.Bool
 	restoreCount         atomic.Int64
 	snapshotPaddingBytes int
@@ -189,7 +188,7 @@ func (c *testCluster) start(nodes ...nodeID) {
 			ID: 7, Node: node, FS: c.disks[node], Directory: "log", StateMachine: machine,
 			MayBootstrap: int(node) <= c.initialVoterCount, LogBytes: cmp.Or(c.logBytes, 256<<10),
 			GetVoters:   func() []nodeID { return *c.voters.Load() },
-			HasConflict: bytes.Equal, MayRecoverFromHalf: c.mayRecoverFromHalf.Load,
+			HasConflict: bytes.Equal,
 			GetWitnessedCommit: func(context.Context) (clustermap.CommitMark, error) {
 				if hook := c.onWitnessQuery.Load(); hook != nil {
 					(*hook)(node)

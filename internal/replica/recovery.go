@@ -30,7 +30,6 @@ type recovery struct {
 	// overriddenGeneration is the generation in which the replica has accepted an override, or zero.
 	overriddenGeneration uint64
 	isIdentitySaved      bool
-	withdrawnID          uint64 // the ID that tryHalfRecovery has given up, or zero
 }
 
 // isRecovered reports whether the log holds all that the replica may ever have acknowledged.
@@ -157,8 +156,6 @@ type report struct {
 	IsDriveRestored bool `json:",omitempty"`
 	// IsLogUnconfirmed means that WaitUntilLogConfirmed would wait.
 	IsLogUnconfirmed bool `json:",omitempty"`
-	// WithdrawnID is the ID that tryHalfRecovery has given up. Last covers all that it has acknowledged.
-	WithdrawnID uint64 `json:",omitempty"`
 	// Superseded has the processes of voters that the replica refuses.
 	Superseded []rpc.Process `json:",omitempty"`
 
@@ -178,8 +175,8 @@ func (l *raftLoop) getReport() report {
 		IsOverridden: l.now.Before(l.recovery.overrideDeadline), fenced: l.recovery.fenced,
 		IsRestoring: l.state.restoring.Index != 0, StoredCommit: stored, MayRecoverAsLearner: true,
 		IsDriveRestored:  l.group.config.IsDriveRestored != nil && l.group.config.IsDriveRestored(),
-		IsLogUnconfirmed: !l.group.IsLogConfirmed(), WithdrawnID: l.recovery.withdrawnID,
-		Superseded: l.listSupersededVoters(),
+		IsLogUnconfirmed: !l.group.IsLogConfirmed(),
+		Superseded:       l.listSupersededVoters(),
 	}
 }
 

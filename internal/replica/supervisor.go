@@ -220,7 +220,6 @@ func (s *supervisor) recover(self report) {
 		s.setWaitReason(self, "waiting for a replica that has the group's state")
 	case self.IsOverridden:
 		s.recoverByOverride(p)
-	case s.tryHalfRecovery(p):
 	case self.IsRecovered:
 		s.setWaitReason(self, p.summarizeColdStart().getLostQuorumReason())
 	case len(p.getRecoveredVoters()) >= members.getQuorum() && time.Since(s.startTime) < coldStartGracePeriod:
