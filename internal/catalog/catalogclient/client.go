@@ -258,18 +258,27 @@ func (c *router) callKey(ctx context.Context, call *keyCall) ([]byte, error) {
 		return nil, fmt.Errorf("%w: Body.Data has %d bytes, more than %d", catalog.ErrInvalidRequest,
 			len(call.body.Data), catalog.MaxSmallBodyBytes)
 	}
+	_, owner := c.GetOwner(call.target.Bucket, call.target.Key)
+	route := c.getRoute(owner)
+	if len(call.body.Location) == 0 { // Refusing the commit of a stored body would discard finished work.
+		if err := route.admitCall(ctx); err != nil {
+			return nil, err
+		}
+	}
+	startTime := time.Now()
+	route.limit.admittedCalls.Add(1)
+	reply, err := c.retryKeyCall(ctx, call)
+	route.limit.finishCall(ctx, startTime, err)
+	return reply, err
+}
+
+func (c *router) retryKeyCall(ctx context.Context, call *keyCall) ([]byte, error) {
 	for b := (retryState{}); ; {
 		slot, owner := c.GetOwner(call.target.Bucket, call.target.Key)
 		if len(call.body.Location) > 0 && call.body.Set != owner {
 			return nil, catalog.ErrBodyInWrongSet
 		}
 		route := c.getRoute(owner)
-		// Refusing a retry or the commit of a stored body would discard finished work.
-		if b.deadline.IsZero() && len(call.body.Location) == 0 {
-			if err := route.admitCall(ctx); err != nil {
-				return nil, err
-			}
-		}
 		reply, err := c.attemptKeyCall(ctx, call, slot, route)
 		switch {
 		case err == nil:

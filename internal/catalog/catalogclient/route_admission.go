@@ -28,6 +28,11 @@ type callLimit struct {
 	maxPendingCalls atomic.Int64 // zero unless the route is overloaded
 	hasRefused      atomic.Bool  // in the current period
 
+	// hasTimedOut is set while the last key call that has ended has waited in vain for all of its retries.
+	hasTimedOut atomic.Bool
+	// admittedCalls counts key calls, also between their attempts.
+	admittedCalls atomic.Int64
+
 	overloadedPeriods int
 	meanReplyCount    float64
 }
@@ -55,8 +60,21 @@ func (r *route) isOverloaded() bool {
 	return limit > 0 && r.pendingCalls.Load() >= limit
 }
 
-// admitCall returns ErrOverloaded if the route is at its limit now and after refusalDelay.
+// isUnavailable keeps the calls to a set without a quorum from holding the request slots that all sets share.
+func (r *route) isUnavailable() bool {
+	return r.limit.hasTimedOut.Load() && r.limit.admittedCalls.Load() >= minCallLimit
+}
+
+// admitCall returns an error if the route is at a limit now and after refusalDelay.
 func (r *route) admitCall(ctx context.Context) error {
+	if r.isUnavailable() {
+		if err := wait.Sleep(ctx, refusalDelay); err != nil {
+			return err
+		}
+		if r.isUnavailable() {
+			return fmt.Errorf("%w: set %d has not answered earlier requests", catalog.ErrUnavailable, r.set)
+		}
+	}
 	if !r.isOverloaded() {
 		return nil
 	}
@@ -68,4 +86,13 @@ func (r *route) admitCall(ctx context.Context) error {
 	r.client.refusedCalls.Inc()
 	return fmt.Errorf("%w: set %d has a queue of more than %v", catalog.ErrOverloaded, r.set,
 		maxQueuePeriods*ticksPerPeriod*watchdogInterval)
+}
+
+// finishCall takes the result of a call that admittedCalls has counted since startTime.
+func (l *callLimit) finishCall(ctx context.Context, startTime time.Time, err error) {
+	l.admittedCalls.Add(-1)
+	isUnanswered := matchesAny(err, catalog.ErrUnavailable, catalog.ErrOutcomeUnknown)
+	if isUnanswered != l.hasTimedOut.Load() && ctx.Err() == nil && (!isUnanswered || time.Since(startTime) >= retryDuration) {
+		l.hasTimedOut.Store(isUnanswered)
+	}
 }

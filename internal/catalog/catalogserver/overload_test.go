@@ -98,3 +98,36 @@ func TestOverloadIsRefusedQuicklyAndKeepsItsThroughput(t *testing.T) {
 		f.putVersion("last", body)
 	})
 }
+
+// Every waiting call holds one of its node's request slots, which all sets share.
+func TestFewCallsWaitForASetThatHasNoQuorum(t *testing.T) {
+	const callsPerSecond = 100
+	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+		f.putVersion("key", "body")
+		firstDisk, secondDisk := f.CrashNode(1), f.CrashNode(2)
+		var readers sync.WaitGroup
+		var waitingCount atomic.Int64
+		for range 30 * callsPerSecond {
+			readers.Go(func() {
+				waitingCount.Add(1)
+				defer waitingCount.Add(-1)
+				_, err := f.getVersion("key", catalog.Selector{})
+				assert.ErrorIs(t, err, catalog.ErrUnavailable)
+			})
+			time.Sleep(time.Second / callsPerSecond)
+		}
+		assert.Less(t, waitingCount.Load(), int64(2*callsPerSecond))
+		readers.Wait()
+
+		f.StartNode(1, firstDisk)
+		f.StartNode(2, secondDisk)
+		f.WaitForLeader(1)
+		for range 5 * callsPerSecond {
+			readers.Go(func() {
+				_, err := f.getVersion("absent", catalog.Selector{})
+				assert.ErrorIs(t, err, catalog.ErrNoSuchKey)
+			})
+		}
+		readers.Wait()
+	})
+}
