@@ -13,7 +13,7 @@ The control group had no quorum, and the set's cold start waited for it, until `
 | The run completes, but the pool is not called safe to power off | Its nodes have deleted their replicas, so keeping them on adds no vote. |
 | A retired node keeps its vote | The operator switches it off, and the group is as short. |
 | The absent node becomes a voter without a log | It counts as lost in a cold start, and must. |
-| Two of four voters recover by themselves | They do hold every committed entry. But it needs a change of the membership without a quorum, which so far only an override makes. Not attempted. |
+| Two of four voters recover by themselves | They do hold every committed entry. Built in 36c216c, and undone: it [lost commands](bug-half-recovery-loses-commands.md) and [could block three intact voters](bug-half-recovery-blocks-a-quorum.md). |
 
 The group completes itself within seconds once the node returns or is replaced. Until then `status` names that node under `control_at_risk`, with the number of voters. That is a warning, and no fix.
 
