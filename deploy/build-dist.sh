@@ -21,7 +21,7 @@ for architecture in ${ARCHITECTURES:-amd64 arm64}; do
   archive=$staging/$name
   GOOS=linux GOARCH=$architecture go build -trimpath -o "$archive/" \
     -ldflags "-w -X github.com/poolstore/poolstore/internal/cli.version=$version" ./cmd/...
-  cp -r README.md docs deploy/{monitoring,proxy,poolstore.service,poolstore.yaml} "$archive"
+  cp -r README.md CHANGELOG.md docs deploy/{monitoring,proxy,poolstore.service,poolstore.yaml} "$archive"
   tar -C "$staging" --owner=0 --group=0 -czf "dist/$name.tar.gz" "$name"
 
   package=$staging/package-$architecture
@@ -32,7 +32,7 @@ for architecture in ${ARCHITECTURES:-amd64 arm64}; do
   install -D -m 644 "$staging/completion.zsh" "$package/usr/share/zsh/vendor-completions/_poolstore"
   install -D -m 644 "$staging/completion.fish" "$package/usr/share/fish/vendor_completions.d/poolstore.fish"
   install -D -m 644 -t "$package/usr/share/poolstore" deploy/monitoring/* deploy/proxy/*
-  install -D -m 644 -t "$package/usr/share/doc/poolstore" README.md
+  install -D -m 644 -t "$package/usr/share/doc/poolstore" README.md CHANGELOG.md
   cp -r docs "$package/usr/share/doc/poolstore"
   install -D -t "$package/DEBIAN" deploy/debian/{postinst,prerm}
   echo /etc/poolstore/poolstore.yaml >"$package/DEBIAN/conffiles"

@@ -142,7 +142,7 @@ func ListSurveyStatistics(survey importer.Comparison) []Statistic {
 			humanize.Comma(survey.DifferentVersions), humanize.Comma(survey.ExtraVersions))},
 		{"Tiered", fmt.Sprintf("%s versions, %s, to be read through the source",
 			humanize.Comma(survey.TieredVersions), FormatBytes(survey.TieredBytes))},
-		{"Later passes", fmt.Sprintf("the listing, and requests for the tags and locks of %s versions",
+		{"Later passes", fmt.Sprintf("the listing, a HEAD of each version, and requests for the tags and locks of %s versions",
 			humanize.Comma(survey.HeadVersions))},
 	}
 	for _, class := range slices.Sorted(maps.Keys(survey.StorageClasses)) {

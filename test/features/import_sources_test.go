@@ -144,7 +144,9 @@ func TestImportFromStoresThatDifferFromAWS(t *testing.T) {
 
 func testRandomKeys(e *emulatedImport) {
 	e.PutRandomVersions(1, 600)
-	require.Contains(e.t, e.runCommand(0, "start", "--dry-run"), "600 versions")
+	survey := e.runCommand(0, "start", "--dry-run")
+	require.Contains(e.t, survey, "600 versions")
+	require.Contains(e.t, survey, "a HEAD of each version")
 	e.finishImport()
 }
 
