@@ -147,11 +147,48 @@ func TestUpgradeKeepsTheWritesSinceAnOverrideOfTheLastRelease(t *testing.T) {
 	c.requireRefusal("an earlier release has overridden set 1", "decommission", "start", "pool-1")
 
 	fenced := c.GetPoolNodes("pool-1")[1:]
-	require.NoError(t, devcluster.StopNodes(fenced...))
-	c.retryCommand("cluster recover 1 --yes --fence " + fenced[0].Name + "," + fenced[1].Name)
+	c.overrideWithout(fenced)
 	require.NoError(t, c.StartNodes(t.Context(), fenced...))
 	require.Eventually(t, func() bool { return !isReported() }, time.Minute, 100*time.Millisecond)
 	c.retryCommand("migration resume")
 	c.retryCommand("decommission start pool-1")
 	c.MustRunCLI("decommission", "status", "pool-1", "--wait")
+}
+
+// Such a replica can apply a young log on top of its own, and then has every version twice.
+func TestFencedReplicaOfTheLastReleaseJoinsOnlyAfterItsUpgrade(t *testing.T) {
+	t.Parallel()
+	newBinary, err := os.Executable()
+	require.NoError(t, err)
+	oldBinary := buildRelease(t, clustermap.FormatVersion3)
+	c := startMixedCluster(t, oldBinary)
+	c.session = c.LoadVersions(bench.Mixed(), 100)
+	_, err = c.AddPool(t.Context(), harness.SmallShape)
+	require.NoError(t, err)
+	survivor, fenced := c.GetPoolNodes("pool-1")[0], c.GetPoolNodes("pool-1")[1:]
+	c.restartNodes(newBinary, survivor)
+	c.overrideWithout(fenced)
+
+	c.selectBinary(oldBinary)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	_ = c.StartNodes(ctx, fenced...) // They may not become ready.
+	require.EventuallyWithT(t, func(collector *assert.CollectT) {
+		log, err := os.ReadFile(survivor.LogPath)
+		require.NoError(collector, err)
+		require.True(collector, strings.Contains(string(log), "a replica of an earlier release cannot join"))
+	}, time.Minute, 100*time.Millisecond)
+	require.Equal(t, 1, c.RunCLI("node", "check", survivor.Name).ExitCode)
+
+	require.NoError(t, devcluster.StopNodes(fenced...))
+	c.selectBinary(newBinary)
+	require.NoError(t, c.StartNodes(t.Context(), fenced...))
+	c.restartNodes(newBinary, survivor)
+	c.RequireCleanAudit(c.session)
+}
+
+// overrideWithout stops two nodes of set 1, and fences them.
+func (c *mixedCluster) overrideWithout(fenced []*devcluster.Node) {
+	require.NoError(c.t, devcluster.StopNodes(fenced...))
+	c.retryCommand("cluster recover 1 --yes --fence " + fenced[0].Name + "," + fenced[1].Name)
 }
