@@ -315,7 +315,7 @@ func (w *Writer) openSegment() error {
 			stragglers:    longWritePolicy,
 		}
 		segment.syncInterval *= dataShards
-	case w.sizeHint > MinOwnedBytes && w.client.canSpool():
+	case w.sizeHint > MinOwnedBytes && w.client.canSpool(dataShards):
 		options = extentOptions{maxCellFrames: format.LargeCellFrames, streamBytes: w.sizeHint, stragglers: longWritePolicy}
 		segment.syncInterval, segment.flags = largeUploadSyncBytes*dataShards, w.flags|protocol.WriteQueued
 	}

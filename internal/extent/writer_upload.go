@@ -73,8 +73,8 @@ func (e *extentHandle) claimShards(ctx context.Context, length int64) error {
 }
 
 // canSpool reports whether an upload would now get a temporary file. Without one, a large stripe must wait for memory.
-func (c *Client) canSpool() bool {
-	file := c.NewSpoolFile(MaxPackedBytes)
+func (c *Client) canSpool(dataShards int64) bool {
+	file := c.NewSpoolFile(dataShards * format.LargeCellFrames * format.FrameBytes)
 	if file != nil {
 		file.Close()
 	}

@@ -9,6 +9,8 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/extent/format"
+	"github.com/poolstore/poolstore/internal/knownissue"
 )
 
 // Slow clients can hold all buffers, and so can the Readers of copies, which wait for their Writers.
@@ -45,4 +47,42 @@ func TestLargeUploadProceedsWithoutBuffersAndWithAFullSSD(t *testing.T) {
 			})
 		})
 	}
+}
+
+// startLargeUploads opens count uploads while no stream buffer is free, calls beforeWrites, and sends one byte of each.
+func (c *testCluster) startLargeUploads(count int, beforeWrites func()) error {
+	require.True(c.test, c.writer.streamBuffers.TryAcquire(maxStreamBufferBytes))
+	ctx, cancel := context.WithTimeout(c.test.Context(), 24*time.Second)
+	defer cancel()
+	writers := make([]*Writer, count)
+	for index := range writers {
+		writers[index] = c.writer.NewWriter(ctx, testSet, clustermap.SlotRange{}, MinOwnedBytes+1)
+		defer writers[index].Close()
+		require.NoError(c.test, writers[index].openSegment())
+	}
+	beforeWrites()
+	for _, writer := range writers {
+		if _, err := writer.Write([]byte{1}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func TestSlowUploadsProceedIfTheSpoolHasNoRoomForAStripe(t *testing.T) {
+	runStagedCluster(t, 12, 4, func(t *testing.T, c *testCluster) {
+		capacity := int64(MaxPackedBytes+1<<20) * spoolDivisor
+		c.writer.spool.fs.(*drivetest.FS).SetCapacity(capacity + format.GetReservedBytes(capacity))
+		require.NoError(t, c.startLargeUploads(4, func() {}))
+	})
+}
+
+func TestKnownIssueSlowUploadsWaitForEachOtherAfterTheSSDFills(t *testing.T) {
+	runStagedCluster(t, 12, 4, func(t *testing.T, c *testCluster) {
+		err := c.startLargeUploads(4, func() { c.writer.spool.fs.(*drivetest.FS).SetCapacity(1) })
+		if err != nil {
+			require.ErrorIs(t, err, context.DeadlineExceeded)
+		}
+		knownissue.ExpectFailure(t, "bug-slow-uploads-on-a-nearly-full-ssd.md", err)
+	})
 }
