@@ -8,7 +8,8 @@
 
 **Fix.** Once a call has used up its retries, and until one gets an answer, 32 calls wait for that set. Others get their 503 after 1 s. A failover that fails no request starts no limit.
 
-**Cost.** In an outage, a request can be refused although the set would have returned within its timeout. Until the first timeout the slots can still fill,
-and uploads that wait for drives instead of the catalog are not limited.
+**Cost.** In an outage, a request can be refused although the set would have returned within its timeout.
 
-**Test.** `TestFewCallsWaitForASetThatHasNoQuorum`.
+**Open.** Until the first timeout the slots still fill: 1 of 37 GETs failed, instead of 9 of 38. An earlier limit would fail requests in an ordinary failover. Uploads that wait for drives instead of the catalog are not limited.
+
+**Test.** `TestFewCallsWaitForASetThatHasNoQuorum`. `TestKnownIssueRequestsToASetThatHasJustFailedTakeAllRequestSlots` is expected to fail.

@@ -14,6 +14,10 @@ func (c *mapChanger) gatherInput(ctx context.Context, request controlstate.Reque
 	switch request.Kind {
 	case controlstate.KindPoolAdd:
 		input.Servers, input.Err = c.selectPoolServers(ctx, request.Pool)
+	case controlstate.KindPoolRemove:
+		if c.monitor.isPoolRead(m, request.Name) {
+			input.Err = fmt.Errorf("a GET is still reading a deleted version from %s; try again when that has ended", request.Name)
+		}
 	case controlstate.KindNodeReplace:
 		selection := controlstate.PoolRequest{NodeCount: 1}
 		if request.Replacement != "" {

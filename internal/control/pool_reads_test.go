@@ -94,3 +94,14 @@ func TestPoolIsNotSafeToPowerOffDuringAGetThroughARetiredNode(t *testing.T) {
 		})
 	}
 }
+
+func TestPoolIsNotRemovedDuringAGet(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		finishRead := drainDuringRead(t, c, c.Servers[gatewayIndex])
+		removePool := control.Request{Kind: control.KindPoolRemove, Name: "pool-1"}
+		c.RequireRefused(removePool, "a GET is still reading")
+		finishRead()
+		c.WaitUntil("the pool is safe to power off", func() bool { return c.GetStatus().Run.SafeToPowerOff })
+		c.RequireApplied(removePool)
+	})
+}

@@ -77,7 +77,7 @@ func (r *runSupervisor) describeRun(m *clustermap.Map, run *controlstate.RunReco
 				run.PoolName, phrase.FormatList(reused))
 		}
 	}
-	if status.SafeToPowerOff && r.isPoolRead(m, run.PoolName) {
+	if status.SafeToPowerOff && r.monitor.isPoolRead(m, run.PoolName) {
 		status.SafeToPowerOff = false
 		status.Message = fmt.Sprintf("%s is empty and retired, but a GET is still reading a deleted version from it; "+
 			"keep its nodes running until that ends", run.PoolName)
@@ -114,14 +114,14 @@ func (r *runSupervisor) describeRun(m *clustermap.Map, run *controlstate.RunReco
 	return status
 }
 
-func (r *runSupervisor) isPoolRead(m *clustermap.Map, pool string) bool {
+func (h *healthMonitor) isPoolRead(m *clustermap.Map, pool string) bool {
 	nodes := m.ListGatewayNodes()
 	// A new leader has no reports yet.
-	r.monitor.waitForNodes(nodes, statusTimeout, func(observation clusterhealth.NodeObservation) bool {
+	h.waitForNodes(nodes, statusTimeout, func(observation clusterhealth.NodeObservation) bool {
 		return !errors.Is(observation.Err, clusterhealth.ErrNotContacted)
 	})
 	return slices.ContainsFunc(nodes, func(node clustermap.Node) bool {
-		observation := r.monitor.getNodeObservation(node.ID)
+		observation := h.getNodeObservation(node.ID)
 		return fault.IsPoolRead(observation.ListPoolReads(time.Now()), pool)
 	})
 }

@@ -64,7 +64,7 @@ func DecideMapCommand(s *controlstate.State, request controlstate.Request, input
 
 func (*mapCommand) refuseSecondInit() error { return errors.New("the cluster is already initialized") }
 
-func (c *mapCommand) removePool() error { return c.change.Map.RemovePool(c.Name) }
+func (c *mapCommand) removePool() error { return cmp.Or(c.change.Map.RemovePool(c.Name), c.Err) }
 
 func (c *mapCommand) addPool() error {
 	m := c.change.Map
