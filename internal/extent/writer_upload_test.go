@@ -71,8 +71,11 @@ func (c *testCluster) startLargeUploads(count int, beforeWrites func()) error {
 
 func TestSlowUploadsProceedIfTheSpoolHasNoRoomForAStripe(t *testing.T) {
 	runStagedCluster(t, 12, 4, func(t *testing.T, c *testCluster) {
-		capacity := int64(MaxPackedBytes+1<<20) * spoolDivisor
-		c.writer.spool.fs.(*drivetest.FS).SetCapacity(capacity + format.GetReservedBytes(capacity))
+		const capacity, remainingBytes = 1 << 30, MaxPackedBytes + 1<<20
+		c.writer.spool.fs.(*drivetest.FS).SetCapacity(capacity)
+		file := c.writer.NewSpoolFile((capacity-format.GetReservedBytes(capacity))/spoolDivisor - remainingBytes)
+		require.NotNil(t, file)
+		defer file.Close()
 		require.NoError(t, c.startLargeUploads(4, func() {}))
 	})
 }
