@@ -17,24 +17,31 @@ import (
 // ReadsNoVersion is the oldestEpoch of a write that reads nothing while versioning is enabled.
 const ReadsNoVersion clustermap.Epoch = math.MaxUint32
 
-// foreignSelector starts a Selector with a foreign ID. Any other starts with its Null flag.
-const foreignSelector byte = 2
+// The first byte of an encoded Selector.
+const (
+	nullSelector byte = iota + 1
+	foreignSelector
+	notNullSelector // from format version 4
+)
 
 // AppendTo appends the encoding of s.
 func (s Selector) AppendTo(dst []byte) []byte {
 	if s.ForeignID != "" {
 		return codec.AppendString(append(dst, foreignSelector), s.ForeignID)
 	}
+	if s.IsNotNull {
+		return record.AppendSequence(append(dst, notNullSelector), s.Sequence)
+	}
 	return record.AppendSequence(codec.AppendBool(dst, s.Null), s.Sequence)
 }
 
 // ReadSelector reads what Selector.AppendTo wrote.
 func ReadSelector(r *codec.Reader) Selector {
-	kind := codec.ReadEnum(r, "selector kind", foreignSelector)
+	kind := codec.ReadEnum(r, "selector kind", notNullSelector)
 	if kind == foreignSelector {
 		return Selector{ForeignID: r.String()}
 	}
-	return Selector{Null: kind != 0, Sequence: record.ReadSequence(r)}
+	return Selector{Null: kind == nullSelector, Sequence: record.ReadSequence(r), IsNotNull: kind == notNullSelector}
 }
 
 // IsEmpty reports whether there is no condition to test.

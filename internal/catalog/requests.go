@@ -28,6 +28,8 @@ type Selector struct {
 	Null      bool
 	Sequence  record.Sequence // ignored if Null is set
 	ForeignID string          // of an imported version; excludes the other fields
+	// IsNotNull keeps Sequence from selecting a null version, whose ID it is not. It is ignored before format version 4.
+	IsNotNull bool
 }
 
 // IsLatest reports whether the selector names no particular version.

@@ -21,6 +21,7 @@ func parseVersionID(bucket *clustermap.Bucket, versionID string) (catalog.Select
 	if !ok {
 		return selector, errInvalidArgument.withMessage("The version ID %.64q is invalid.", versionID)
 	}
+	selector.IsNotNull = !selector.Sequence.IsZero()
 	return selector, nil
 }
 

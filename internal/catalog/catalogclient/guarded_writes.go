@@ -21,7 +21,7 @@ func (c *ObjectClient) callGuarded(
 func (c *ObjectClient) ExpireVersion(
 	ctx context.Context, request *catalog.DeleteRequest, guard catalog.Guard,
 ) (catalog.WriteResult, error) {
-	payload := codec.AppendBool(request.Conditions.AppendTo(request.Version.AppendTo(nil)), false)
+	payload := codec.AppendBool(request.Conditions.AppendTo(c.appendSelector(nil, request.Version)), false)
 	return catalog.DecodeWriteResult(c.callGuarded(ctx, catalog.OpGuardedDeleteVersion, request.Target, guard, payload))
 }
 

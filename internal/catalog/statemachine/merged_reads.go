@@ -222,7 +222,11 @@ func (k *keyContext) findVersion(selector catalog.Selector) (*mergedRecord, erro
 	case selector.IsLatest():
 		return k.findLatestVersion()
 	}
-	return k.getRecord(k.encodeKey(record.KindVersion, selector.Sequence))
+	version, err := k.getRecord(k.encodeKey(record.KindVersion, selector.Sequence))
+	if version != nil && selector.IsNotNull && version.value.IsNull() {
+		return nil, err
+	}
+	return version, err
 }
 
 // requireVersion is findVersion with ErrNoSuchKey or ErrNoSuchVersion in place of nil.
