@@ -173,6 +173,7 @@ func (l *raftLoop) processReady() {
 		ready := l.raft.Ready()
 		if hardState := ready.HardState; hardState != nil {
 			l.state.term, l.state.vote, l.state.commit = hardState.GetTerm(), hardState.GetVote(), hardState.GetCommit()
+			l.clearFailedRestore()
 		}
 		if ready.SoftState != nil {
 			l.updateLeader(ready.SoftState)

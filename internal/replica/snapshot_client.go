@@ -87,6 +87,14 @@ func (l *raftLoop) prepareRestore(header snapshotHeader) bool {
 	return true
 }
 
+// clearFailedRestore clears state.restoring once the log has supplied all entries of a snapshot whose transfer
+// failed. Until then, state.membership may come from entries that this replica lacks.
+func (l *raftLoop) clearFailedRestore() {
+	if !l.restoring && l.state.commit >= l.state.restoring.Index {
+		l.state.restoring = position{}
+	}
+}
+
 func (g *Group) fetchSnapshot(leader peer, replicaID uint64) error {
 	ctx, cancel := context.WithTimeout(g.ctx, snapshotTimeout/4)
 	defer cancel()

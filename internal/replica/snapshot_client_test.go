@@ -142,3 +142,34 @@ func TestSnapshotOfALaterGenerationDiscardsTheLog(t *testing.T) {
 		require.NotEqual(t, before.ID, after.ID)
 	})
 }
+
+func TestFollowerThatCatchesUpFromALogForgetsItsFailedSnapshot(t *testing.T) {
+	runCluster(t, 3, 3, func(t *testing.T, c *testCluster) {
+		c.crash(2)
+		c.logBytes = 64 << 20 // node 2 keeps the entries that node 1 truncates
+		c.start(2)
+		c.commitCommands(5)
+		c.waitUntilSettled()
+		c.crash(3)
+		c.commitCommands(600)
+		time.Sleep(laggingFollowerTimeout + idleLogTimeout)
+		require.EqualValues(t, 1, c.findLeader())
+
+		resumeRestore := c.startBlockedRestore(blockBeforeData, func() { c.start(3) })
+		c.isolate(3)
+		resumeRestore()
+		time.Sleep(2 * snapshotTimeout)
+		require.True(t, c.queryReport(3).IsRestoring, "node 3 has the snapshot's membership without its entries")
+
+		c.setVoters(2, 1, 3)
+		c.waitUntil("node 2 as the leader", func() bool { return c.findLeader() == 2 })
+		c.network.Heal()
+		c.commitCommands(1)
+		c.waitUntilSettled()
+		require.Zero(t, c.restoreCount.Load())
+		require.False(t, c.queryReport(3).IsRestoring)
+		mayConfirm, err := queryLoop(t.Context(), c.getReplica(3).Group, func(l *raftLoop, reply func(bool)) { reply(l.mayConfirmReads()) })
+		require.NoError(t, err)
+		require.True(t, mayConfirm)
+	})
+}
