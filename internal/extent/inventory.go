@@ -2,6 +2,7 @@ package extent
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -17,6 +18,8 @@ import (
 const (
 	// inventoryTimeout allows for the smallest share of a saturated hard disk.
 	inventoryTimeout = 5 * time.Minute
+	// relayedQueryTimeout covers the search for a relay and two directory listings. No probe ends that call if the drive hangs.
+	relayedQueryTimeout = 3 * time.Second
 )
 
 // DriveInventory is the reply to an InventoryQuery.
@@ -54,11 +57,20 @@ func (m *Maintainer) GetInventory(
 // FindHighestStoredID returns the highest ID under which a drive of set holds a shard or a piece. Every
 // acknowledged byte is on at least m+1 drives, so it does not wait for the last m.
 // It fails if more do not answer, unless all of those have been evicted and can never be read again.
-func (c *Client) FindHighestStoredID(ctx context.Context, set clustermap.SetID) (highest record.ExtentID, err error) {
+// Before it fails, it repeats the query with relays, because only this node's links may be down.
+func (c *Client) FindHighestStoredID(ctx context.Context, set clustermap.SetID) (record.ExtentID, error) {
 	target, err := c.awaitSet(ctx, set)
 	if err != nil {
 		return 0, err
 	}
+	highest, err := queryHighestID(ctx, target, false)
+	if errors.Is(err, ErrUnavailable) {
+		return queryHighestID(ctx, target, true)
+	}
+	return highest, err
+}
+
+func queryHighestID(ctx context.Context, target *setClient, mayRelay bool) (highest record.ExtentID, err error) {
 	calls, cancel := context.WithCancel(ctx)
 	defer cancel()
 	drives, replies := &Maintainer{target}, make(chan []byte, len(target.health))
@@ -67,10 +79,7 @@ func (c *Client) FindHighestStoredID(ctx context.Context, set clustermap.SetID) 
 		if target.getNode(uint8(member)) == 0 {
 			evictedCount++
 		}
-		go func() {
-			reply, _ := drives.callMember(calls, member, operationTimeout, protocol.MethodGetHighestID, nil)
-			replies <- reply
-		}()
+		go func() { replies <- drives.requestHighestID(calls, member, mayRelay) }()
 	}
 	for pending := len(target.health); pending > 0 && missing > target.parityShards; pending-- {
 		reader := codec.NewReader(<-replies)
@@ -80,9 +89,20 @@ func (c *Client) FindHighestStoredID(ctx context.Context, set clustermap.SetID) 
 	}
 	if missing > max(target.parityShards, evictedCount) && ctx.Err() == nil {
 		return 0, fmt.Errorf("%w: %d drives of set %d did not report their highest extent ID, and its parity is %d",
-			ErrUnavailable, missing, set, target.parityShards)
+			ErrUnavailable, missing, target.id, target.parityShards)
 	}
 	return highest, ctx.Err()
+}
+
+// requestHighestID returns the reply of member, or nil.
+func (m *Maintainer) requestHighestID(ctx context.Context, member int, mayRelay bool) []byte {
+	reply, err := m.callMember(ctx, member, operationTimeout, protocol.MethodGetHighestID, nil)
+	if node := m.set.getNode(uint8(member)); err != nil && mayRelay && node != 0 && ctx.Err() == nil {
+		ctx, cancel := context.WithTimeout(ctx, relayedQueryTimeout)
+		defer cancel()
+		reply, _ = m.set.client.config.Transport.CallThroughAnyRelay(ctx, node, protocol.MethodGetHighestID, m.set.getRequestSuffix(ctx))
+	}
+	return reply
 }
 
 // ListShards is QueryShards for the IDs from first to last. It opens every file.

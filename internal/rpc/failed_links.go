@@ -121,6 +121,11 @@ func (t *Transport) chooseFallbackRelay(address string) clustermap.NodeID {
 	if t.answersDirectly(address) || !t.isNodeAddress(address) {
 		return 0
 	}
+	return t.findForwardingRelay(address)
+}
+
+// findForwardingRelay returns a node that reaches address, or zero. isNodeAddress(address) must be true.
+func (t *Transport) findForwardingRelay(address string) clustermap.NodeID {
 	clusterMap := t.identity.Load().getMap()
 	query := RelayQuery{
 		Current: t.getFallbackRelay(address),

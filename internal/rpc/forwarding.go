@@ -55,6 +55,17 @@ func (t *Transport) callWithFallback(ctx context.Context, node clustermap.NodeID
 	return reply, err
 }
 
+// CallThroughAnyRelay forwards a call to a node that has not answered directly. It searches
+// for a relay each time, for up to LinkCheckInterval, and so suits only rare calls.
+func (t *Transport) CallThroughAnyRelay(ctx context.Context, node clustermap.NodeID, method Method, parts ...[]byte) ([]byte, error) {
+	if address, err := t.identity.Load().resolveAddress(node); err == nil && t.isNodeAddress(address) && t.GetDuplicateError() == nil {
+		if relay := t.findForwardingRelay(address); relay != 0 {
+			return t.callForwarded(ctx, relay, destination{address: address, node: node}, method, parts)
+		}
+	}
+	return nil, fmt.Errorf("%w: no relay reaches node %d", ErrNotSent, node)
+}
+
 func (t *Transport) callForwarded(ctx context.Context, relay clustermap.NodeID, target destination, method Method, parts [][]byte) ([]byte, error) {
 	header, err := t.fetchTimestamp(ctx, relay, target.address)
 	if err != nil {

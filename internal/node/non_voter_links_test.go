@@ -1,0 +1,42 @@
+package node_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/node/nodetest"
+)
+
+func TestNewLeaderWithoutItsLinksToTheNonVotersOpensExtents(t *testing.T) {
+	nodetest.RunWithNetwork(t, func(t *testing.T, c *nodetest.Cluster) {
+		c.AddServers(5)
+		c.RequireApplied(control.Request{
+			Kind: control.KindClusterInit, Pool: control.PoolRequest{NodeCount: 5, Parity: 1},
+			Key: clustermap.AccessKey{ID: nodetest.AccessKey, Secret: nodetest.SecretKey},
+		})
+		voters := c.ListCatalogVoters()
+		require.Len(t, voters, 3)
+		leader, gateway := voters[0], voters[1]
+		requireS3Success(t, gateway, http.MethodPut, "/data", "")
+		c.WaitUntilHealthy()
+		c.CrashServers(leader)
+		for _, nonVoter := range listServersExcept(c, voters...) {
+			cutLink(c, leader, nonVoter)
+		}
+		c.StartServers(leader)
+		time.Sleep(30 * time.Second)
+		c.WaitUntil("the preferred leader leads", func() bool { return c.GetStatus().Sets[0].Leader == leader.Name })
+		for _, size := range []int{100, 100_000, 3 << 20, 9 << 20} {
+			path, body := fmt.Sprint("/data/", size), strings.Repeat("x", size)
+			requireS3Success(t, gateway, http.MethodPut, path, body)
+			require.True(t, body == gateway.SendS3Request(http.MethodGet, path, nil).Body.String(), "the body of %s differs", path)
+		}
+	})
+}
