@@ -3,6 +3,7 @@ package node_test
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,10 +12,13 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
 
-func TestNewLeaderWithoutItsLinksToTheNonVotersOpensExtents(t *testing.T) {
+// runWithoutLinksToNonVoters runs test on a 4+1 set whose leader has begun its term without those links.
+func runWithoutLinksToNonVoters(t *testing.T, test func(*testing.T, *nodetest.Cluster)) {
 	nodetest.RunWithNetwork(t, func(t *testing.T, c *nodetest.Cluster) {
 		c.AddServers(5)
 		c.RequireApplied(control.Request{
@@ -33,10 +37,31 @@ func TestNewLeaderWithoutItsLinksToTheNonVotersOpensExtents(t *testing.T) {
 		c.StartServers(leader)
 		time.Sleep(30 * time.Second)
 		c.WaitUntil("the preferred leader leads", func() bool { return c.GetStatus().Sets[0].Leader == leader.Name })
+		test(t, c)
+	})
+}
+
+func TestNewLeaderWithoutItsLinksToTheNonVotersOpensExtents(t *testing.T) {
+	runWithoutLinksToNonVoters(t, func(t *testing.T, c *nodetest.Cluster) {
+		gateway := c.ListCatalogVoters()[1]
 		for _, size := range []int{100, 100_000, 3 << 20, 9 << 20} {
 			path, body := fmt.Sprint("/data/", size), strings.Repeat("x", size)
 			requireS3Success(t, gateway, http.MethodPut, path, body)
 			require.True(t, body == gateway.SendS3Request(http.MethodGet, path, nil).Body.String(), "the body of %s differs", path)
 		}
+	})
+}
+
+func TestKnownIssueStatusNamesNoLinkFromALeaderToANonVoter(t *testing.T) {
+	runWithoutLinksToNonVoters(t, func(t *testing.T, c *nodetest.Cluster) {
+		time.Sleep(time.Minute)
+		var violation error
+		problems := c.GetStatus().ProblemDetails
+		if !slices.ContainsFunc(problems, func(problem control.Problem) bool { return problem.Kind == fault.LinkDown }) {
+			violation = fmt.Errorf("no problem names a failed link: %v", problems)
+		}
+		c.Heal()
+		c.WaitUntilHealthy()
+		knownissue.ExpectFailure(t, "bug-status-names-no-link-from-a-leader-to-a-non-voter.md", violation)
 	})
 }
