@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -12,6 +13,8 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/tier/tiertest"
 )
@@ -145,6 +148,41 @@ func TestIntactPoolDependsOnAnotherPoolOnlyAfterAColdStart(t *testing.T) {
 			time.Sleep(10 * time.Second)
 			require.True(t, s.GetServices().CatalogServer.GetSet(1).Group().IsLogConfirmed())
 		}
+	})
+}
+
+func TestStatusNamesThePoolThatAnUnconfirmedSetWaitsFor(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{5, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.CrashServers(c.Servers...)
+		c.StartServers(c.Servers[:8]...)
+		time.Sleep(time.Minute)
+		c.WaitForProblem(fault.KindLogUnconfirmed)
+		require.Regexp(t, "set 1 moves no version [a-z ]*, because it waits for set 3 of pool-3 to confirm", fmt.Sprint(c.GetStatus().ProblemDetails))
+		c.StartServers(c.Servers[8:]...)
+		c.WaitUntilHealthy()
+		require.NotContains(t, fmt.Sprint(c.GetStatus().ProblemDetails), fault.KindLogUnconfirmed)
+	})
+}
+
+func TestKnownIssueLifecycleWaitsForAnotherPoolAfterAColdStart(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.RequireApplied(control.Request{Kind: control.KindTierAdd, Tier: *tiertest.NewConfig("COLD")})
+		setLifecycleRules(c, clustermap.LifecycleRule{Enabled: true, Transitions: []clustermap.LifecycleAction{{Tier: "COLD"}}})
+		time.Sleep(time.Minute)
+		c.CrashServers(c.Servers...)
+		c.StartServers(c.Servers[:5]...)
+		time.Sleep(20 * time.Second)
+		require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, "/"+nodetest.BucketName+"/new", []byte("body")).Code)
+		c.CrashServers(c.Servers[:5]...) // Each new leader scans.
+		c.StartServers(c.Servers[:5]...)
+		time.Sleep(3 * time.Minute)
+		var violation error
+		if len(c.Tier.ListKeys()) <= len(c.Objects) {
+			violation = errors.New("pool-1 runs no transition while the empty pool-2 is down")
+		}
+		c.StartServers(c.Servers[5:]...)
+		c.WaitUntil("every version is tiered", func() bool { return len(c.Tier.ListKeys()) > len(c.Objects) })
+		knownissue.ExpectFailure(t, "bug-cold-start-waits-for-another-pool.md", violation)
 	})
 }
 

@@ -9,3 +9,6 @@ const (
 	// KindCatalogDirectoryFailed means that a device error under catalog-dir has failed the drive.
 	KindCatalogDirectoryFailed Kind = "catalog_directory_failed"
 )
+
+// KindLogUnconfirmed means that a set's moves and lifecycle work wait for a witness of its log. The subject is the set.
+const KindLogUnconfirmed Kind = "log_unconfirmed"

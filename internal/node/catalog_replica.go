@@ -133,7 +133,8 @@ func (d *localDrive) runReplica(
 			return agent.GetWitnessedCommit(ctx, assigned.Set)
 		},
 		FetchPeerMarks: func(ctx context.Context) ([]clustermap.CommitMark, bool) {
-			return d.node.fetchPeerMarks(ctx, assigned.Set)
+			marks, silentWitnesses := d.node.fetchPeerMarks(ctx, assigned.Set)
+			return marks, len(silentWitnesses) == 0
 		},
 		Lead: services.leadSet,
 	})

@@ -101,8 +101,8 @@ func (n *Node) handleGetPeerMark(_ context.Context, _ clustermap.NodeID, request
 	return peerMarkReply{}, fmt.Errorf("%w: set %d", catalog.ErrNoReplica, request.Witness)
 }
 
-// fetchPeerMarks implements replica.GroupConfig.FetchPeerMarks. A witness has answered if its leader or most of its voters have.
-func (n *Node) fetchPeerMarks(ctx context.Context, set clustermap.SetID) (marks []clustermap.CommitMark, isComplete bool) {
+// fetchPeerMarks asks the witnesses of set for its marks. A witness has answered if its leader or most of its voters have.
+func (n *Node) fetchPeerMarks(ctx context.Context, set clustermap.SetID) (marks []clustermap.CommitMark, silentWitnesses []clustermap.SetID) {
 	ctx, cancel := context.WithTimeout(ctx, peerMarkTimeout)
 	defer cancel()
 	m := n.agent.GetMap()
@@ -132,5 +132,5 @@ func (n *Node) fetchPeerMarks(ctx context.Context, set clustermap.SetID) (marks 
 		}
 	}
 	calls.Wait()
-	return marks, len(answered) == len(witnesses)
+	return marks, slices.DeleteFunc(witnesses, func(witness clustermap.SetID) bool { return answered[witness] })
 }

@@ -100,7 +100,8 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 		AuditLog: n.auditLog, Faults: &n.faults, Logger: logger, Registerer: registry,
 		SourceTransport: config.ImportTransport,
 	})
-	s.leaderTasks = append(s.leaderTasks, delayUntilLogConfirmed(walker.RunSet), s.Repair.RunSet, delayUntilLogConfirmed(scanner.RunSet))
+	s.leaderTasks = append(s.leaderTasks, delayUntilLogConfirmed(walker.RunSet), s.Repair.RunSet, delayUntilLogConfirmed(scanner.RunSet),
+		n.reportUnconfirmedLog)
 	n.services.Store(s)
 	rpc.HandleJSON(transport, methodGetPeerMark, n.handleGetPeerMark)
 	for _, local := range n.drives {

@@ -92,7 +92,7 @@ func (s *Snapshot) mergeFindings(findings []finding) Problem {
 	}
 	if s.Map.Run != nil {
 		problem.Run = RunContinues
-		if s.Run.State != controlstate.RunRunning || doRequestsFail {
+		if s.Run.State != controlstate.RunRunning || doRequestsFail || first.kind == fault.KindLogUnconfirmed {
 			problem.Run = RunWaits
 		}
 	}
