@@ -3,6 +3,7 @@ package control_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
@@ -67,14 +69,73 @@ func TestReportNamesASetThatWasOverriddenDuringAnEarlierRunOfThePool(t *testing.
 	})
 }
 
+func countStoredObjects(c *nodetest.Cluster) (storedCount int64) {
+	for path := range c.Objects {
+		if c.GetGateway().SendS3Request(http.MethodHead, path, nil).Code == http.StatusOK {
+			storedCount++
+		}
+	}
+	return storedCount
+}
+
+// overrideTargetAfterFirstRun completes a drain of two runs, whose target loses all that the first has moved.
+func overrideTargetAfterFirstRun(c *nodetest.Cluster, isBetweenRuns bool) *control.DrainAccount {
+	c.PutObjects(40, 100_000)
+	time.Sleep(time.Minute)
+	restoreSSDs := copySSDs(c, c.Servers[3:])
+	c.SetThrottle(20_000)
+	c.RequireApplied(startDecommission)
+	c.WaitUntil("a version has moved", func() bool { return c.GetStatus().Run.MovedVersions > 0 })
+	c.RequireApplied(pauseMigration)
+	time.Sleep(time.Minute)
+	requireAccepted(c, control.Request{Kind: control.KindDecommissionStop, Name: "pool-1"})
+	time.Sleep(time.Minute)
+	if !isBetweenRuns {
+		requireAccepted(c, startDecommission)
+		time.Sleep(time.Minute)
+	}
+	restoreSSDs()
+	time.Sleep(time.Minute)
+	require.NoError(c.T, c.GetAgent().ForceRecovery(c.T.Context(), 2, nodetest.AccessKey))
+	time.Sleep(time.Minute)
+	if isBetweenRuns {
+		requireAccepted(c, startDecommission)
+	}
+	c.SetThrottle(0)
+	c.RequireApplied(resumeMigration)
+	c.WaitUntil("the run completes", func() bool { return c.GetStatus().Run.State == control.RunCompleted })
+	runs, err := c.GetAgent().ListRuns(c.T.Context(), control.RunQuery{})
+	require.NoError(c.T, err)
+	return runs[0].Drain
+}
+
+func TestVersionsOfARunThatEndedBeforeAnOverrideAreUnchecked(t *testing.T) {
+	for name, isBetweenRuns := range map[string]bool{"between the runs": true, "in the second run": false} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+				drain := overrideTargetAfterFirstRun(c, isBetweenRuns)
+				require.Positive(t, drain.Unchecked.Versions)
+				require.Equal(t, drain.Runs[0].Account.Moved, drain.Unchecked)
+				require.LessOrEqual(t, drain.Moved.Versions-drain.Unchecked.Versions, countStoredObjects(c))
+			})
+		})
+	}
+}
+
+func TestKnownIssueReportDoesNotCountTheLostVersionsOfAnEarlierRun(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		drain := overrideTargetAfterFirstRun(c, true)
+		var violation error
+		if lostCount := int64(len(c.Objects)) - countStoredObjects(c); drain.Missing.Versions != lostCount {
+			violation = fmt.Errorf("%d versions are lost, and the report counts %d as missing", lostCount, drain.Missing.Versions)
+		}
+		knownissue.ExpectFailure(t, "bug-report-omits-losses-of-an-earlier-run.md", violation)
+	})
+}
+
 func TestAccountDoesNotBalanceAfterAnOverrideHasLostMovedVersions(t *testing.T) {
 	nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
-		run, storedCount := drainOntoOverriddenSet(t, c), int64(0)
-		for path := range c.Objects {
-			if c.GetGateway().SendS3Request(http.MethodHead, path, nil).Code == http.StatusOK {
-				storedCount++
-			}
-		}
+		run, storedCount := drainOntoOverriddenSet(t, c), countStoredObjects(c)
 		require.Greater(t, run.MovedVersions, storedCount)
 		require.Equal(t, storedCount, run.Account.Moved.Versions)
 		require.Equal(t, int64(len(c.Objects))-storedCount, run.Account.Missing.Versions)

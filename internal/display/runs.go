@@ -2,6 +2,7 @@ package display
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/dustin/go-humanize"
 
@@ -95,7 +96,16 @@ func DescribeRunReport(run control.RunStatus) RunReport {
 		report.Times = append(report.Times, fmt.Sprintf("This report covers the %d runs since %s began to drain at %s",
 			len(run.Drain.Runs), run.Pool, FormatTime(run.Drain.Runs[0].StartTime)))
 	}
-	addRow("Moved and verified", account.Moved)
+	if run.Drain == nil || run.Drain.Unchecked == (control.Counts{}) {
+		addRow("Moved and verified", account.Moved)
+	} else {
+		verified := clustermap.Tally(account.Moved)
+		verified.Subtract(clustermap.Tally(run.Drain.Unchecked))
+		addRow("Moved and verified", control.Counts(verified))
+		addRow("Unchecked after an override", run.Drain.Unchecked)
+		report.Verdict = slices.Insert(report.Verdict, 1, "The unchecked versions were moved by runs that ended before an override. "+
+			"Any of them may be lost, in addition to those that are counted as missing.")
+	}
 	if account.Missing != (control.Counts{}) {
 		addRow("Missing after an override", account.Missing)
 	}

@@ -37,6 +37,8 @@ type DrainAccount struct {
 	// ChangedBetweenRuns is the net effect of writes, deletes and rebalances while no decommission ran.
 	ChangedBetweenRuns Counts     `json:"changed_between_runs"`
 	Runs               []DrainRun `json:"runs"` // the oldest first
+	// Unchecked is the part of Moved from runs that ended before an override. Missing omits what that override lost of it.
+	Unchecked Counts `json:"unchecked_after_override,omitzero"`
 }
 
 // DrainRun is one run of a DrainAccount.
@@ -93,7 +95,7 @@ func (s *State) ListOverriddenSets(startTime, endTime time.Time) (sets []string)
 func (s *State) DescribeDrain(last *RunRecord, lastState RunState) *DrainAccount {
 	var drain DrainAccount
 	var total clustermap.WalkReport
-	var changed, missing clustermap.Tally
+	var changed, missing, unchecked clustermap.Tally
 	isBalanced := true
 	for _, run := range s.Runs {
 		if run.Kind != clustermap.RunDecommission || run.Pool != last.Pool || run.ID > last.ID {
@@ -108,6 +110,9 @@ func (s *State) DescribeDrain(last *RunRecord, lastState RunState) *DrainAccount
 		account := s.DescribeRunAccount(&run)
 		total.Moved.Add(clustermap.Tally(account.Moved))
 		missing.Add(clustermap.Tally(account.Missing))
+		if run.ID != last.ID && len(s.ListOverriddenSets(run.EndTime, last.EndTime)) > 0 {
+			unchecked.Add(clustermap.Tally(account.Moved))
+		}
 		total.Deleted.Add(run.Total.Deleted)
 		total.Remaining = run.Total.Remaining
 		total.SourceDigest += run.Total.SourceDigest
@@ -121,6 +126,6 @@ func (s *State) DescribeDrain(last *RunRecord, lastState RunState) *DrainAccount
 	drain.Runs[len(drain.Runs)-1].State = lastState
 	isBalanced = isBalanced && len(s.ListOverriddenSets(drain.Runs[0].StartTime, last.EndTime)) == 0
 	drain.RunAccount, drain.ChangedBetweenRuns = DescribeAccount(total, isBalanced), Counts(changed)
-	drain.Missing = Counts(missing)
+	drain.Missing, drain.Unchecked = Counts(missing), Counts(unchecked)
 	return &drain
 }
