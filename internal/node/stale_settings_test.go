@@ -41,18 +41,19 @@ func TestStaleGatewayStoresALegalHoldThatIsOff(t *testing.T) {
 }
 
 func TestStaleGatewayPredictsExpirationFromCurrentRules(t *testing.T) {
-	nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
-		time.Sleep(10 * time.Second)
-		gateway, leader := c.Servers[5], c.GetLeader()
-		requireS3Success(t, gateway, http.MethodPut, "/archive/key", "")
-		cutLink(c, gateway, leader)
-		for _, method := range []string{http.MethodHead, http.MethodGet, http.MethodPut} {
+	// Each method has its own cluster, because a relay keeps the gateway current from about 5 s after the cut.
+	for _, method := range []string{http.MethodHead, http.MethodGet, http.MethodPut} {
+		nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+			time.Sleep(10 * time.Second)
+			gateway, leader := c.Servers[5], c.GetLeader()
+			requireS3Success(t, gateway, http.MethodPut, "/archive/key", "")
+			cutLink(c, gateway, leader)
 			requireS3Success(t, leader, http.MethodPut, "/archive?lifecycle", "<LifecycleConfiguration><Rule><ID>"+method+"</ID><Filter/>"+
 				"<Status>Enabled</Status><Expiration><Days>30</Days></Expiration></Rule></LifecycleConfiguration>")
 			require.Empty(t, gateway.GetAgent().GetSettings().Buckets[nodetest.BucketName].Lifecycle)
 			require.Contains(t, requireS3Success(t, gateway, method, "/archive/key", "").Get("X-Amz-Expiration"), `rule-id="`+method)
 			requireS3Success(t, leader, http.MethodDelete, "/archive?lifecycle", "")
 			require.Empty(t, requireS3Success(t, gateway, method, "/archive/key", "").Get("X-Amz-Expiration"), method)
-		}
-	})
+		})
+	}
 }
