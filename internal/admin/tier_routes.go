@@ -120,9 +120,16 @@ func (h *Handler) listLostVersions(ctx context.Context, _ struct{}) ([]LostVersi
 		}
 	}
 	versions, bucketNames, tiers := []LostVersion{}, h.listBucketNames(), h.config.Agent.GetSettings().Tiers
+	ctx, cancel := context.WithTimeout(ctx, versionLookupTimeout)
+	defer cancel()
+	isListed := map[string]bool{} // by remote object, which belongs to one version
 	for _, lost := range slices.Concat(lists...) {
+		if isListed[lost.Remote.Object] {
+			continue
+		}
+		isListed[lost.Remote.Object] = true
 		versions = append(versions, LostVersion{
-			Bucket: bucketNames[lost.Bucket], Key: lost.Key, VersionID: lost.Sequence.FormatID(), Tier: lost.Remote.Tier,
+			Bucket: bucketNames[lost.Bucket], Key: lost.Key, VersionID: h.findVersionID(ctx, lost), Tier: lost.Remote.Tier,
 			RemoteObject: cmp.Or(tiers[lost.Remote.Tier], &clustermap.Tier{}).FormatObjectKey(lost.Remote.Object),
 			Cause:        lost.Cause, FoundTime: lost.FoundTime,
 		})
@@ -131,5 +138,20 @@ func (h *Handler) listLostVersions(ctx context.Context, _ struct{}) ([]LostVersi
 		return cmp.Or(cmp.Compare(a.Bucket, b.Bucket), cmp.Compare(a.Key, b.Key), cmp.Compare(a.VersionID, b.VersionID))
 	}
 	slices.SortFunc(versions, compare)
-	return slices.CompactFunc(versions, func(a, b LostVersion) bool { return compare(a, b) == 0 }), nil
+	return versions, nil
+}
+
+// versionLookupTimeout bounds all calls of findVersionID for one list.
+const versionLookupTimeout = 10 * time.Second
+
+// findVersionID returns the ID that a listing shows, which is not the sequence of a null or imported version.
+// If the version cannot be read, it returns the sequence.
+func (h *Handler) findVersionID(ctx context.Context, lost lifecycle.LostVersion) string {
+	version, err := h.config.GetDataServices().Objects.GetVersion(ctx, &catalog.GetRequest{
+		Target: catalog.Target{Bucket: lost.Bucket, Key: lost.Key}, Version: catalog.Selector{Sequence: lost.Sequence},
+	})
+	if err != nil {
+		return lost.Sequence.FormatID()
+	}
+	return version.VersionID()
 }

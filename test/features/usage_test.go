@@ -75,6 +75,20 @@ func TestOperatorFindsALostRemoteObjectAndATierOutage(t *testing.T) {
 	waitUntil(t, "status reports the loss", func() bool { return strings.Contains(a.RunCLI("status").Stdout, "tier lost") })
 }
 
+func TestLostNullVersionIsNamedByItsListedID(t *testing.T) {
+	t.Parallel()
+	a := startArchive(t)
+	remote := a.addTier()
+	a.requireSuccess("PUT", "cold/master", "body")
+	a.setLifecycleRule("cold/", transitionAll)
+	a.waitForTransitions("cold/")
+	remote.requireSuccess("DELETE", remote.listVersions("", 1)[0].Key, "")
+	a.MustRunCLI("scrub", "start")
+	var lost []admin.LostVersion
+	waitUntil(t, "the version is named", func() bool { a.DecodeCLI(&lost, "tier", "lost"); return len(lost) > 0 })
+	require.Equal(t, "null", lost[0].VersionID)
+}
+
 // requireUsageOfListing compares the counters with a listing of the bucket.
 func (a *archive) requireUsageOfListing() {
 	var versionCount, byteCount int64
