@@ -304,7 +304,7 @@ func (r *route) refreshPosition(ctx context.Context) error {
 	if isRelayed && !skipsPositions { // a relay of the release with format version 3 passes the write, but not this call
 		return nil
 	}
-	if r.position.Load() == 0 || time.Since(r.creationTime)-time.Duration(r.positionTime.Load()) > maxPositionAge ||
+	if r.position.Load() == 0 || r.getPositionAge() > maxPositionAge ||
 		skipsPositions && (r.peerRestartCount.Load() != transport.CountPeerRestarts() || !isRelayed && transport.NeedsDial(hint.node)) {
 		r.isPositionStale.Store(true)
 	} else if !r.isPositionStale.Load() {
@@ -339,4 +339,9 @@ func (r *route) setLeader(previous *leaderHint, node clustermap.NodeID, position
 	if node != previous.node {
 		close(r.leader.Swap(&leaderHint{node, make(chan struct{})}).replaced)
 	}
+}
+
+// getPositionAge returns the time since a leader last answered a key operation or a probe.
+func (r *route) getPositionAge() time.Duration {
+	return time.Since(r.creationTime) - time.Duration(r.positionTime.Load())
 }

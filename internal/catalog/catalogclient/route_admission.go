@@ -61,13 +61,15 @@ func (r *route) isOverloaded() bool {
 }
 
 // isUnavailable keeps the calls to a set without a quorum from holding the request slots that all sets share.
+// A call also times out if only its source is down, but its leader then keeps answering others.
 func (r *route) isUnavailable() bool {
-	return r.limit.hasTimedOut.Load() && r.limit.admittedCalls.Load() >= minCallLimit
+	return r.limit.hasTimedOut.Load() && r.limit.admittedCalls.Load() >= minCallLimit && r.getPositionAge() > retryDuration
 }
 
 // admitCall returns an error if the route is at a limit now and after refusalDelay.
 func (r *route) admitCall(ctx context.Context) error {
 	if r.isUnavailable() {
+		r.startProbe()
 		if err := wait.Sleep(ctx, refusalDelay); err != nil {
 			return err
 		}

@@ -10,8 +10,11 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
 
@@ -129,5 +132,45 @@ func TestFewCallsWaitForASetThatHasNoQuorum(t *testing.T) {
 			})
 		}
 		readers.Wait()
+	})
+}
+
+// readBesideAnUnavailableSource reads a key whose source is down, and a key at rest in
+// the same owner, for 30 s. It returns the first error of the latter that matches refusal.
+func readBesideAnUnavailableSource(f *fixture, refusal error) error {
+	slot, _ := f.Gateway.Client.GetOwner(testBucket, "moving")
+	f.HandOff(clustermap.SlotRange{First: slot, Last: slot}, 2)
+	f.putVersion("moving", "body")
+	f.putVersion("at rest", "body")
+	f.HandOff(clustermap.SlotRange{First: slot, Last: slot}, 1)
+	for _, member := range f.View.GetMap().GetSet(2).Members {
+		f.CrashNode(member.Node)
+	}
+	var readers errgroup.Group
+	for range 300 {
+		readers.Go(func() error {
+			_, _ = f.getVersion("moving", catalog.Selector{}) // It cannot succeed.
+			return nil
+		})
+		readers.Go(func() error {
+			if _, err := f.getVersion("at rest", catalog.Selector{}); errors.Is(err, refusal) {
+				return err
+			}
+			return nil
+		})
+		time.Sleep(100 * time.Millisecond)
+	}
+	return readers.Wait()
+}
+
+func TestOwnerWhoseSourceIsDownIsNotTakenForUnavailable(t *testing.T) {
+	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
+		require.NoError(t, readBesideAnUnavailableSource(f, catalog.ErrUnavailable))
+	})
+}
+
+func TestKnownIssueOwnerWhoseSourceIsDownIsTakenForOverloaded(t *testing.T) {
+	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
+		knownissue.ExpectFailure(t, "bug-unavailable-source-overloads-its-owner.md", readBesideAnUnavailableSource(f, catalog.ErrOverloaded))
 	})
 }
