@@ -7,8 +7,8 @@
 **Cause.** That release can [apply the log twice](bug-fenced-replica-applies-log-twice.md), and the fix was only on the returning replica.
 
 **Fix.** After an override, a leader whose log still has its first entry adds no replica of an earlier release, and logs which node needs the upgrade.
-Forcing a snapshot was rejected, because that release can also apply its old log on top of one.
+Forcing a snapshot at once was rejected, because that release can also apply its old log on top of one.
 
-**Cost.** Such a set takes no writes until enough of those nodes are upgraded.
+**Cost.** Such a set takes no writes until enough of those nodes are upgraded, or its leader truncates the log, which an idle one did after 40 to 100 s. They then rejoin through a snapshot.
 
 **Test.** `TestFencedReplicaOfTheLastReleaseJoinsOnlyAfterItsUpgrade` checks the refusal. The duplicates themselves need a race in the old binary.
