@@ -63,6 +63,9 @@ func (a *Agent) ForceRecovery(ctx context.Context, set clustermap.SetID, actor s
 		if err := a.recoverer.checkReleases(ctx, group); err != nil {
 			return err
 		}
+		if err := a.recoverer.checkControlReleases(ctx, group); err != nil {
+			return err
+		}
 	}
 	if set == 0 {
 		group.members = slices.Concat(group.members, a.recoverer.listFormerControlVoters(ctx))
@@ -209,21 +212,39 @@ func (r *groupRecoverer) listFormerControlVoters(ctx context.Context) []clusterm
 	return slices.Concat(members...)
 }
 
-// checkReleases refuses to override a set on the previous release, whose leader would delete the lost writes' bodies.
-func (r *groupRecoverer) checkReleases(ctx context.Context, group recoveryGroup) error {
+// listOutdatedNodes returns the names of the running members whose release does not support minFormat, which is at least 3.
+func (r *groupRecoverer) listOutdatedNodes(ctx context.Context, members []clustermap.Member, minFormat clustermap.FormatVersion) (names []string) {
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
 	m := r.agent.GetMap()
-	_, errs := mapConcurrently(group.members, func(member clustermap.Member) (clusterhealth.Build, error) {
+	builds, errs := mapConcurrently(members, func(member clustermap.Member) (clusterhealth.Build, error) {
 		return callNode[clusterhealth.Build](ctx, r.config.Transport,
 			r.agent.addresses.resolveAddress(m.GetNode(member.Node)), methodDescribeBuild, struct{}{})
 	})
-	var names []string
 	for index, err := range errs {
-		if errors.Is(err, rpc.ErrUnknownMethod) {
-			names = append(names, m.GetNode(group.members[index].Node).Name)
+		if errors.Is(err, rpc.ErrUnknownMethod) || err == nil && builds[index].Formats.Newest < minFormat {
+			names = append(names, m.GetNode(members[index].Node).Name)
 		}
 	}
+	return names
+}
+
+// checkControlReleases refuses an override that may lose handoffs while a control voter's release cannot align the set's slots.
+func (r *groupRecoverer) checkControlReleases(ctx context.Context, group recoveryGroup) error {
+	m := r.agent.GetMap()
+	if m.GetFormatVersion() >= clustermap.FormatVersion4 || m.LastIDs.Run == 0 && len(m.Diversions) == 0 {
+		return nil
+	}
+	if names := r.listOutdatedNodes(ctx, m.ControlVoters, clustermap.FormatVersion4); len(names) > 0 {
+		return fmt.Errorf("%s: an earlier release runs on the control voters %s, and cannot repeat the handoffs that an "+
+			"override loses; restart those nodes with this release. Nothing was changed", group.name, phrase.FormatList(names))
+	}
+	return nil
+}
+
+// checkReleases refuses to override a set on the previous release, whose leader would delete the lost writes' bodies.
+func (r *groupRecoverer) checkReleases(ctx context.Context, group recoveryGroup) error {
+	names := r.listOutdatedNodes(ctx, group.members, clustermap.FormatVersion3)
 	if len(names) > 0 {
 		return fmt.Errorf("%s: the previous release runs on %s, and would delete the bodies of the writes that an "+
 			"override loses; restart those nodes with this release. Nothing was changed", group.name, phrase.FormatList(names))

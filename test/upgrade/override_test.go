@@ -20,6 +20,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/devcluster"
 	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/test/harness"
 )
 
@@ -191,4 +192,39 @@ func TestFencedReplicaOfTheLastReleaseJoinsOnlyAfterItsUpgrade(t *testing.T) {
 func (c *mixedCluster) overrideWithout(fenced []*devcluster.Node) {
 	require.NoError(c.t, devcluster.StopNodes(fenced...))
 	c.retryCommand("cluster recover 1 --yes --fence " + fenced[0].Name + "," + fenced[1].Name)
+}
+
+// overrideUnderOldControlVoters sends an override of set 1, which has handed off slots, to the first node of gatewayPool.
+// Only the first node of pool-1 runs this build.
+func overrideUnderOldControlVoters(t *testing.T, gatewayPool string) (result harness.Result) {
+	newBinary, err := os.Executable()
+	require.NoError(t, err)
+	c := startMixedCluster(t, buildRelease(t, clustermap.FormatVersion3))
+	c.session = c.LoadVersions(bench.Mixed(), 100)
+	_, err = c.AddPool(t.Context(), harness.SmallShape)
+	require.NoError(t, err)
+	c.MustRunCLI("rebalance", "start", "--wait")
+	nodes := c.GetPoolNodes("pool-1")
+	c.restartNodes(newBinary, nodes[0])
+	require.NoError(t, devcluster.StopNodes(nodes[1:]...))
+	environment := append(c.GetCLIEnvironment(), "POOLSTORE_ENDPOINT="+c.GetPoolNodes(gatewayPool)[0].GetURL())
+	require.Eventually(t, func() bool { // The set has a leader for a moment longer.
+		result = harness.RunCLI(t, environment, "cluster", "recover", "1", "--yes", "--fence", nodes[1].Name+","+nodes[2].Name)
+		return result.ExitCode == 0 || strings.Contains(result.Stderr, "an earlier release runs on the control voters")
+	}, time.Minute, time.Second)
+	return result
+}
+
+func TestOverrideIsRefusedWhileControlVotersRunTheLastRelease(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, 1, overrideUnderOldControlVoters(t, "pool-1").ExitCode)
+}
+
+func TestKnownIssueNodeOfTheLastReleaseAcceptsAnOverrideThatNoLeaderAligns(t *testing.T) {
+	t.Parallel()
+	var violation error
+	if overrideUnderOldControlVoters(t, "pool-2").ExitCode == 0 {
+		violation = errors.New("set 1 was overridden while control voters run the last release")
+	}
+	knownissue.ExpectFailure(t, "bug-override-under-an-earlier-control-leader.md", violation)
 }
