@@ -7,10 +7,11 @@ A rollback, which the manual excludes after an override, ends the 503s. After th
 
 **Cause.** The old control leader aligns nothing. The generation shows which release started it, but not that c2996e1 has led the set since and taken writes to outdated slots. So the later alignment hides those writes.
 
-**Fix, in part.** In a cluster that has had a run or has a diversion, this release refuses to override a set while a running control voter has an earlier release.
+**Fix, in part.** In a cluster that has had a run or has a diversion, this release refuses to override a set while any running node has an earlier release.
+A check of only the map's control voters let the override pass in some test runs, and any node can get a vote later.
 
-A node of c2996e1 makes no such check, and asks the replicas directly. A refusal by the replicas was not built: they know neither the control voters nor their releases.
+A node of c2996e1 makes no such check, and asks the replicas directly. A refusal by the replicas was not built: they know neither the other nodes nor their releases.
 
-**Cost.** Such an override needs a restart of the control voters first. A voter that is down is not checked.
+**Cost.** Such an override needs a restart of the old nodes first. A node that is down is not checked.
 
 **Tests.** `TestOverrideIsRefusedWhileControlVotersRunTheLastRelease`; `TestKnownIssueNodeOfTheLastReleaseAcceptsAnOverrideThatNoLeaderAligns` is expected to fail.

@@ -6,6 +6,6 @@
 
 **Cause.** Each call for a moving key is pending for 10 s. A gateway takes over 32 pending calls, and over twice its replies per second, for a queue at the owner.
 
-**Not attempted.** The gateway could count the calls to each slot's sources separately, but it does not know which slots still have one. Its busy routes are not affected.
+**Not merged.** A trial that counted these calls separately refused none of 1,260 requests, but can double the queue of an overloaded set during a run.
 
 **Test.** `TestKnownIssueOwnerWhoseSourceIsDownIsTakenForOverloaded` is expected to fail.

@@ -29,3 +29,16 @@ All five were measured again at commit 4756548, with no difference beyond the sp
 | Delete marker | 139 (137 to 163) | 140 (125 to 152) |
 | Rebalance, versions | 157 (136 to 187) | 170 (156 to 172) |
 | Decommission, versions | 206 (201 to 215) | 204 (177 to 205) |
+
+And again, the requests at commit 347150e and the moves at 2291bd2:
+
+| Thousands a second, median (range) | c2996e1 | Later commit |
+|---|---|---|
+| GET | 117 (108 to 147) | 125 (116 to 131) |
+| PUT | 73 (67 to 98) | 83 (74 to 84) |
+| Delete marker | 139 (120 to 162) | 141 (125 to 145) |
+| Rebalance, versions | 159 (146 to 159) | 172 (157 to 190) |
+| Decommission, versions | 234 (202 to 256) | 211 (185 to 237) |
+
+The moves were repeated because of the series at 347150e. Its decommission had 141 (131 to 237) against 204 (183 to 229), and its rebalance 168 (112 to 171) against 170 (153 to 171).
+In its two slow runs, the virtual machine had waited 121 and 156 s for processors.

@@ -229,14 +229,19 @@ func (r *groupRecoverer) listOutdatedNodes(ctx context.Context, members []cluste
 	return names
 }
 
-// checkControlReleases refuses an override that may lose handoffs while a control voter's release cannot align the set's slots.
+// checkControlReleases refuses an override that may lose handoffs while a node's release cannot align
+// the set's slots. Any node can get a control vote, and then lead.
 func (r *groupRecoverer) checkControlReleases(ctx context.Context, group recoveryGroup) error {
 	m := r.agent.GetMap()
 	if m.GetFormatVersion() >= clustermap.FormatVersion4 || m.LastIDs.Run == 0 && len(m.Diversions) == 0 {
 		return nil
 	}
-	if names := r.listOutdatedNodes(ctx, m.ControlVoters, clustermap.FormatVersion4); len(names) > 0 {
-		return fmt.Errorf("%s: an earlier release runs on the control voters %s, and cannot repeat the handoffs that an "+
+	var members []clustermap.Member
+	for _, node := range m.ListMemberNodes() {
+		members = append(members, clustermap.Member{Node: node.ID})
+	}
+	if names := r.listOutdatedNodes(ctx, members, clustermap.FormatVersion4); len(names) > 0 {
+		return fmt.Errorf("%s: an earlier release runs on %s, and cannot repeat the handoffs that an "+
 			"override loses; restart those nodes with this release. Nothing was changed", group.name, phrase.FormatList(names))
 	}
 	return nil

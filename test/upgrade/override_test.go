@@ -210,7 +210,7 @@ func overrideUnderOldControlVoters(t *testing.T, gatewayPool string) (result har
 	environment := append(c.GetCLIEnvironment(), "POOLSTORE_ENDPOINT="+c.GetPoolNodes(gatewayPool)[0].GetURL())
 	require.Eventually(t, func() bool { // The set has a leader for a moment longer.
 		result = harness.RunCLI(t, environment, "cluster", "recover", "1", "--yes", "--fence", nodes[1].Name+","+nodes[2].Name)
-		return result.ExitCode == 0 || strings.Contains(result.Stderr, "an earlier release runs on the control voters")
+		return result.ExitCode == 0 || strings.Contains(result.Stderr, "cannot repeat the handoffs")
 	}, time.Minute, time.Second)
 	return result
 }
