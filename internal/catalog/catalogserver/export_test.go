@@ -12,7 +12,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/poolstore/poolstore/internal/catalog"
-	"github.com/poolstore/poolstore/internal/catalog/statemachine"
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
@@ -26,9 +25,6 @@ func (s *Set) RestoreOwnSnapshot() error {
 	_, err = snapshot.WriteTo(&stream)
 	return errors.Join(err, snapshot.Close(), s.store.Restore(&stream))
 }
-
-// GetTestHooks returns the hooks of the replica's store.
-func (s *Set) GetTestHooks() statemachine.TestHooks { return s.store.GetTestHooks() }
 
 // MeasureSpaceWithBacklog makes the replica count backlogBytes as uncompacted until its next measurement.
 func (s *Set) MeasureSpaceWithBacklog(backlogBytes int64) error {

@@ -16,6 +16,19 @@ type TestHooks struct{ store *Store }
 // GetTestHooks must be called only by tests.
 func (s *Store) GetTestHooks() TestHooks { return TestHooks{s} }
 
+// GetTestHooks must be called only by tests.
+func (r LocalReader) GetTestHooks() TestHooks { return r.store.GetTestHooks() }
+
+// FlushWithAppliedIndex stores the state of an idle replica under an earlier index. After a
+// crash, the replica applies the entries that follow index for a second time.
+func (s TestHooks) FlushWithAppliedIndex(index uint64) error {
+	return s.store.readView(func(view *reader) error {
+		stored, err := decodeProgress(view.get([]byte{prefixProgress}))
+		stored.appliedIndex = index
+		return errors.Join(err, s.store.db.Set([]byte{prefixProgress}, stored.encode(), pebble.NoSync), s.FlushStore())
+	})
+}
+
 // FlushStore moves the records out of the memtable, so that reading them needs the disk.
 func (s TestHooks) FlushStore() error { return s.store.db.Flush() }
 
