@@ -57,3 +57,31 @@ func TestStaleGatewayPredictsExpirationFromCurrentRules(t *testing.T) {
 		})
 	}
 }
+
+func TestStaleGatewayAppliesCurrentCORSRules(t *testing.T) {
+	const removedOrigin, addedOrigin = "https://removed.example.com", "https://added.example.com"
+	for path, status := range map[string]int{"/archive/key": http.StatusOK, "/archive/absent": http.StatusNotFound, "/archive": http.StatusOK} {
+		for origin, expected := range map[string]string{removedOrigin: "", addedOrigin: addedOrigin} {
+			nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+				time.Sleep(10 * time.Second)
+				gateway, leader := c.Servers[5], c.GetLeader()
+				allowOrigin := func(s *nodetest.Server, origin string) {
+					requireS3Success(t, s, http.MethodPut, "/archive?cors", "<CORSConfiguration><CORSRule><AllowedOrigin>"+origin+
+						"</AllowedOrigin><AllowedMethod>GET</AllowedMethod></CORSRule></CORSConfiguration>")
+				}
+				requireS3Success(t, gateway, http.MethodPut, "/archive/key", "")
+				allowOrigin(gateway, removedOrigin)
+				cutLink(c, gateway, leader)
+				allowOrigin(leader, addedOrigin)
+				require.Equal(t, []string{removedOrigin}, gateway.GetAgent().GetSettings().Buckets[nodetest.BucketName].CORS[0].AllowedOrigins)
+
+				request, response := httptest.NewRequest(http.MethodGet, path, nil), httptest.NewRecorder()
+				request.Header.Set("Origin", origin)
+				auth.NewSigner(nodetest.AccessKey, nodetest.SecretKey, "us-east-1").Sign(request, auth.HashPayload(nil), time.Now())
+				gateway.ServeHTTP(response, request)
+				require.Equal(t, status, response.Code, response.Body.String())
+				require.Equal(t, expected, response.Header().Get("Access-Control-Allow-Origin"), path)
+			})
+		}
+	}
+}

@@ -9,6 +9,8 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
+var errCORSUnconfirmed = errServiceUnavailable.withMessage("This node reaches no quorum that can confirm the bucket's CORS rules.")
+
 type corsXML struct {
 	Rules []corsRuleXML `xml:"CORSRule"`
 }
@@ -87,12 +89,22 @@ func (h *Handler) answerPreflight(r *request) error {
 		return errInvalidRequest.withMessage("A preflight request needs the Origin and Access-Control-Request-Method headers.")
 	}
 	if err := h.confirmSettings(r, ""); err != nil {
-		return errServiceUnavailable.withMessage("This node reaches no quorum that can confirm the bucket's CORS rules.")
+		return errCORSUnconfirmed
 	}
 	if !setCORSHeaders(r, r.settings.Buckets[r.bucketName], method, splitList(r.Header["Access-Control-Request-Headers"]...)) {
 		return errCORSForbidden
 	}
 	return r.writeStatus(http.StatusOK)
+}
+
+// confirmCORSRules updates r.settings from the control leader or any set. The sets do not store CORS rules,
+// and their errors and listings carry no settings revision, so the operation itself would not reveal stale rules.
+func (h *Handler) confirmCORSRules(r *request) error {
+	if h.cluster.ConfirmKey(r.Context(), "", syncTimeout) != nil {
+		return errCORSUnconfirmed
+	}
+	r.settings = h.cluster.GetSettings()
+	return nil
 }
 
 // setCORSHeaders applies the first rule that allows the request, and reports whether one did. bucket may be nil.

@@ -89,7 +89,7 @@ func (g *testGateway) Sync(context.Context) error {
 
 // ConfirmKey stands for a set that has a quorum, whatever syncErr is.
 func (g *testGateway) ConfirmKey(_ context.Context, keyID string, _ time.Duration) error {
-	if g.committed.Load().Keys[keyID] == nil {
+	if keyID != "" && g.committed.Load().Keys[keyID] == nil {
 		return auth.ErrUnknownAccessKey
 	}
 	return nil

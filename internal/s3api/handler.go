@@ -139,7 +139,10 @@ func (h *Handler) serveRequest(r *request) error {
 	if r.settings == nil {
 		return errServiceUnavailable.withMessage("This node has not joined a cluster; run 'poolstore cluster init' or 'poolstore pool add'.")
 	}
-	if r.getHeader("Origin") != "" && r.Method != http.MethodOptions {
+	if r.getHeader("Origin") != "" && r.Method != http.MethodOptions && r.bucketName != "" {
+		if err := h.confirmCORSRules(r); err != nil {
+			return err
+		}
 		setCORSHeaders(r, r.settings.Buckets[r.bucketName], cmp.Or(r.getHeader("Access-Control-Request-Method"), r.Method), nil)
 	}
 	// A form has its credential and its object key in its body.

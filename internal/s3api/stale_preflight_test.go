@@ -46,3 +46,12 @@ func TestPreflightWithoutTheControlGroupNeedsASet(t *testing.T) {
 	gateway.syncErr = nil
 	require.Equal(t, http.StatusForbidden, sendPreflight())
 }
+
+func TestCrossOriginRequestNeedsConfirmedRules(t *testing.T) {
+	gateway := newTestGateway(Config{})
+	gateway.sendAsAdmin(http.MethodPut, "/videos?cors", corsExample)
+	gateway.handler.cluster, gateway.syncErr = clusterWithoutControlGroup{gateway}, context.DeadlineExceeded
+	response := gateway.sendRequest(newTestRequest(http.MethodGet, "/videos/key", "", "Origin", "https://app.example.com"))
+	require.Equal(t, http.StatusServiceUnavailable, response.Code)
+	require.Empty(t, response.Header().Get("Access-Control-Allow-Origin"))
+}
