@@ -18,6 +18,6 @@ For a stopped pass, `import status` does. A step that the coordinator has given 
 **Cost.** A batch of changes waits up to 50 ms for its checkpoint, so the control log takes up to 20 entries a second while a pass changes versions. At most 256 KiB of changes are in progress.
 Copies are not affected. Before `cluster upgrade` the counts can still be too low.
 
-**Limit.** A pending update is not counted if the same pass deletes or replaces that version before the update is read back.
+**Follow-up.** [Two cases](bug-import-omits-a-pending-update.md) were still not counted.
 
 **Tests.** `TestImportCountsTheDeletionsOfAnInterruptedStep`, `TestImportCountsEachChangeOnceAfterACrash`, `TestStoppedImportCountsTheChangesThatItMade`, `TestChangeOfAReplacedStepIsCountedOnce`.

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -28,6 +30,10 @@ type changeReporter struct {
 	*worker
 	coordinator clustermap.NodeID
 	stepID      uint64 // if zero, nothing is reported
+
+	mutex sync.Mutex
+	// unresolved holds the changes whose requests may still be applied. They stay pending until the step has finished their keys.
+	unresolved []clustermap.ImportChange
 }
 
 func identifyDeletion(key string, version *storedVersion) clustermap.ImportChange {
@@ -70,12 +76,52 @@ func (r *changeReporter) makeBatch(ctx context.Context, batch []clustermap.Impor
 	var report changeReport
 	for index, change := range batch {
 		switch isMade, err := makeChange(index); {
+		case errors.Is(err, catalog.ErrOutcomeUnknown):
+			r.addUnresolved(change)
+			fallthrough
 		case err != nil:
 			return cmp.Or(r.endChanges(ctx, report, batch[index:]), err)
 		case isMade:
 			report.Made = append(report.Made, change)
 		default:
 			report.Omitted = append(report.Omitted, change)
+		}
+	}
+	return r.sendReport(ctx, report)
+}
+
+func (r *changeReporter) addUnresolved(change clustermap.ImportChange) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.unresolved = append(r.unresolved, change)
+}
+
+func (r *changeReporter) isUnresolved(change clustermap.ImportChange) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Contains(r.unresolved, change)
+}
+
+// endStep ends the unresolved changes and those in inherited. The step must have finished their keys.
+func (r *changeReporter) endStep(ctx context.Context, inherited []clustermap.ImportChange) error {
+	pending := slices.Concat(inherited, r.unresolved)
+	r.unresolved = nil
+	return r.endChanges(ctx, changeReport{}, pending)
+}
+
+// reportMadeUpdates reports the updates among pending that were made, and leaves the other changes pending.
+// It must precede the reconciliation of their keys, because a deleted or replaced version does not show its update.
+func (r *changeReporter) reportMadeUpdates(ctx context.Context, pending []clustermap.ImportChange) error {
+	var report changeReport
+	for _, change := range pending {
+		if !change.IsUpdate {
+			continue
+		}
+		switch isMade, err := r.waitForOutcome(ctx, change); {
+		case err != nil:
+			return err
+		case isMade:
+			report.Made = append(report.Made, change)
 		}
 	}
 	return r.sendReport(ctx, report)
@@ -100,6 +146,7 @@ func (r *changeReporter) endChanges(ctx context.Context, report changeReport, un
 }
 
 func (r *changeReporter) sendReport(ctx context.Context, report changeReport) error {
+	report.Omitted = slices.DeleteFunc(report.Omitted, r.isUnresolved)
 	if r.stepID == 0 || len(report.Begun)+len(report.Made)+len(report.Omitted) == 0 {
 		return nil
 	}

@@ -73,6 +73,9 @@ func (s *Service) handleStep(
 	}
 	reply.Remaining = page.listRemaining(request.Keys)
 	reporter := &changeReporter{worker: w, coordinator: from, stepID: request.StepID}
+	if err := reporter.reportMadeUpdates(ctx, request.PendingChanges); err != nil {
+		return reply, err
+	}
 	if reply.outcome, err = w.reconcileKeys(ctx, page.jobs, &deletions, reporter); err != nil {
 		return reply, err
 	}
@@ -87,7 +90,7 @@ func (s *Service) handleStep(
 	finished := slices.DeleteFunc(request.PendingChanges, func(change clustermap.ImportChange) bool {
 		return slices.ContainsFunc(reply.Remaining, func(keys source.Range) bool { return keys.Contains(string(change.Key)) })
 	})
-	return reply, reporter.endChanges(ctx, changeReport{}, finished)
+	return reply, reporter.endStep(ctx, finished)
 }
 
 // limitNewBytes ends the page at the key with which it has maxStepBytes to copy.
