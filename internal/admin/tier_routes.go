@@ -9,10 +9,13 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/lifecycle"
+	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/tier"
 )
 
@@ -119,21 +122,33 @@ func (h *Handler) listLostVersions(ctx context.Context, _ struct{}) ([]LostVersi
 			return nil, err
 		}
 	}
-	versions, bucketNames, tiers := []LostVersion{}, h.listBucketNames(), h.config.Agent.GetSettings().Tiers
-	ctx, cancel := context.WithTimeout(ctx, versionLookupTimeout)
-	defer cancel()
-	isListed := map[string]bool{} // by remote object, which belongs to one version
-	for _, lost := range slices.Concat(lists...) {
-		if isListed[lost.Remote.Object] {
-			continue
-		}
-		isListed[lost.Remote.Object] = true
-		versions = append(versions, LostVersion{
-			Bucket: bucketNames[lost.Bucket], Key: lost.Key, VersionID: h.findVersionID(ctx, lost), Tier: lost.Remote.Tier,
-			RemoteObject: cmp.Or(tiers[lost.Remote.Tier], &clustermap.Tier{}).FormatObjectKey(lost.Remote.Object),
-			Cause:        lost.Cause, FoundTime: lost.FoundTime,
+	return h.describeLostVersions(ctx, slices.Concat(lists...))
+}
+
+// describeLostVersions omits repeated entries, and those whose versions have been deleted.
+func (h *Handler) describeLostVersions(ctx context.Context, entries []lifecycle.LostVersion) ([]LostVersion, error) {
+	byObject := map[string]lifecycle.LostVersion{} // a remote object belongs to one version
+	for _, lost := range slices.Backward(entries) {
+		byObject[lost.Remote.Object] = lost
+	}
+	versions, bucketNames, tiers := make([]LostVersion, len(byObject)), h.listBucketNames(), h.config.Agent.GetSettings().Tiers
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentCalls)
+	for index, lost := range slices.Collect(maps.Values(byObject)) {
+		group.Go(func() error {
+			versionID, err := h.findVersionID(ctx, lost)
+			versions[index] = LostVersion{
+				Bucket: bucketNames[lost.Bucket], Key: lost.Key, VersionID: versionID, Tier: lost.Remote.Tier,
+				RemoteObject: cmp.Or(tiers[lost.Remote.Tier], &clustermap.Tier{}).FormatObjectKey(lost.Remote.Object),
+				Cause:        lost.Cause, FoundTime: lost.FoundTime,
+			}
+			return err
 		})
 	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	versions = slices.DeleteFunc(versions, func(version LostVersion) bool { return version.VersionID == "" })
 	compare := func(a, b LostVersion) int {
 		return cmp.Or(cmp.Compare(a.Bucket, b.Bucket), cmp.Compare(a.Key, b.Key), cmp.Compare(a.VersionID, b.VersionID))
 	}
@@ -141,17 +156,24 @@ func (h *Handler) listLostVersions(ctx context.Context, _ struct{}) ([]LostVersi
 	return versions, nil
 }
 
-// versionLookupTimeout bounds all calls of findVersionID for one list.
-const versionLookupTimeout = 10 * time.Second
-
 // findVersionID returns the ID that a listing shows, which is not the sequence of a null or imported version.
-// If the version cannot be read, it returns the sequence.
-func (h *Handler) findVersionID(ctx context.Context, lost lifecycle.LostVersion) string {
+// It returns "" for a deleted version, and the sequence for a corrupt record, which no retry would read.
+func (h *Handler) findVersionID(ctx context.Context, lost lifecycle.LostVersion) (string, error) {
+	if err := ctx.Err(); err != nil {
+		return "", err
+	}
+	ctx, cancel := context.WithTimeout(ctx, setCallTimeout)
+	defer cancel()
 	version, err := h.config.GetDataServices().Objects.GetVersion(ctx, &catalog.GetRequest{
 		Target: catalog.Target{Bucket: lost.Bucket, Key: lost.Key}, Version: catalog.Selector{Sequence: lost.Sequence},
 	})
-	if err != nil {
-		return lost.Sequence.FormatID()
+	switch {
+	case err == nil:
+		return version.VersionID(), nil
+	case errors.Is(err, catalog.ErrNoSuchVersion) || errors.Is(err, catalog.ErrNoSuchBucket):
+		return "", nil
+	case errors.Is(err, record.ErrCorrupt):
+		return lost.Sequence.FormatID(), nil
 	}
-	return version.VersionID()
+	return "", fmt.Errorf("cannot read the ID of a lost version of key %q: %w", lost.Key, err)
 }
