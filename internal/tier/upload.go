@@ -76,7 +76,7 @@ func (c *Client) uploadWhole(ctx context.Context, key *string, source Source) er
 func (c *Client) uploadParts(ctx context.Context, key *string, source Source) error {
 	upload, err := c.s3.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{
 		Bucket: &c.config.Bucket, Key: key, StorageClass: types.StorageClass(c.config.StorageClass),
-	})
+	}, retryOnlyThrottling)
 	if err != nil {
 		return err
 	}
@@ -110,6 +110,14 @@ func (c *Client) uploadParts(ctx context.Context, key *string, source Source) er
 		MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
 	})
 	return err
+}
+
+// retryOnlyThrottling is for a request that is not idempotent. After any other failure, the tier may have
+// created an upload, which would stay open beside the one that a retry creates and completes.
+func retryOnlyThrottling(options *s3.Options) {
+	options.Retryer = retry.NewStandard(func(standard *retry.StandardOptions) {
+		standard.Retryables = []retry.IsErrorRetryable{retry.RetryableErrorCode{Codes: retry.DefaultThrottleErrorCodes}}
+	})
 }
 
 // retryPart repeats uploadPart after the errors that the SDK would retry if it could rewind the body.

@@ -1,0 +1,73 @@
+package tier
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/tier/tiertest"
+)
+
+// creationFailingStore answers the first CreateMultipartUpload with serveFirst.
+type creationFailingStore struct {
+	*tiertest.Store
+	serveFirst    func(*http.Request) (*http.Response, error)
+	creationCount atomic.Int32
+}
+
+func (s *creationFailingStore) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.Method == http.MethodPost && request.URL.Query().Has("uploads") && s.creationCount.Add(1) == 1 {
+		return s.serveFirst(request)
+	}
+	return s.Store.RoundTrip(request)
+}
+
+func (s *creationFailingStore) uploadTwoParts(t *testing.T) (client *Client, object string, err error) {
+	client = newClient(*tiertest.NewConfig("COLD"), s)
+	client.partBytes = testPartBytes
+	object = client.NewObjectName("cluster", 2*testPartBytes)
+	return client, object, client.Upload(t.Context(), object, newBytesSource(generateBytes(2*testPartBytes)))
+}
+
+func newErrorResponse(status int, code string) *http.Response {
+	return &http.Response{StatusCode: status, Header: http.Header{}, Body: io.NopCloser(strings.NewReader("<Error><Code>" + code + "</Code></Error>"))}
+}
+
+func TestCreationWithALostReplyLeavesNoOpenUpload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, isProxied := range []bool{false, true} {
+			store := &creationFailingStore{Store: tiertest.NewStore()}
+			store.serveFirst = func(request *http.Request) (*http.Response, error) {
+				response, err := store.Store.RoundTrip(request)
+				require.NoError(t, err)
+				require.NoError(t, response.Body.Close())
+				if isProxied {
+					return newErrorResponse(http.StatusGatewayTimeout, "GatewayTimeout"), nil
+				}
+				return nil, syscall.ECONNRESET
+			}
+			client, object, err := store.uploadTwoParts(t)
+			require.EqualValues(t, 1, store.creationCount.Load(), "the completion of a second upload leaves the first one open")
+			require.Error(t, err)
+			require.Len(t, store.ListKeys(), 1)
+			require.NoError(t, client.Delete(t.Context(), object))
+			require.Empty(t, store.ListKeys())
+		}
+	})
+}
+
+func TestThrottledCreationIsRetried(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &creationFailingStore{Store: tiertest.NewStore(), serveFirst: func(*http.Request) (*http.Response, error) {
+			return newErrorResponse(http.StatusServiceUnavailable, "SlowDown"), nil
+		}}
+		_, _, err := store.uploadTwoParts(t)
+		require.NoError(t, err)
+	})
+}
