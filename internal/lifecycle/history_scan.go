@@ -3,6 +3,7 @@ package lifecycle
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -25,6 +26,8 @@ type historyScan struct {
 	// isPartial means that other sets may hold records of the key. One set's part can make a
 	// marker look alone and an old version current, so an action that is due only sets needsMerge.
 	isPartial, needsMerge bool
+	// countingJobs is nil except during the scan of a merged history.
+	countingJobs serialQueue
 }
 
 func (h *historyScan) visitRecord(stored storedRecord) error {
@@ -117,10 +120,27 @@ func (h *historyScan) finishKey() error {
 	if h.isPartial, h.needsMerge = false, false; !needsMerge {
 		return nil
 	}
+	h.countingJobs = newSerialQueue()
+	defer func() { h.countingJobs = nil }()
 	if err := h.scanMergedHistory(); err != nil {
-		return h.skipCorruptKey(err)
+		return h.skipUnreadableKey(h.skipCorruptKey(err))
 	}
 	h.finishHistory()
+	return nil
+}
+
+// skipUnreadableKey defers err to the end of the scan if it concerns only this key, as when the read has to pass
+// too many deleted versions. If the key's sets fail even a read beyond its oldest version, it returns err,
+// because every further key would wait for the same timeout.
+func (h *historyScan) skipUnreadableKey(err error) error {
+	if !errors.Is(err, catalog.ErrUnavailable) {
+		return err
+	}
+	target := catalog.Target{Bucket: h.bucket.ID, Key: h.key}
+	if _, probeErr := h.config.Objects.ListHistory(h.ctx, target, record.Sequence{Position: 1}, 1); probeErr != nil {
+		return err
+	}
+	h.pending, h.skippedKeyErr = nil, fmt.Errorf("read the history of %q: %w", h.key, err)
 	return nil
 }
 
@@ -163,15 +183,25 @@ func (h *historyScan) applyRules(version *versionState) {
 	}
 	if due.kind != actionTransition {
 		ruleID := h.policy.findExpirationRule(version, due.kind)
-		h.startJob(job{name: "expire", key: target.Key, run: func(ctx context.Context) error {
+		h.startAction(conditions, job{name: "expire", key: target.Key, run: func(ctx context.Context) error {
 			request := catalog.DeleteRequest{Target: target, Version: selector, Conditions: conditions}
 			return h.expireVersion(ctx, decided, ruleID, &request)
 		}})
 	} else if !version.isBodyElsewhere {
 		intent := catalog.Task{Target: target, Version: version.sequence, Remote: record.Remote{Tier: due.tier}}
 		uploads := h.getUploadLimiter(h.set.ID(), due.tier)
-		h.startJob(job{name: "transition", key: target.Key, tier: due.tier, bodyBytes: version.size, uploads: uploads, run: func(ctx context.Context) error {
+		run := func(ctx context.Context) error {
 			return h.transitionVersion(ctx, decided, uploads, &catalog.Transition{Intent: intent, Selector: selector, Conditions: conditions})
-		}})
+		}
+		h.startAction(conditions, job{name: "transition", key: target.Key, tier: due.tier, bodyBytes: version.size, uploads: uploads, run: run})
 	}
+}
+
+// startAction serializes the jobs that count the newer versions of one moving key. For each of them, the owner
+// reads from the sources, and keeps in memory, every deleted version among the counted ones.
+func (h *historyScan) startAction(conditions catalog.Conditions, j job) {
+	if h.countingJobs != nil && conditions.MinNewerCount > 1 {
+		j.run = h.countingJobs.serializeCalls(j.run)
+	}
+	h.startJob(j)
 }

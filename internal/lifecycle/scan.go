@@ -17,6 +17,7 @@ type setScan struct {
 	*Service
 	*executor
 	recordScanner
+	skippedKeyErr error // of the last key whose merged history could not be read
 }
 
 // scanSet applies policies and aborts expired uploads. It returns the duration of its reads.
@@ -30,7 +31,7 @@ func (s *Service) scanSet(ctx context.Context, set *catalogserver.Set, policies 
 		}
 	}
 	s.scannedRecords.Add(float64(scan.recordCount))
-	return scan.duration, errors.Join(err, scan.waitForJobs())
+	return scan.duration, errors.Join(err, scan.skippedKeyErr, scan.waitForJobs())
 }
 
 func (s *setScan) scanPartition(partition record.Partition, policies []*policy) error {

@@ -1,0 +1,108 @@
+package lifecycle
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/knownissue"
+	"github.com/poolstore/poolstore/internal/objects"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/rpc/rpctest"
+)
+
+// delayRequestsToSource adds delay to each frame from the nodes of set 2 to those of set 1.
+func (c *testCluster) delayRequestsToSource(delay time.Duration) {
+	clusterMap := c.View.GetMap()
+	for _, from := range clusterMap.GetSet(2).Members {
+		for _, to := range clusterMap.GetSet(1).Members {
+			c.Network.SetLinkConditions(clusterMap.GetNode(from.Node).Address, clusterMap.GetNode(to.Node).Address, rpctest.Conditions{Delay: delay})
+		}
+	}
+}
+
+func TestActionsThatCountTheVersionsOfAMovingKeyRunSerially(t *testing.T) {
+	runAtEachFormat(t, func(t *testing.T, c *testCluster) {
+		for range 50 {
+			c.putObject("key")
+		}
+		c.HandOff(catalog.GetAllSlots(), 2)
+		c.delayRequestsToSource(5 * time.Millisecond)
+		var mutex sync.Mutex
+		readCounts, maxReadCount := map[time.Time]int{}, 0
+		c.Network.SetRequestObserver(func(_ string, _ rpc.Method, request []byte) {
+			if bytes.HasPrefix(request, catalog.AppendRequestHeader(nil, catalog.OpReadSource, 1)) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				readCounts[time.Now()]++
+				maxReadCount = max(maxReadCount, readCounts[time.Now()])
+			}
+		})
+		c.putRules(clustermap.LifecycleRule{Enabled: true, NoncurrentExpiration: &clustermap.LifecycleAction{Days: 1, NewerNoncurrentVersions: 1}})
+		c.startLifecycle()
+		time.Sleep(3 * testDayLength)
+		require.Len(t, c.listHistory("key"), 2)
+		c.Network.SetRequestObserver(nil)
+		require.Contains(t, []int{1, 2}, maxReadCount, "concurrent source reads for the scans of the source and the owner")
+	})
+}
+
+// handOffWithSlowHistory moves every slot to set 2, where a read of the history of key needs 20 s to pass
+// the source's pages of deleted versions. The delay stands in for hundreds of pages.
+func (c *testCluster) handOffWithSlowHistory(key string) {
+	deleted := make([]record.Sequence, 40)
+	c.putObject(key)
+	for index := range deleted {
+		request := objects.PutRequest{Target: c.getTarget(key), Body: objects.NewBodyReader(bytes.NewReader(nil), record.ChecksumCRC32)}
+		request.Headers = []clustermap.Pair{{Name: "content-disposition", Value: strings.Repeat("v", 1<<20)}}
+		result, err := c.gateway.Put(c.t.Context(), &request)
+		require.NoError(c.t, err)
+		deleted[index] = result.Sequence
+	}
+	c.putObject(key)
+	c.HandOff(catalog.GetAllSlots(), 2)
+	for _, sequence := range deleted {
+		c.deleteVersion(key, sequence)
+	}
+	c.delayRequestsToSource(500 * time.Millisecond)
+}
+
+func TestScanContinuesAfterAKeyWhoseHistoryTimesOut(t *testing.T) {
+	runAtEachFormat(t, func(t *testing.T, c *testCluster) {
+		getPartition := func(key string) record.Partition {
+			return record.GetPartition(c.View.GetMap().HashSlot(c.bucket.ID, key))
+		}
+		laterKey := "later"
+		for index := 0; getPartition(laterKey) != getPartition("key"); index++ {
+			laterKey = fmt.Sprint("later", index)
+		}
+		c.putObject(laterKey)
+		c.putObject(laterKey)
+		c.handOffWithSlowHistory("key")
+		time.Sleep(2 * testDayLength)
+		c.putRules(clustermap.LifecycleRule{Enabled: true, NoncurrentExpiration: &clustermap.LifecycleAction{Days: 1}})
+		c.startLifecycle()
+		time.Sleep(time.Minute)
+		require.Len(t, c.listHistory(laterKey), 1)
+	})
+}
+
+func TestKnownIssueHistoryOfAMovingKeyWithManyDeletedVersionsTimesOut(t *testing.T) {
+	runAtEachFormat(t, func(t *testing.T, c *testCluster) {
+		c.handOffWithSlowHistory("key")
+		_, err := c.gateway.GetVersion(t.Context(), &catalog.GetRequest{Target: c.getTarget("key")})
+		require.NoError(t, err)
+		if _, err = c.gateway.ListHistory(t.Context(), c.getTarget("key"), record.Sequence{}, chunkRecords); err != nil {
+			require.ErrorIs(t, err, catalog.ErrUnavailable)
+		}
+		knownissue.ExpectFailure(t, "bug-deleted-versions-stall-lifecycle-in-a-move.md", err)
+	})
+}
