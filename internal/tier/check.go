@@ -26,6 +26,9 @@ func (c *Client) checkAccess(ctx context.Context, whileStored func(key string)) 
 	data := []byte("poolstore access check")
 	object := c.NewObjectName(checkDirectory, int64(len(data)))
 	uploadErr := c.Upload(ctx, object, newBytesSource(data))
+	if uploadErr == nil { // Upload has read the whole object, and this reads a range.
+		uploadErr = c.CheckObject(ctx, object, int64(len(data)))
+	}
 	if uploadErr == nil && whileStored != nil {
 		whileStored(*c.formatKey(object))
 	}

@@ -98,9 +98,8 @@ func (c *Client) Open(ctx context.Context, object string, offset, length int64) 
 		}
 		return err
 	})
-	if err == nil && output.ContentLength != nil && *output.ContentLength != length {
-		err = fmt.Errorf("%w: response has %d bytes, expected %d at offset %d",
-			ErrObjectLost, *output.ContentLength, length, offset)
+	if err == nil {
+		err = checkRange(output, offset, length)
 	}
 	if err == nil {
 		return responseBody{body, output.Body, cancel}, nil
@@ -110,6 +109,19 @@ func (c *Client) Open(ctx context.Context, object string, offset, length int64) 
 		err = errors.Join(err, output.Body.Close())
 	}
 	return nil, c.wrapError("read", object, err)
+}
+
+// checkRange fails unless output has length bytes from offset. HTTP allows a server to answer a range with the whole object.
+func checkRange(output *s3.GetObjectOutput, offset, length int64) error {
+	contentRange := aws.ToString(output.ContentRange)
+	isWholeObjectAcceptable := offset == 0 && aws.ToInt64(output.ContentLength) <= length
+	if !strings.HasPrefix(contentRange, fmt.Sprintf("bytes %d-", offset)) && (contentRange != "" || !isWholeObjectAcceptable) {
+		return fmt.Errorf("response has Content-Range %q, expected the range from offset %d", contentRange, offset)
+	}
+	if output.ContentLength != nil && *output.ContentLength != length {
+		return fmt.Errorf("%w: response has %d bytes, expected %d at offset %d", ErrObjectLost, *output.ContentLength, length, offset)
+	}
+	return nil
 }
 
 // responseBody releases the context of its request when it is closed.

@@ -130,6 +130,7 @@ func TestPrivateCAStorageClassAndSignedHeaders(t *testing.T) {
 			writer.WriteHeader(http.StatusBadRequest)
 			return
 		}
+		writer.Header().Set("Content-Range", response.Header.Get("Content-Range"))
 		writer.WriteHeader(response.StatusCode)
 		_, _ = io.Copy(writer, response.Body) // the client reports a short body
 	}))
