@@ -67,8 +67,8 @@ func (c *Client) readLayout(ctx context.Context, key string, version *Version) (
 		return layout{}, nil
 	}
 	listed, err := c.listParts(ctx, key, version.ID, count)
-	if err != nil && !errors.Is(err, ErrUnreadable) { // not every store has GetObjectAttributes
-		return layout{}, err
+	if err != nil && !isUnsupportedOperation(err) {
+		return layout{}, fmt.Errorf("GetObjectAttributes: %w", classifyAbsence(err))
 	}
 	if len(listed.parts) != count { // AWS lists parts only if they have checksums
 		listed = layout{parts: make([]record.Part, count)}
@@ -92,6 +92,13 @@ func (c *Client) readLayout(ctx context.Context, key string, version *Version) (
 		listed.parts[index].Size, start = end-start, end
 	}
 	return listed, nil
+}
+
+// isUnsupportedOperation reports whether err shows that the store lacks an operation. A denial or a proxy's error page does not.
+func isUnsupportedOperation(err error) bool {
+	answer := getStatusError(err)
+	return answer.status == http.StatusNotImplemented ||
+		answer.Code != "" && (answer.status == http.StatusBadRequest || answer.status == http.StatusMethodNotAllowed)
 }
 
 func (c *Client) listParts(ctx context.Context, key, versionID string, count int) (listed layout, err error) {
