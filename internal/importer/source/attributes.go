@@ -33,7 +33,13 @@ func parseRetentionMode(text string) (clustermap.RetentionMode, error) {
 	return clustermap.RetentionMode(index), nil
 }
 
+const eventHoldHeader = "X-Amz-Object-Lock-Event-Hold"
+
 func parseLocks(header http.Header) (attributes Attributes, err error) {
+	if strings.EqualFold(header.Get(eventHoldHeader), "ON") {
+		return attributes, errors.New("it has an event hold, which poolstore cannot keep; " +
+			"at the source, replace that with a legal hold or a retention date")
+	}
 	hold := strings.ToUpper(header.Get("X-Amz-Object-Lock-Legal-Hold"))
 	attributes.LegalHold, attributes.IsLegalHoldReleased = hold == "ON", hold == "OFF"
 	attributes.RetentionMode, err = parseRetentionMode(header.Get("X-Amz-Object-Lock-Mode"))
@@ -158,6 +164,7 @@ func (c *Client) readLocks(ctx context.Context, key, versionID string, stored *A
 		}
 		header.Set("X-Amz-Object-Lock-Mode", retention.Mode)
 		header.Set("X-Amz-Object-Lock-Retain-Until-Date", retention.RetainUntilDate)
+		header.Set(eventHoldHeader, cmp.Or(retention.EventHold, header.Get(eventHoldHeader)))
 	}
 	if header.Get("X-Amz-Object-Lock-Legal-Hold") == "" {
 		hold, err := c.readLockDocument(ctx, newSubresourceRequest(key, versionID, "legal-hold"), "LegalHold")
@@ -177,7 +184,7 @@ func (c *Client) readLocks(ctx context.Context, key, versionID string, stored *A
 }
 
 // lockDocument is a retention or a legal hold. It is zero if the version has none.
-type lockDocument struct{ Mode, RetainUntilDate, Status string }
+type lockDocument struct{ Mode, RetainUntilDate, EventHold, Status string }
 
 func (c *Client) readLockDocument(ctx context.Context, r *request, rootName string) (lockDocument, error) {
 	document, err := getSubresource[lockDocument](ctx, c, r, rootName)

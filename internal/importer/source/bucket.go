@@ -3,6 +3,7 @@ package source
 import (
 	"context"
 	"encoding/xml"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -25,8 +26,9 @@ type objectLockDocument struct {
 	XMLName           xml.Name
 	ObjectLockEnabled string
 	DefaultRetention  struct {
-		Mode        string
-		Days, Years int
+		Mode             string
+		Days, Years      int
+		DefaultEventHold *struct{}
 	} `xml:"Rule>DefaultRetention"`
 }
 
@@ -70,6 +72,8 @@ func (c *Client) readObjectLock(ctx context.Context) (lock clustermap.ObjectLock
 		return lock, err
 	case document.XMLName.Local != "ObjectLockConfiguration":
 		return lock, fmt.Errorf("the source answered with the document %q", document.XMLName.Local)
+	case document.DefaultRetention.DefaultEventHold != nil:
+		return lock, errors.New("it has a DefaultEventHold, which poolstore cannot apply; remove that at the source")
 	}
 	rule := document.DefaultRetention
 	lock = clustermap.ObjectLock{Enabled: document.ObjectLockEnabled == "Enabled", DefaultDays: rule.Days,
