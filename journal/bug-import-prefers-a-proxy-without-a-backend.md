@@ -8,4 +8,6 @@
 
 **Fix.** A 5xx is no answer.
 
+**Cost.** None.
+
 **Test.** `TestCommandPrefersASlowURLToAProxyWithoutABackend`.

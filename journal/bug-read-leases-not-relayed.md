@@ -8,4 +8,6 @@
 
 **Fix.** Leases take the same path as other calls.
 
+**Cost.** One more hop for a lease while its link is down.
+
 **Test.** `TestReadLeaseReachesTheLeaderThroughARelay`.

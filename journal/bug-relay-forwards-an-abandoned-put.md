@@ -8,4 +8,6 @@
 
 **Fix.** The gateway resolves that request in the background, after which the leader refuses it.
 
+**Cost.** One more call for each relayed write that its client abandons.
+
 **Test.** `TestAbandonedPutDoesNotCommitWhenItsRelayForwardsItLate`.

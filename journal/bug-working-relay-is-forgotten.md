@@ -8,4 +8,6 @@
 
 **Fix.** The working relay stays a candidate, beside random members.
 
+**Cost.** None.
+
 **Test.** `TestGatewayKeepsItsRelayIfFewNodesReachTheLeader`.

@@ -4,8 +4,8 @@ A model followed the README, the runbook and the deployment page of 8a6609e on a
 
 | Page | What happened |
 |---|---|
-| Runbook | The cluster secret was created readable by every local user. |
-| Deployment | The restart loop never ended at a node that had retired meanwhile, whose probe answers 410. |
+| Runbook | The cluster secret was created [readable by every local user](bug-runbook-exposes-the-cluster-secret.md). |
+| Deployment | The restart loop [never ended](bug-restart-loop-waits-for-a-retired-node.md) at a node that had retired meanwhile, whose probe answers 410. |
 | Deployment | The upgrade did not refer to the changelog's steps, and the packages lacked that file. |
 | Changelog | After an earlier restore of all hard disks, the first upgraded leader refuses uploads before `status` can say why. |
 | Runbook | A retired node stops serving when `cluster upgrade` outdates its release. The endpoints need `https` with TLS. |
