@@ -8,4 +8,4 @@
 
 **Fix.** That search is now the first step. With the replica replaced first, 2 of 2 upgrades lost nothing.
 
-**Cost.** None. The defect was in the instructions, and no test covers their order. This release still cannot detect such a replica by itself.
+**Cost.** None. The defect was in the instructions, and no test covers their order. The voters now also [detect such a replica](bug-diverged-replica-goes-unnoticed.md).

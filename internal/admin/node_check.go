@@ -110,7 +110,7 @@ func (h *Handler) listStopRefusals(
 			err = fmt.Errorf("set %d of %s has not confirmed that its drives hold all their shards and votes; "+
 				"try again in a few seconds", set, m.GetSetPool(set).Name)
 		} else if err == nil {
-			err = h.checkShardsComplete(ctx, set)
+			err = cmp.Or(checkDivergedReplicas(m, status, set, isLost), h.checkShardsComplete(ctx, set))
 		}
 		if err != nil {
 			reasons = append(reasons, err.Error())
@@ -124,6 +124,21 @@ func (h *Handler) listStopRefusals(
 		reasons = append(reasons, "the control group is changing its voters, and may still need these; try again in a few seconds")
 	}
 	return reasons
+}
+
+// checkDivergedReplicas returns an error if the set has a diverged replica and would lose another voter, which can move the leadership.
+func checkDivergedReplicas(m *clustermap.Map, status control.ClusterStatus, set clustermap.SetID, isLost func(clustermap.Member) bool) error {
+	for _, problem := range status.ProblemDetails {
+		if problem.Kind != fault.KindCatalogDiverged || !slices.Contains(problem.Sets, set) {
+			continue
+		}
+		for _, voter := range m.GetVoters(set) {
+			if isLost(voter) && !slices.Contains(problem.Nodes, m.GetNode(voter.Node).Name) {
+				return fmt.Errorf("set %d has a diverged catalog replica; `poolstore status` has the remedy", set)
+			}
+		}
+	}
+	return nil
 }
 
 // stopsVoterDuringChange reports whether a running control voter would stop while the voters are not those of m.

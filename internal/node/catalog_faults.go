@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 
+	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/catalog/statemachine"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
@@ -42,6 +43,15 @@ func (d *localDrive) reportCatalogSpace(set clustermap.SetID, level reserve.Leve
 	d.setCatalogReport(fault.KindCatalogFull, set, fmt.Sprintf(
 		"%s has no space or inodes left for the catalog of set %d; unless most of its voters have ample room, the set refuses %s",
 		d.describeCatalogLocation(), set, effect), remedy)
+}
+
+// reportDivergedVoters must be repeated every replicaReportInterval, because its reports expire.
+func (n *Node) reportDivergedVoters(set *catalogserver.Set) {
+	for _, id := range set.ListDivergedVoters() {
+		if voter := n.agent.GetMap().GetNode(id); voter != nil {
+			n.faults.SetReportFor(3*replicaReportInterval, fault.NewCatalogDivergedReport(uint32(set.ID()), voter.Name))
+		}
+	}
 }
 
 func (d *localDrive) reportStoppedReplica(set clustermap.SetID, cause error) {

@@ -172,6 +172,7 @@ func (d *localDrive) watchReplica(
 		d.node.faults.ClearReport(fault.KindCatalogStopped, d.Path)
 		d.node.faults.ClearReport(fault.KindCatalogDirectoryFailed, d.Path)
 		d.reportCatalogSpace(set.ID(), set.GetLocalSpace().Level)
+		d.node.reportDivergedVoters(set)
 		if mayHaveRemovedFiles {
 			mayHaveRemovedFiles = d.node.getReplicaStorage(set.ID(), location).DeleteRemoved(ctx) != nil
 		}

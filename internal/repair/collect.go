@@ -24,6 +24,7 @@ const (
 // dropExtents deletes the files of those of ids that the log confirms as dropped. It is the only caller of
 // DeleteShards. No other copy is needed: the entry has found the extent closed and without a reference, and
 // no later entry can add one. That proof fails for a catalog that has lost entries, so its kept extents stay.
+// It also fails while the voters differ, because another one may reference the extent.
 func dropExtents(
 	ctx context.Context,
 	set *catalogserver.Set,
@@ -31,6 +32,9 @@ func dropExtents(
 	ids []record.ExtentID,
 	isBusy bool,
 ) (droppedCount int, err error) {
+	if len(set.ListDivergedVoters()) > 0 {
+		return 0, nil
+	}
 	ids = slices.DeleteFunc(slices.Clone(ids), set.GetKeptExtents().IsUnknown)
 	for batch := range slices.Chunk(ids, dropBatchSize) {
 		dropped, err := set.DropExtents(ctx, batch)

@@ -58,6 +58,8 @@ type GroupConfig struct {
 	FS           drive.FS
 	Directory    string // holds the log and nothing else; created if missing
 	StateMachine StateMachine
+	// InitialIntegrity applies until the first call of SetIntegrity.
+	InitialIntegrity Integrity
 
 	// GetVoters returns the nodes that should vote, the preferred leader first.
 	// The leader calls it twice a second and changes the membership to match; an

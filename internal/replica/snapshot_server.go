@@ -83,6 +83,9 @@ func (s *snapshotSession) stream(snapshot Snapshot) error {
 }
 
 func (g *Group) serveOpenSnapshot(ctx context.Context, request openSnapshotRequest) ([]byte, error) {
+	if g.HasDiverged() {
+		return nil, errDiverged
+	}
 	if g.GetLeader() != g.config.Node { // a new leader may need this follower to commit its first entry
 		return nil, ErrNotLeader
 	}

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"context"
 	"flag"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/bench"
+	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
@@ -63,6 +65,9 @@ func runSeeds(t *testing.T, logName string, run func(*testing.T, uint64, *slog.L
 				}
 			}()
 			synctest.Test(t, func(t *testing.T) { run(t, seed, slog.New(slog.NewTextHandler(log, nil))) })
+			lines, err := os.ReadFile(log.Name())
+			require.NoError(t, err)
+			require.False(t, bytes.Contains(lines, []byte(catalogserver.DivergenceMessage)), catalogserver.DivergenceMessage)
 		})
 	}
 }

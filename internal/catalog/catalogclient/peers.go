@@ -13,16 +13,23 @@ import (
 func (c *PeerClient) ReadCopy(
 	ctx context.Context, set clustermap.SetID, voter clustermap.NodeID, query catalog.CopyQuery,
 ) (record.Value, error) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	data, err := catalog.ExchangeJSON[[]byte](query, func(payload []byte) ([]byte, error) {
-		return c.transport.Call(ctx, voter, rpc.ClassInteractive, catalog.MethodSetOperation,
-			catalog.AppendRequestHeader(nil, catalog.OpReadCopy, set), payload)
-	})
+	data, err := c.ReadRawCopy(ctx, set, voter, query)
 	if err != nil || len(data) == 0 {
 		return record.Value{}, err
 	}
 	return record.ParseValue(data)
+}
+
+// ReadRawCopy is ReadCopy for any key of the voter's database.
+func (c *PeerClient) ReadRawCopy(
+	ctx context.Context, set clustermap.SetID, voter clustermap.NodeID, query catalog.CopyQuery,
+) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	return catalog.ExchangeJSON[[]byte](query, func(payload []byte) ([]byte, error) {
+		return c.transport.Call(ctx, voter, rpc.ClassInteractive, catalog.MethodSetOperation,
+			catalog.AppendRequestHeader(nil, catalog.OpReadCopy, set), payload)
+	})
 }
 
 // StorePlaceholder replaces a record of which no voter has an intact copy.

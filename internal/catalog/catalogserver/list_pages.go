@@ -8,6 +8,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/queuewait"
+	"github.com/poolstore/poolstore/internal/replica"
 )
 
 // majorityReadTimeout frees the requests that wait for a lost majority. Their gateways have asked other replicas long before.
@@ -38,6 +39,9 @@ func (s *Set) serveListWithMajority(ctx context.Context, payload []byte) (reply 
 	}
 	if version := s.store.GetFormatVersion(); version < clustermap.FormatVersion3 { // only a position shows that a page lacks an import
 		return nil, fmt.Errorf("%w: set %d has format version %d", catalog.ErrReplicaBehind, s.ID(), version)
+	}
+	if s.group.GetIntegrity() != replica.IntegrityAccepted {
+		return nil, fmt.Errorf("%w: the replica of set %d is not known to match the other voters", catalog.ErrReplicaBehind, s.ID())
 	}
 	defer listMajorityQueue.ObserveSince(time.Now())
 	ctx, cancel := context.WithTimeout(ctx, majorityReadTimeout)

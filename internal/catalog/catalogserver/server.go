@@ -196,6 +196,9 @@ func (s *Server) handleSetOperation(ctx context.Context, from clustermap.NodeID,
 	}
 	requiresLeader := op == catalog.OpListSealed && listing.RequiresLeader(payload)
 	if statemachine.GetOperationKind(op) == statemachine.KindReplicaQuery && !requiresLeader {
+		if op != catalog.OpReadCopy && set.group.HasDiverged() {
+			return nil, fmt.Errorf("%w: the replica of set %d has diverged", catalog.ErrNoReplica, set.ID())
+		}
 		return set.store.RunQuery(op, payload)
 	}
 	ctx, cancel := context.WithCancel(ctx)

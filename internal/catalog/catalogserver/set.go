@@ -48,6 +48,7 @@ type SetConfig struct {
 type Set struct {
 	statemachine.LocalReader
 	server    *Server
+	node      clustermap.NodeID
 	store     *statemachine.Store
 	group     *replica.Group
 	reserve   *reserve.Reserve
@@ -62,6 +63,7 @@ type Set struct {
 	override  *overrideMarker
 
 	caughtUpTime atomic.Pointer[time.Time] // the replica has applied all that was committed before it
+	comparison   atomic.Pointer[voterComparison]
 
 	walkObserver     atomic.Pointer[WalkObserver]
 	moveUrgency      atomic.Pointer[float64]
@@ -98,6 +100,8 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 	}
 	set.idCheck.lock, set.override = make(chan struct{}, 1), loadOverrideMarker(config)
 	set.LocalReader = set.store.GetLocalReader()
+	set.node = config.Node
+	set.comparison.Store(&voterComparison{replaced: make(chan struct{})})
 	started := make(chan struct{})
 	defer close(started)
 	set.group, err = s.config.Host.StartGroup(replica.GroupConfig{
@@ -106,6 +110,7 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 		FS:                 config.FS,
 		Directory:          GetLogDirectory(config.Directory),
 		StateMachine:       set.store,
+		InitialIntegrity:   replica.IntegrityUnknown,
 		GetVoters:          func() []clustermap.NodeID { return catalog.GetVoters(s.config.View.GetMap(), config.ID) },
 		MayBootstrap:       config.MayBootstrap,
 		GetWitnessedCommit: config.GetWitnessedCommit,
@@ -123,7 +128,7 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 		HasConflict: statemachine.HasListConflict,
 		Lead: func(ctx context.Context) {
 			<-started
-			set.lead(ctx, config.Lead)
+			set.leadUnlessDiverged(ctx, config.Lead)
 		},
 	})
 	if err != nil {
@@ -137,6 +142,7 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 	set.supervisor.Go(set.repairCorruptRecords)
 	set.supervisor.Go(set.checkFollowerLag)
 	set.supervisor.Go(set.watchOverride)
+	set.supervisor.Go(set.watchDivergence)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.sets[config.ID] = set

@@ -82,6 +82,9 @@ func (s *Store) Apply(commands []replica.Command, lastIndex uint64) (err error) 
 		if commands[i].Local {
 			commands[i].Result = commandResult{reply, err}
 		}
+		if i+1 == len(commands) || commands[i+1].Index != a.entryIndex {
+			s.positions.addEntry(a.entryIndex, a.position)
+		}
 	}
 	a.appliedIndex = lastIndex
 	a.writeRequestJournal()

@@ -59,6 +59,7 @@ type Store struct {
 	readerGaps    gapCache
 	removals      removalLog
 	results       resultIndex
+	positions     positionHistory
 
 	scrubRequests     chan struct{}
 	metadataChecksums sync.Map // of fileChecksum by file name
@@ -222,6 +223,7 @@ func (s *Store) load() error {
 	s.readerGaps.clear()
 	s.history.Store(s.applier.history)
 	s.removals.reset(loaded.position)
+	s.positions.resetEntries(loaded)
 	s.positionSkips.Store(&state.PositionSkips)
 	s.appliedIndex.Store(loaded.appliedIndex)
 	s.position.Store(loaded.position)

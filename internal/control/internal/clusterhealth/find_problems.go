@@ -374,6 +374,9 @@ func newFaultFinding(node string, report fault.Report, sets []*SetHealth) findin
 		found.data = DataLost
 	} else if report.Kind == fault.ControlRolledBack { // the nodes route by an old map, and lack the lost buckets
 		found.data = DataUnavailable
+	} else if report.Kind == fault.KindCatalogDiverged {
+		found.data, found.title = DataUnknown, fmt.Sprintf("diverged catalog replicas of set %d", report.Set)
+		found.subject, found.node = report.GetDivergedNode(), report.GetDivergedNode()
 	}
 	index := slices.IndexFunc(sets, func(set *SetHealth) bool { return uint32(set.ID) == report.Set })
 	if index >= 0 {
