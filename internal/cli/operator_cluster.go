@@ -187,7 +187,7 @@ func newClusterRecoverCommand() *cobra.Command {
 				return err
 			}
 			if err := s.client.ForceRecovery(s.ctx, clustermap.SetID(set), fencedNodes...); err != nil {
-				return err
+				return explainFormat3Refusal(err)
 			}
 			return s.printResult(map[string]string{"recovered": group},
 				func() { s.printLine("Group %s has a leader again. Next: `poolstore status`.", group) })
@@ -202,6 +202,17 @@ filesystem, and while a node of the group is absent that --fence does not name.`
 	command.Flags().StringSliceVar(&fencedNodes, "fence", nil,
 		"`nodes` whose absent voters can never return; keep them off until the group has recovered")
 	return addConfirmationFlag(command)
+}
+
+// format3Refusal is how the release of format version 3, and no other, reports that upgraded nodes have refused its override.
+const format3Refusal = "would delete the bodies of the writes that an override loses; restart those nodes with this release"
+
+func explainFormat3Refusal(err error) error {
+	if !strings.Contains(err.Error(), format3Refusal) {
+		return err
+	}
+	return fmt.Errorf("the endpoint runs an earlier release; send the command to an upgraded node, and downgrade none. "+
+		"The endpoint takes upgraded nodes for older ones, and answered: %w", err)
 }
 
 func newPoolListCommand() *cobra.Command {

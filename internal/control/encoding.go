@@ -34,6 +34,7 @@ const (
 	methodPrepareRecovery
 	methodExchangeAddresses
 	methodGetReplicaStatus
+	methodDescribeBuildFormat3 // see handleEarlierOverride
 	methodDescribeBuild
 )
 

@@ -12,6 +12,7 @@ import (
 	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/control/internal/phrase"
+	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/replica"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
@@ -218,8 +219,12 @@ func (r *groupRecoverer) listOutdatedNodes(ctx context.Context, members []cluste
 	defer cancel()
 	m := r.agent.GetMap()
 	builds, errs := mapConcurrently(members, func(member clustermap.Member) (clusterhealth.Build, error) {
-		return callNode[clusterhealth.Build](ctx, r.config.Transport,
-			r.agent.addresses.resolveAddress(m.GetNode(member.Node)), methodDescribeBuild, struct{}{})
+		address := r.agent.addresses.resolveAddress(m.GetNode(member.Node))
+		build, err := callNode[clusterhealth.Build](ctx, r.config.Transport, address, methodDescribeBuild, struct{}{})
+		if errors.Is(err, rpc.ErrUnknownMethod) {
+			return callNode[clusterhealth.Build](ctx, r.config.Transport, address, methodDescribeBuildFormat3, struct{}{})
+		}
+		return build, err
 	})
 	for index, err := range errs {
 		if errors.Is(err, rpc.ErrUnknownMethod) || err == nil && builds[index].Formats.Newest < minFormat {
@@ -252,9 +257,26 @@ func (r *groupRecoverer) checkReleases(ctx context.Context, group recoveryGroup)
 	names := r.listOutdatedNodes(ctx, group.members, clustermap.FormatVersion3)
 	if len(names) > 0 {
 		return fmt.Errorf("%s: the previous release runs on %s, and would delete the bodies of the writes that an "+
-			"override loses; restart those nodes with this release. Nothing was changed", group.name, phrase.FormatList(names))
+			"override loses; upgrade those nodes to this release. Nothing was changed", group.name, phrase.FormatList(names))
 	}
 	return nil
+}
+
+// refusedOverrideReportLifetime gives the operator time to run `status` after the refusal.
+const refusedOverrideReportLifetime = 5 * time.Minute
+
+// handleEarlierOverride stops an override by the release of format version 3, which lacks checkControlReleases.
+// That release calls this method only on the members of a set that it is about to override.
+// If one returns rpc.ErrUnknownMethod, it refuses the command before it has changed any replica.
+func (r *groupRecoverer) handleEarlierOverride(context.Context, struct{}) (struct{}, error) {
+	report := fault.Report{
+		Kind: fault.OverrideFromEarlierRelease, IsAdvice: true,
+		Cause:  "a node of an earlier release has tried to override a set of this upgraded node, and was refused",
+		Remedy: "send `poolstore cluster recover` to an upgraded node",
+	}
+	r.config.Logger.Warn(report.Cause, "remedy", report.Remedy)
+	r.config.Faults.SetReportFor(refusedOverrideReportLifetime, report)
+	return struct{}{}, fmt.Errorf("%w: %s", rpc.ErrUnknownMethod, report.Remedy)
 }
 
 // handleGetReplicaStatus returns nil if the node runs no replica of the group.

@@ -16,6 +16,9 @@ const overrideSuffix = "an override is required"
 // ErrHasLeader means that a group needs no override.
 var ErrHasLeader = errors.New("it has a leader and a quorum, so there is nothing to recover")
 
+// errUncheckedOverride applies to groups with GroupConfig.RecordOverride, whose lost entries have results outside the group.
+var errUncheckedOverride = errors.New("the override comes from an earlier release; send the command to an upgraded node")
+
 // AbsentVotersError refuses an override that would give up replicas which may be intact.
 type AbsentVotersError struct {
 	Stopped  []clustermap.NodeID // their replica cannot run, but its log is readable
@@ -105,13 +108,28 @@ func (h *Host) ForceRecovery(ctx context.Context, group GroupID, nodes []cluster
 		return err
 	}
 	nodes = slices.Concat(nodes, p.getMembership().listNodes())
-	if len(h.pollNodes(ctx, group, nodes, pollRequest{Override: true}).reports) == 0 {
+	if h.sendOverride(ctx, group, nodes, p) == 0 {
 		return fmt.Errorf("no replica of group %d answered on nodes %v", group, nodes)
 	}
 	if len(fenced) > 0 { // a request of its own, because a release of format version 2 refuses the field
 		h.pollNodes(ctx, group, nodes, pollRequest{Fenced: fenced})
 	}
 	return nil
+}
+
+// sendOverride returns the number of replicas on nodes that have answered.
+// Those that run an earlier release according to p would refuse AreReleasesChecked as an unknown field.
+func (h *Host) sendOverride(ctx context.Context, group GroupID, nodes []clustermap.NodeID, p poll) int {
+	var current, outdated []clustermap.NodeID
+	for _, node := range nodes {
+		if r, hasAnswered := p.reports[node]; hasAnswered && !r.MayRecoverAsLearner {
+			outdated = append(outdated, node)
+		} else {
+			current = append(current, node)
+		}
+	}
+	return len(h.pollNodes(ctx, group, outdated, pollRequest{Override: true}).reports) +
+		len(h.pollNodes(ctx, group, current, pollRequest{Override: true, AreReleasesChecked: true}).reports)
 }
 
 // recoverByOverride continues with the voters that run. If they are no quorum, or lack committed entries or a

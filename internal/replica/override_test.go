@@ -5,6 +5,7 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -151,5 +152,26 @@ func TestFencedReplicaThatStillReplaysItsLogAppliesNoCommandTwice(t *testing.T) 
 		c.start(2)
 		c.waitUntilSettled()
 		require.Equal(t, c.getReplica(1).machine.getState().Hash, c.getReplica(3).machine.getState().Hash)
+	})
+}
+
+func TestReplicaThatRecordsOverridesRefusesOneFromAnEarlierRelease(t *testing.T) {
+	runCluster(t, 3, 3, func(t *testing.T, c *testCluster) {
+		c.commitCommands(3)
+		c.crash(2, 3)
+		time.Sleep(5 * time.Second)
+		survivor := c.getReplica(1)
+		var isRecorded atomic.Bool
+		synctest.Wait()
+		survivor.config.RecordOverride = func() error { isRecorded.Store(true); return nil }
+
+		require.Empty(t, survivor.host.pollNodes(t.Context(), 7, c.getNodes(), pollRequest{Override: true}).reports)
+		survivor.host.pollNodes(t.Context(), 7, c.getNodes(), pollRequest{Fenced: []nodeID{2, 3}})
+		time.Sleep(time.Minute)
+		require.False(t, isRecorded.Load())
+		require.EqualValues(t, 1, survivor.GetStatus().Generation)
+
+		c.overrideAndCommit(1, 1, 2, 3)
+		require.True(t, isRecorded.Load())
 	})
 }

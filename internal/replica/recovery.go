@@ -132,6 +132,8 @@ type pollRequest struct {
 	MinimumTerm uint64 // the replica raises its term to this first
 	Override    bool
 	Fenced      []clustermap.NodeID `json:",omitempty"` // completes the last Override
+	// AreReleasesChecked marks an Override from a release with format version 4, which refuses one that no control leader could align.
+	AreReleasesChecked bool `json:",omitempty"`
 }
 
 // report is a replica's answer to a poll.
@@ -181,6 +183,10 @@ func (l *raftLoop) getReport() report {
 }
 
 func (g *Group) servePoll(ctx context.Context, request pollRequest) ([]byte, error) {
+	if request.Override && !request.AreReleasesChecked && g.config.RecordOverride != nil {
+		g.logger.Warn("refusing an override", "error", errUncheckedOverride)
+		return nil, errUncheckedOverride
+	}
 	isOverride := request.Override && g.GetLeader() == 0
 	if isOverride && g.config.RecordOverride != nil {
 		if err := g.config.RecordOverride(); err != nil {

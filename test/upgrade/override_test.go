@@ -20,7 +20,6 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/devcluster"
 	"github.com/poolstore/poolstore/internal/fault"
-	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/test/harness"
 )
 
@@ -194,37 +193,75 @@ func (c *mixedCluster) overrideWithout(fenced []*devcluster.Node) {
 	c.retryCommand("cluster recover 1 --yes --fence " + fenced[0].Name + "," + fenced[1].Name)
 }
 
-// overrideUnderOldControlVoters sends an override of set 1, which has handed off slots, to the first node of gatewayPool.
-// Only the first node of pool-1 runs this build.
-func overrideUnderOldControlVoters(t *testing.T, gatewayPool string) (result harness.Result) {
+// startRebalancedMixedCluster returns two pools of the last release, in which only the first node of pool-1 runs this build.
+func startRebalancedMixedCluster(t *testing.T) (c *mixedCluster, newBinary string) {
 	newBinary, err := os.Executable()
 	require.NoError(t, err)
-	c := startMixedCluster(t, buildRelease(t, clustermap.FormatVersion3))
+	c = startMixedCluster(t, buildRelease(t, clustermap.FormatVersion3))
 	c.session = c.LoadVersions(bench.Mixed(), 100)
 	_, err = c.AddPool(t.Context(), harness.SmallShape)
 	require.NoError(t, err)
 	c.MustRunCLI("rebalance", "start", "--wait")
-	nodes := c.GetPoolNodes("pool-1")
-	c.restartNodes(newBinary, nodes[0])
-	require.NoError(t, devcluster.StopNodes(nodes[1:]...))
-	environment := append(c.GetCLIEnvironment(), "POOLSTORE_ENDPOINT="+c.GetPoolNodes(gatewayPool)[0].GetURL())
+	c.restartNodes(newBinary, c.GetPoolNodes("pool-1")[0])
+	return c, newBinary
+}
+
+// requireOverrideRefused sends an override of set 1 to gateway, and requires an error with reason and that no replica has accepted it.
+func (c *mixedCluster) requireOverrideRefused(gateway *devcluster.Node, reason string) {
+	t, nodes := c.t, c.GetPoolNodes("pool-1")
+	environment := append(c.GetCLIEnvironment(), "POOLSTORE_ENDPOINT="+gateway.GetURL())
+	var result harness.Result
 	require.Eventually(t, func() bool { // The set has a leader for a moment longer.
 		result = harness.RunCLI(t, environment, "cluster", "recover", "1", "--yes", "--fence", nodes[1].Name+","+nodes[2].Name)
-		return result.ExitCode == 0 || strings.Contains(result.Stderr, "cannot repeat the handoffs")
+		return result.ExitCode == 0 || strings.Contains(result.Stderr, reason)
 	}, time.Minute, time.Second)
-	return result
+	require.Equal(t, 1, result.ExitCode)
+	for _, node := range nodes {
+		log, err := os.ReadFile(node.LogPath)
+		require.NoError(t, err)
+		require.NotContains(t, string(log), "operator override")
+	}
 }
 
 func TestOverrideIsRefusedWhileControlVotersRunTheLastRelease(t *testing.T) {
 	t.Parallel()
-	require.Equal(t, 1, overrideUnderOldControlVoters(t, "pool-1").ExitCode)
+	c, _ := startRebalancedMixedCluster(t)
+	nodes := c.GetPoolNodes("pool-1")
+	require.NoError(t, devcluster.StopNodes(nodes[1:]...))
+	c.requireOverrideRefused(nodes[0], "cannot repeat the handoffs")
 }
 
-func TestKnownIssueNodeOfTheLastReleaseAcceptsAnOverrideThatNoLeaderAligns(t *testing.T) {
+func TestNodeOfTheLastReleaseCannotOverrideAnUpgradedReplica(t *testing.T) {
 	t.Parallel()
-	var violation error
-	if overrideUnderOldControlVoters(t, "pool-2").ExitCode == 0 {
-		violation = errors.New("set 1 was overridden while control voters run the last release")
+	c, newBinary := startRebalancedMixedCluster(t)
+	fenced, others := c.GetPoolNodes("pool-1")[1:], c.GetPoolNodes("pool-2")
+	require.NoError(t, devcluster.StopNodes(fenced...))
+	c.requireOverrideRefused(others[0], "send the command to an upgraded node")
+
+	require.NoError(t, devcluster.StopNodes(others...))
+	c.selectBinary(newBinary)
+	c.startUnreadyNodes(others...)
+	c.retryCommand("cluster recover 1 --yes --fence " + fenced[0].Name + "," + fenced[1].Name)
+}
+
+func TestNodeOfTheLastReleaseOverridesNoReplicaOfAMixedSet(t *testing.T) {
+	t.Parallel()
+	c, _ := startRebalancedMixedCluster(t)
+	nodes := c.GetPoolNodes("pool-1")
+	require.NoError(t, devcluster.StopNodes(nodes[0], nodes[2]))
+	require.NoError(t, os.RemoveAll(filepath.Join(nodes[0].Drives[0], "catalog"))) // The last release then has the best log.
+	c.startUnreadyNodes(nodes[0])
+	c.requireOverrideRefused(nodes[1], "send the command to an upgraded node")
+	require.Eventually(t, func() bool { return c.hasProblem(fault.OverrideFromEarlierRelease) }, time.Minute, 100*time.Millisecond)
+}
+
+// startUnreadyNodes starts nodes, which need not become ready, and waits until they serve commands.
+func (c *mixedCluster) startUnreadyNodes(nodes ...*devcluster.Node) {
+	ctx, cancel := context.WithTimeout(c.t.Context(), 5*time.Second)
+	defer cancel()
+	_ = c.StartNodes(ctx, nodes...)
+	for _, node := range nodes {
+		environment := append(c.GetCLIEnvironment(), "POOLSTORE_ENDPOINT="+node.GetURL())
+		require.Eventually(c.t, func() bool { return harness.RunCLI(c.t, environment, "pool", "list").ExitCode == 0 }, time.Minute, time.Second)
 	}
-	knownissue.ExpectFailure(t, "bug-override-under-an-earlier-control-leader.md", violation)
 }
