@@ -11,6 +11,9 @@ The alignment ranked the other pool's older versions above them, or discarded th
 **Fix.** A generation's number shows which release started it. If an earlier release's override left a set with outdated slots that the map assigns to it, the set keeps serving them and nothing is aligned.
 `status` reports it, and commands and diversions that would change that set's slots are refused. Another override starts the alignment.
 
+At first, any number above 2^32 counted as this release's. A model reading the fix saw that c2996e1 adds 1 to such a number if it overrides the set again.
+This release's numbers are now multiples of 10, so only the tenth such override in a row would pass for one of them.
+
 | Rejected | Why |
 |---|---|
 | Merge both histories | Version IDs contain the epoch, so the right order needs new IDs. |
@@ -18,4 +21,4 @@ The alignment ranked the other pool's older versions above them, or discarded th
 
 **Cost.** Until that second override, no other override is aligned either. In a cluster with an earlier release's override, a new control leader refuses changes of that set's slots until it has heard from every set.
 
-**Test.** `TestUpgradeKeepsTheWritesSinceAnOverrideOfTheLastRelease`.
+**Tests.** `TestUpgradeKeepsTheWritesSinceAnOverrideOfTheLastRelease`, `TestUpgradeKeepsThoseWritesIfThisReleaseHasOverriddenTheSetBefore`, `TestOverrideOfAnEarlierReleaseIsRecognizedAfterOneOfThisRelease`.

@@ -3,16 +3,15 @@ package control_test
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"net/http"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
-	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
@@ -78,58 +77,111 @@ func countStoredObjects(c *nodetest.Cluster) (storedCount int64) {
 	return storedCount
 }
 
-// overrideTargetAfterFirstRun completes a drain of two runs, whose target loses all that the first has moved.
-func overrideTargetAfterFirstRun(c *nodetest.Cluster, isBetweenRuns bool) *control.DrainAccount {
-	c.PutObjects(40, 100_000)
-	time.Sleep(time.Minute)
-	restoreSSDs := copySSDs(c, c.Servers[3:])
-	c.SetThrottle(20_000)
-	c.RequireApplied(startDecommission)
-	c.WaitUntil("a version has moved", func() bool { return c.GetStatus().Run.MovedVersions > 0 })
+// moveMoreVersions lets the paused run move at least one version, and pauses it again.
+func moveMoreVersions(c *nodetest.Cluster) {
+	movedCount := c.GetStatus().Run.MovedVersions
+	c.RequireApplied(resumeMigration)
+	c.WaitUntil("a version has moved", func() bool { return c.GetStatus().Run.MovedVersions > movedCount })
 	c.RequireApplied(pauseMigration)
 	time.Sleep(time.Minute)
+}
+
+func preparePausedDrain(c *nodetest.Cluster) {
+	c.PutObjects(40, 100_000)
+	c.SetThrottle(20_000)
+	c.RequireApplied(pauseMigration)
+	time.Sleep(time.Minute)
+}
+
+func startDrain(c *nodetest.Cluster) {
+	requireAccepted(c, startDecommission)
+	time.Sleep(time.Minute)
+}
+
+func stopDrain(c *nodetest.Cluster) {
 	requireAccepted(c, control.Request{Kind: control.KindDecommissionStop, Name: "pool-1"})
 	time.Sleep(time.Minute)
-	if !isBetweenRuns {
-		requireAccepted(c, startDecommission)
+}
+
+// copySetSSDs copies the SSDs of a set in pools of three servers. restoreAndOverride continues from that copy.
+func copySetSSDs(c *nodetest.Cluster, set clustermap.SetID) (restoreAndOverride func()) {
+	restoreSSDs := copySSDs(c, c.Servers[3*set-3:3*set])
+	return func() {
+		restoreSSDs()
+		time.Sleep(time.Minute)
+		require.NoError(c.T, c.GetAgent().ForceRecovery(c.T.Context(), set, nodetest.AccessKey))
 		time.Sleep(time.Minute)
 	}
-	restoreSSDs()
-	time.Sleep(time.Minute)
-	require.NoError(c.T, c.GetAgent().ForceRecovery(c.T.Context(), 2, nodetest.AccessKey))
-	time.Sleep(time.Minute)
-	if isBetweenRuns {
-		requireAccepted(c, startDecommission)
-	}
+}
+
+func completeDrain(c *nodetest.Cluster) control.RunStatus {
 	c.SetThrottle(0)
 	c.RequireApplied(resumeMigration)
 	c.WaitUntil("the run completes", func() bool { return c.GetStatus().Run.State == control.RunCompleted })
 	runs, err := c.GetAgent().ListRuns(c.T.Context(), control.RunQuery{})
 	require.NoError(c.T, err)
-	return runs[0].Drain
+	return runs[0]
 }
 
-func TestVersionsOfARunThatEndedBeforeAnOverrideAreUnchecked(t *testing.T) {
+func TestReportCountsTheLostVersionsOfAnEarlierRun(t *testing.T) {
 	for name, isBetweenRuns := range map[string]bool{"between the runs": true, "in the second run": false} {
 		t.Run(name, func(t *testing.T) {
 			nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
-				drain := overrideTargetAfterFirstRun(c, isBetweenRuns)
-				require.Positive(t, drain.Unchecked.Versions)
-				require.Equal(t, drain.Runs[0].Account.Moved, drain.Unchecked)
-				require.LessOrEqual(t, drain.Moved.Versions-drain.Unchecked.Versions, countStoredObjects(c))
+				preparePausedDrain(c)
+				restoreAndOverride := copySetSSDs(c, 2)
+				startDrain(c)
+				moveMoreVersions(c)
+				stopDrain(c)
+				if isBetweenRuns {
+					restoreAndOverride()
+					startDrain(c)
+				} else {
+					startDrain(c)
+					moveMoreVersions(c)
+					restoreAndOverride()
+				}
+				drain, storedCount := completeDrain(c).Drain, countStoredObjects(c)
+				require.Equal(t, int64(len(c.Objects))-storedCount, drain.Missing.Versions)
+				require.Equal(t, storedCount, drain.Moved.Versions)
+				require.Positive(t, drain.Runs[0].Account.Missing.Versions)
+				require.False(t, drain.Runs[0].Account.Balanced)
 			})
 		})
 	}
 }
 
-func TestKnownIssueReportDoesNotCountTheLostVersionsOfAnEarlierRun(t *testing.T) {
+func TestVersionsOfARunThatEndedBeforeAnOverrideAreUnchecked(t *testing.T) {
 	nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
-		drain := overrideTargetAfterFirstRun(c, true)
-		var violation error
-		if lostCount := int64(len(c.Objects)) - countStoredObjects(c); drain.Missing.Versions != lostCount {
-			violation = fmt.Errorf("%d versions are lost, and the report counts %d as missing", lostCount, drain.Missing.Versions)
+		preparePausedDrain(c)
+		startDrain(c)
+		moveMoreVersions(c)
+		survivingCount, restoreAndOverride := c.GetStatus().Run.MovedVersions, copySetSSDs(c, 2)
+		for range 2 {
+			moveMoreVersions(c)
+			stopDrain(c)
+			startDrain(c)
 		}
-		knownissue.ExpectFailure(t, "bug-report-omits-losses-of-an-earlier-run.md", violation)
+		restoreAndOverride()
+		drain := completeDrain(c).Drain
+		require.Equal(t, int64(len(c.Objects))-countStoredObjects(c), drain.Missing.Versions)
+		require.Equal(t, survivingCount, drain.Unchecked.Versions)
+		require.Equal(t, drain.Runs[0].Account.Moved, drain.Unchecked)
+	})
+}
+
+func TestVersionsThatAnOverriddenSourceMovesAgainAreNotMissing(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		preparePausedDrain(c)
+		startDrain(c)
+		restoreAndOverride := copySetSSDs(c, 1)
+		moveMoreVersions(c)
+		stopDrain(c)
+		startDrain(c)
+		restoreAndOverride()
+		run := completeDrain(c)
+		c.RequireObjectsReadable()
+		require.Zero(t, run.Account.Missing)
+		require.Zero(t, run.Drain.Missing)
 	})
 }
 

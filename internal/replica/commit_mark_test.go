@@ -78,7 +78,7 @@ func TestOverrideStartsAGenerationAboveEveryMark(t *testing.T) {
 
 			c.swapDisks(nil) // The old mark does not stop the new generation.
 			c.commitCommands(1)
-			require.Equal(t, markedGeneration+1, c.storeCommitMark(2))
+			require.Equal(t, (markedGeneration/clockGenerationStep+1)*clockGenerationStep, c.storeCommitMark(2))
 		}
 	})
 }

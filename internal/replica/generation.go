@@ -16,9 +16,12 @@ import (
 // minClockGeneration separates the generations that are Unix milliseconds from the counted ones of earlier releases.
 const minClockGeneration = 1 << 32
 
+// clockGenerationStep divides every generation from the clock, and so not the next ones that an earlier release counts from there.
+const clockGenerationStep = 10
+
 // IsCountedOverride reports whether generation was started by an override of a release before format version 4.
 func IsCountedOverride(generation uint64) bool {
-	return generation > 1 && generation < minClockGeneration
+	return generation > 1 && (generation < minClockGeneration || generation%clockGenerationStep != 0)
 }
 
 // getNextGeneration returns the generation of an override. It is above markedGeneration too, so
@@ -28,7 +31,7 @@ func (l *raftLoop) getNextGeneration(markedGeneration uint64) uint64 {
 	for _, logged := range l.listUnappliedMemberships() {
 		highest = max(highest, logged.Generation)
 	}
-	return max(highest+1, uint64(max(l.now.UnixMilli(), 0)))
+	return max(highest+clockGenerationStep, uint64(max(l.now.UnixMilli(), 0))) / clockGenerationStep * clockGenerationStep
 }
 
 // startGeneration installs a membership without consensus. It may be called only within restartRaft.

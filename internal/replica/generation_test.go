@@ -223,3 +223,17 @@ func (c *testCluster) addLearner(node nodeID) {
 	require.NoError(c.test, err)
 	c.waitUntil("a learner", func() bool { return c.getReplica(node).GetStatus().Role == RoleLearner })
 }
+
+// An earlier release adds 1 to the generation that it finds.
+func TestOverrideOfAnEarlierReleaseIsRecognizedAfterOneOfThisRelease(t *testing.T) {
+	runCluster(t, 3, 3, func(t *testing.T, c *testCluster) {
+		c.commitCommands(1)
+		c.crash(2, 3)
+		time.Sleep(5 * time.Second)
+		c.overrideAndCommit(1, 1, 2, 3)
+		generation := c.getReplica(1).GetStatus().Generation
+		require.False(t, IsCountedOverride(generation))
+		require.True(t, IsCountedOverride(generation+1))
+		require.True(t, IsCountedOverride(generation+2))
+	})
+}

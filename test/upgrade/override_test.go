@@ -115,10 +115,28 @@ func TestSlotsThatLeaveAnOverriddenSetAreHandedOffAfterTheUpgrade(t *testing.T) 
 // versions from between those commands have a higher epoch, so an alignment would rank them above the later writes.
 func TestUpgradeKeepsTheWritesSinceAnOverrideOfTheLastRelease(t *testing.T) {
 	t.Parallel()
+	oldBinary := buildRelease(t, clustermap.FormatVersion3)
+	startMixedCluster(t, oldBinary).requireWritesSinceOverrideKept(oldBinary)
+}
+
+func TestUpgradeKeepsThoseWritesIfThisReleaseHasOverriddenTheSetBefore(t *testing.T) {
+	t.Parallel()
 	newBinary, err := os.Executable()
 	require.NoError(t, err)
-	oldBinary, bucket, key := buildRelease(t, clustermap.FormatVersion3), new("poolbench"), new("overwritten")
+	oldBinary := buildRelease(t, clustermap.FormatVersion3)
 	c := startMixedCluster(t, oldBinary)
+	c.restartNodes(newBinary, c.Nodes...)
+	c.overrideWithout(c.Nodes[1:], "control", "1")
+	require.NoError(t, c.StartNodes(t.Context(), c.Nodes[1:]...))
+	c.restartNodes(oldBinary, c.Nodes...)
+	c.requireWritesSinceOverrideKept(oldBinary)
+}
+
+func (c *mixedCluster) requireWritesSinceOverrideKept(oldBinary string) {
+	t := c.t
+	newBinary, err := os.Executable()
+	require.NoError(t, err)
+	bucket, key := new("poolbench"), new("overwritten")
 	putBody := func(body string) {
 		require.EventuallyWithT(t, func(collector *assert.CollectT) {
 			_, err := c.ConnectS3(c.Nodes[0]).PutObject(t.Context(), &s3.PutObjectInput{Bucket: bucket, Key: key, Body: strings.NewReader(body)})
@@ -147,7 +165,7 @@ func TestUpgradeKeepsTheWritesSinceAnOverrideOfTheLastRelease(t *testing.T) {
 	c.requireRefusal("an earlier release has overridden set 1", "decommission", "start", "pool-1")
 
 	fenced := c.GetPoolNodes("pool-1")[1:]
-	c.overrideWithout(fenced)
+	c.overrideWithout(fenced, "1")
 	require.NoError(t, c.StartNodes(t.Context(), fenced...))
 	require.Eventually(t, func() bool { return !isReported() }, time.Minute, 100*time.Millisecond)
 	c.retryCommand("migration resume")
@@ -167,7 +185,7 @@ func TestFencedReplicaOfTheLastReleaseJoinsOnlyAfterItsUpgrade(t *testing.T) {
 	require.NoError(t, err)
 	survivor, fenced := c.GetPoolNodes("pool-1")[0], c.GetPoolNodes("pool-1")[1:]
 	c.restartNodes(newBinary, survivor)
-	c.overrideWithout(fenced)
+	c.overrideWithout(fenced, "1")
 
 	c.selectBinary(oldBinary)
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
@@ -187,10 +205,12 @@ func TestFencedReplicaOfTheLastReleaseJoinsOnlyAfterItsUpgrade(t *testing.T) {
 	c.RequireCleanAudit(c.session)
 }
 
-// overrideWithout stops two nodes of set 1, and fences them.
-func (c *mixedCluster) overrideWithout(fenced []*devcluster.Node) {
+// overrideWithout stops two nodes, and fences them in each of groups.
+func (c *mixedCluster) overrideWithout(fenced []*devcluster.Node, groups ...string) {
 	require.NoError(c.t, devcluster.StopNodes(fenced...))
-	c.retryCommand("cluster recover 1 --yes --fence " + fenced[0].Name + "," + fenced[1].Name)
+	for _, group := range groups {
+		c.retryCommand("cluster recover " + group + " --yes --fence " + fenced[0].Name + "," + fenced[1].Name)
+	}
 }
 
 // startRebalancedMixedCluster returns two pools of the last release, in which only the first node of pool-1 runs this build.
