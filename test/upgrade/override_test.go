@@ -125,6 +125,7 @@ func TestUpgradeKeepsThoseWritesIfThisReleaseHasOverriddenTheSetBefore(t *testin
 	require.NoError(t, err)
 	oldBinary := buildRelease(t, clustermap.FormatVersion3)
 	c := startMixedCluster(t, oldBinary)
+	c.session = c.LoadVersions(bench.Mixed(), 10)
 	c.restartNodes(newBinary, c.Nodes...)
 	c.overrideWithout(c.Nodes[1:], "control", "1")
 	require.NoError(t, c.StartNodes(t.Context(), c.Nodes[1:]...))
@@ -205,12 +206,17 @@ func TestFencedReplicaOfTheLastReleaseJoinsOnlyAfterItsUpgrade(t *testing.T) {
 	c.RequireCleanAudit(c.session)
 }
 
-// overrideWithout stops two nodes, and fences them in each of groups.
+// overrideWithout stops two nodes of pool-1, and fences them in each of groups through its first node.
 func (c *mixedCluster) overrideWithout(fenced []*devcluster.Node, groups ...string) {
 	require.NoError(c.t, devcluster.StopNodes(fenced...))
 	for _, group := range groups {
-		c.retryCommand("cluster recover " + group + " --yes --fence " + fenced[0].Name + "," + fenced[1].Name)
+		require.Eventually(c.t, func() bool { return c.sendOverride(c.Nodes[0], group, fenced).ExitCode == 0 }, time.Minute, time.Second, group)
 	}
+}
+
+func (c *mixedCluster) sendOverride(gateway *devcluster.Node, group string, fenced []*devcluster.Node) harness.Result {
+	environment := append(c.GetCLIEnvironment(), "POOLSTORE_ENDPOINT="+gateway.GetURL())
+	return harness.RunCLI(c.t, environment, "cluster", "recover", group, "--yes", "--fence", fenced[0].Name+","+fenced[1].Name)
 }
 
 // startRebalancedMixedCluster returns two pools of the last release, in which only the first node of pool-1 runs this build.
@@ -222,17 +228,17 @@ func startRebalancedMixedCluster(t *testing.T) (c *mixedCluster, newBinary strin
 	_, err = c.AddPool(t.Context(), harness.SmallShape)
 	require.NoError(t, err)
 	c.MustRunCLI("rebalance", "start", "--wait")
-	c.restartNodes(newBinary, c.GetPoolNodes("pool-1")[0])
+	c.restartNodes(newBinary, c.Nodes[0])
+	c.retryCommand("node check " + c.Nodes[1].Name) // The restarted node votes again.
 	return c, newBinary
 }
 
 // requireOverrideRefused sends an override of set 1 to gateway, and requires an error with reason and that no replica has accepted it.
 func (c *mixedCluster) requireOverrideRefused(gateway *devcluster.Node, reason string) {
 	t, nodes := c.t, c.GetPoolNodes("pool-1")
-	environment := append(c.GetCLIEnvironment(), "POOLSTORE_ENDPOINT="+gateway.GetURL())
 	var result harness.Result
 	require.Eventually(t, func() bool { // The set has a leader for a moment longer.
-		result = harness.RunCLI(t, environment, "cluster", "recover", "1", "--yes", "--fence", nodes[1].Name+","+nodes[2].Name)
+		result = c.sendOverride(gateway, "1", nodes[1:])
 		return result.ExitCode == 0 || strings.Contains(result.Stderr, reason)
 	}, time.Minute, time.Second)
 	require.Equal(t, 1, result.ExitCode)
@@ -257,11 +263,12 @@ func TestNodeOfTheLastReleaseCannotOverrideAnUpgradedReplica(t *testing.T) {
 	fenced, others := c.GetPoolNodes("pool-1")[1:], c.GetPoolNodes("pool-2")
 	require.NoError(t, devcluster.StopNodes(fenced...))
 	c.requireOverrideRefused(others[0], "send the command to an upgraded node")
+	require.Eventually(t, func() bool { return c.hasProblem(fault.OverrideFromEarlierRelease) }, time.Minute, 100*time.Millisecond)
 
 	require.NoError(t, devcluster.StopNodes(others...))
 	c.selectBinary(newBinary)
 	c.startUnreadyNodes(others...)
-	c.retryCommand("cluster recover 1 --yes --fence " + fenced[0].Name + "," + fenced[1].Name)
+	c.overrideWithout(fenced, "1")
 }
 
 func TestNodeOfTheLastReleaseOverridesNoReplicaOfAMixedSet(t *testing.T) {
@@ -272,16 +279,11 @@ func TestNodeOfTheLastReleaseOverridesNoReplicaOfAMixedSet(t *testing.T) {
 	require.NoError(t, os.RemoveAll(filepath.Join(nodes[0].Drives[0], "catalog"))) // The last release then has the best log.
 	c.startUnreadyNodes(nodes[0])
 	c.requireOverrideRefused(nodes[1], "send the command to an upgraded node")
-	require.Eventually(t, func() bool { return c.hasProblem(fault.OverrideFromEarlierRelease) }, time.Minute, 100*time.Millisecond)
 }
 
-// startUnreadyNodes starts nodes, which need not become ready, and waits until they serve commands.
+// startUnreadyNodes starts nodes, which need not become ready.
 func (c *mixedCluster) startUnreadyNodes(nodes ...*devcluster.Node) {
 	ctx, cancel := context.WithTimeout(c.t.Context(), 5*time.Second)
 	defer cancel()
 	_ = c.StartNodes(ctx, nodes...)
-	for _, node := range nodes {
-		environment := append(c.GetCLIEnvironment(), "POOLSTORE_ENDPOINT="+node.GetURL())
-		require.Eventually(c.t, func() bool { return harness.RunCLI(c.t, environment, "pool", "list").ExitCode == 0 }, time.Minute, time.Second)
-	}
 }
