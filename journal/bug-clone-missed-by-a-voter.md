@@ -1,6 +1,6 @@
 # A clone voted beside its original through a voter that had missed it
 
-**Found by** a model reading the [fix for clones](bug-cloned-node.md); reproduced in process.
+**Found by** a model reading the [fix for clones](bug-cloned-node.md); reproduced in process. **Open** if the voters have lost their files.
 
 **How it showed.** Of five voters, three reached only the clone and one only the original. One of the three changed sides before the map had the clone's address, and both sides acknowledged writes.
 
@@ -19,6 +19,7 @@ That alone failed a second test, in which the three restart before the clone sta
 **Cost.** A peer's restart costs each drive of its sets two syncs. After a cold start, a node dials each peer back once; if that address drops packets, the first connections wait 1 s.
 One voter that admits a clone can now stop the original through the others.
 
-**Limits.** The file is written within a second, and not before the process is admitted. So the fault returns if all m+1 voters lose that write or their drives.
+**Limits.** The file is written within a second, and not before the process is admitted. So the fault returns if all m+1 voters lose that write or their drives, which
+`TestKnownIssueCloneVotesBesideItsOriginalAfterItsPeersLoseTheirProcesses` shows as an expected failure. Voters that have no record of the original and cannot reach it see just what they would see of a node that has moved.
 
 **Tests.** `TestCloneDoesNotVoteBesideItsOriginalThroughAVoterThatMissedIt`, `TestCloneDoesNotVoteBesideItsOriginalAfterItsPeersRestart`.

@@ -20,7 +20,7 @@ and is confirmed only once every pool has answered, or beside a confirmed voter.
 restores from a tier wait while a witness set has no quorum. Clients' requests do not wait.
 
 **Limits.** A restore of all pools is a consistent earlier cluster, which nothing in it can tell from a power loss at that time. The same holds until an intact pool or control quorum is up.
-If the copy takes a write before then, the marks follow it, and the originals need an override.
+If the copy takes a write before then, the marks follow it, and the originals need an override. A [witness without marks](bug-witness-without-marks.md) confirms a copy too.
 
 **Tests.** `TestTargetThatIsRestoredWithTheControlVotersStops`, `TestTargetThatWasCopiedDuringAControlOutageStops`, `TestPoolThatIsRestoredWithTheControlVotersDeletesNoRemoteObject`,
 `TestIntactPoolDependsOnAnotherPoolOnlyAfterAColdStart`.

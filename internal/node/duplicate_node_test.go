@@ -10,6 +10,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
@@ -191,6 +192,19 @@ func TestCloneDoesNotVoteBesideItsOriginalAfterItsPeersRestart(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{5}, func(t *testing.T, c *nodetest.Cluster) {
 		require.NoError(t, findCloneVotingTwice(c, func(informed []*nodetest.Server) {
 			c.CrashServers(informed...)
+			c.StartServers(informed...)
+			time.Sleep(20 * time.Second)
+		}))
+	})
+}
+
+func TestKnownIssueCloneVotesBesideItsOriginalAfterItsPeersLoseTheirProcesses(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{5}, func(t *testing.T, c *nodetest.Cluster) {
+		knownissue.ExpectFailure(t, "bug-clone-missed-by-a-voter.md", findCloneVotingTwice(c, func(informed []*nodetest.Server) {
+			c.CrashServers(informed...)
+			for _, s := range informed {
+				require.NoError(t, s.Drives[0].Remove("peers.processes"))
+			}
 			c.StartServers(informed...)
 			time.Sleep(20 * time.Second)
 		}))

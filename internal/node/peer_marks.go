@@ -102,6 +102,7 @@ func (n *Node) handleGetPeerMark(_ context.Context, _ clustermap.NodeID, request
 }
 
 // fetchPeerMarks asks the witnesses of set for its marks. A witness has answered if its leader or most of its voters have.
+// It waits for the other voters too, because those that answer first may have an outdated mark, or none.
 func (n *Node) fetchPeerMarks(ctx context.Context, set clustermap.SetID) (marks []clustermap.CommitMark, silentWitnesses []clustermap.SetID) {
 	ctx, cancel := context.WithTimeout(ctx, peerMarkTimeout)
 	defer cancel()
@@ -124,9 +125,6 @@ func (n *Node) fetchPeerMarks(ctx context.Context, set clustermap.SetID) (marks 
 				marks = append(marks, reply.Mark)
 				if replyCount++; reply.IsLeader || replyCount > len(voters)/2 {
 					answered[witness] = true
-				}
-				if len(answered) == len(witnesses) {
-					cancel()
 				}
 			})
 		}
