@@ -16,6 +16,6 @@ A list of removals by the receipt's position was not built: it grows with the ru
 
 **Cost.** Each import updates the set's report, as each removal does.
 
-**Limits.** A version that a stopped run had imported and not removed is not counted again by its target. If the next run has an override, it shows as missing although it exists.
+**Limits.** A version that a stopped run had imported and not removed is not counted again by its target. It showed as missing until [a later fix](bug-report-omits-losses-of-an-earlier-run.md).
 
 **Tests.** `TestAccountDoesNotBalanceAfterAnOverrideHasLostMovedVersions`, `TestReportNamesASetThatWasOverriddenDuringAnEarlierRunOfThePool`.

@@ -24,6 +24,17 @@ func (t *Tally) Subtract(other Tally) {
 	t.Add(Tally{-other.Versions, -other.Markers, -other.Tiered, -other.Bytes})
 }
 
+// GetExcess returns by how much each count exceeds that of other, or zero where it does not.
+func (t Tally) GetExcess(other Tally) Tally {
+	t.Subtract(other)
+	return Tally{max(t.Versions, 0), max(t.Markers, 0), max(t.Tiered, 0), max(t.Bytes, 0)}
+}
+
+// MoveCounts sums WalkReport.Moved and WalkReport.Received over the runs of one set. Only an override lowers it.
+type MoveCounts struct {
+	Moved, Received Tally `json:",omitzero"`
+}
+
 // WalkReport is one source set's replicated account of one run. The account
 // balances when Sealed = Moved + Deleted + Remaining and the digests are equal.
 type WalkReport struct {
@@ -41,10 +52,19 @@ type WalkReport struct {
 	Received Tally `json:",omitzero"`
 	// IsReceivedCounted is set if the set began the run at format version 4 or later.
 	IsReceivedCounted bool `json:",omitempty"`
+	// Earlier covers the set's runs before this one. It is zero unless IsReceivedCounted.
+	Earlier MoveCounts `json:",omitzero"`
 	// Finished is set when every sealed slot is released or holds only failed records.
 	Finished bool
 	// UnusedStallReason is always empty. Format version 1 stored it, and all replicas must store equal bytes.
 	UnusedStallReason string `json:"StallReason"`
+}
+
+// SumMoveCounts returns Earlier with the counts of this run.
+func (r WalkReport) SumMoveCounts() MoveCounts {
+	r.Earlier.Moved.Add(r.Moved)
+	r.Earlier.Received.Add(r.Received)
+	return r.Earlier
 }
 
 // HasSameSourceAccount compares everything except Received, which goes on changing after Finished.

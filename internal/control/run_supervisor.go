@@ -106,7 +106,11 @@ func (r *runSupervisor) endRunIfFinished() error {
 		}
 	}
 	run := s.GetLastRun()
-	if len(s.ListOverriddenSets(run.StartTime, time.Time{})) > 0 {
+	startTime := run.StartTime
+	if drain := s.DescribeDrain(run, run.State); drain != nil {
+		startTime = drain.Runs[0].StartTime
+	}
+	if len(s.ListOverriddenSets(startTime, time.Time{})) > 0 {
 		if err := r.recordFinalReports(); err != nil {
 			return err
 		}

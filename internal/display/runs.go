@@ -96,14 +96,14 @@ func DescribeRunReport(run control.RunStatus) RunReport {
 		report.Times = append(report.Times, fmt.Sprintf("This report covers the %d runs since %s began to drain at %s",
 			len(run.Drain.Runs), run.Pool, FormatTime(run.Drain.Runs[0].StartTime)))
 	}
-	if run.Drain == nil || run.Drain.Unchecked == (control.Counts{}) {
+	if account.Unchecked == (control.Counts{}) {
 		addRow("Moved and verified", account.Moved)
 	} else {
 		verified := clustermap.Tally(account.Moved)
-		verified.Subtract(clustermap.Tally(run.Drain.Unchecked))
+		verified.Subtract(clustermap.Tally(account.Unchecked))
 		addRow("Moved and verified", control.Counts(verified))
-		addRow("Unchecked after an override", run.Drain.Unchecked)
-		report.Verdict = slices.Insert(report.Verdict, 1, "The unchecked versions were moved by runs that ended before an override. "+
+		addRow("Unchecked after an override", account.Unchecked)
+		report.Verdict = slices.Insert(report.Verdict, 1, "The counts do not show whether an override has lost the unchecked versions. "+
 			"Any of them may be lost, in addition to those that are counted as missing.")
 	}
 	if account.Missing != (control.Counts{}) {

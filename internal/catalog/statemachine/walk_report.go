@@ -64,8 +64,11 @@ func (a *applyContext) sumSealed() (sum catalog.SlotCounters, slotCount int) {
 func (a *applyContext) beginWalkReport() {
 	a.updateWalkReport(func(report *clustermap.WalkReport) {
 		sealed, _ := a.sumSealed()
-		*report = clustermap.WalkReport{Run: a.state.Run, Sealed: sealed.Tally, Remaining: sealed.Tally,
-			IsReceivedCounted: a.formatVersion >= clustermap.FormatVersion4}
+		earlier := report.SumMoveCounts()
+		*report = clustermap.WalkReport{Run: a.state.Run, Sealed: sealed.Tally, Remaining: sealed.Tally}
+		if a.formatVersion >= clustermap.FormatVersion4 {
+			report.IsReceivedCounted, report.Earlier = true, earlier
+		}
 	})
 }
 

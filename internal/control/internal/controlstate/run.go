@@ -44,6 +44,8 @@ type RunRecord struct {
 	// PoolMachines are the nodes of a decommission's pool at its start and at `pool remove`, which deletes them from the map.
 	// It is empty before format version 4.
 	PoolMachines []Machine `json:",omitempty"`
+	// Intervals outlasts Reports, for the last maxRunsWithIntervals runs. It is empty before format version 4.
+	Intervals map[clustermap.SetID]MoveInterval `json:",omitempty"`
 	// Reports holds the last report of each set, until the next run starts.
 	Reports map[clustermap.SetID]clustermap.WalkReport
 }
@@ -69,6 +71,7 @@ func (r *RunRecord) mergeReports(reports map[clustermap.SetID]clustermap.WalkRep
 		}
 		r.Reports[set] = report
 	}
+	r.Intervals = getMoveIntervals(r.Reports)
 	r.Total = clustermap.WalkReport{Run: r.ID, IsReceivedCounted: len(r.Reports) > 0}
 	for _, report := range r.Reports {
 		r.Total.Sealed.Add(report.Sealed)

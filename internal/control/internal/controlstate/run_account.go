@@ -23,8 +23,10 @@ type RunAccount struct {
 	Moved     Counts `json:"moved"`
 	Deleted   Counts `json:"deleted_by_clients"`
 	Remaining Counts `json:"remaining"` // failed versions included
-	// Missing is what the sources have removed and no target has counted, in an ended run with an override. It is not part of Moved.
-	Missing      Counts `json:"missing_after_override,omitzero"`
+	// Missing is what the sources have removed and no target has counted, in an ended run, after an override. It is not part of Moved.
+	Missing Counts `json:"missing_after_override,omitzero"`
+	// Unchecked is the part of Moved that an override may have lost in addition.
+	Unchecked    Counts `json:"unchecked_after_override,omitzero"`
 	SourceDigest string `json:"source_digest"`
 	TargetDigest string `json:"target_digest"`
 	Balanced     bool   `json:"balanced"`
@@ -37,8 +39,6 @@ type DrainAccount struct {
 	// ChangedBetweenRuns is the net effect of writes, deletes and rebalances while no decommission ran.
 	ChangedBetweenRuns Counts     `json:"changed_between_runs"`
 	Runs               []DrainRun `json:"runs"` // the oldest first
-	// Unchecked is the part of Moved from runs that ended before an override. Missing omits what that override lost of it.
-	Unchecked Counts `json:"unchecked_after_override,omitzero"`
 }
 
 // DrainRun is one run of a DrainAccount.
@@ -65,17 +65,16 @@ func DescribeAccount(total clustermap.WalkReport, isBalanced bool) RunAccount {
 // DescribeRunAccount returns the account of run. It does not balance if a set was overridden during
 // the run: a target may have lost moved versions, and a source its count.
 func (s *State) DescribeRunAccount(run *RunRecord) RunAccount {
-	isOverridden := len(s.ListOverriddenSets(run.StartTime, run.EndTime)) > 0
-	total, missing := run.Total, clustermap.Tally{}
-	if isOverridden && total.IsReceivedCounted && !run.State.IsActive() { // An active run's reports are from different instants.
-		missing = total.Moved
-		missing.Subtract(total.Received) // A source that was overridden has counted less than its targets.
-		missing = clustermap.Tally{Versions: max(missing.Versions, 0), Markers: max(missing.Markers, 0),
-			Tiered: max(missing.Tiered, 0), Bytes: max(missing.Bytes, 0)}
-		total.Moved.Subtract(missing)
+	if len(s.ListOverriddenSets(run.StartTime, run.EndTime)) == 0 {
+		return DescribeAccount(run.Total, run.IsBalanced())
 	}
-	account := DescribeAccount(total, run.IsBalanced() && !isOverridden)
-	account.Missing = Counts(missing)
+	return describeAccountWithLoss(run.Total, s.countLosses(run.ID)[run.ID])
+}
+
+func describeAccountWithLoss(total clustermap.WalkReport, loss runLoss) RunAccount {
+	total.Moved.Subtract(loss.missing)
+	account := DescribeAccount(total, false)
+	account.Missing, account.Unchecked = Counts(loss.missing), Counts(loss.unchecked)
 	return account
 }
 
@@ -96,6 +95,7 @@ func (s *State) DescribeDrain(last *RunRecord, lastState RunState) *DrainAccount
 	var drain DrainAccount
 	var total clustermap.WalkReport
 	var changed, missing, unchecked clustermap.Tally
+	var losses map[clustermap.RunID]runLoss
 	isBalanced := true
 	for _, run := range s.Runs {
 		if run.Kind != clustermap.RunDecommission || run.Pool != last.Pool || run.ID > last.ID {
@@ -103,16 +103,23 @@ func (s *State) DescribeDrain(last *RunRecord, lastState RunState) *DrainAccount
 		}
 		if len(drain.Runs) == 0 {
 			total.Sealed = run.Total.Sealed
+			if len(s.ListOverriddenSets(run.StartTime, last.EndTime)) > 0 {
+				isBalanced, losses = false, s.countLosses(last.ID)
+			}
 		} else {
 			changed.Add(run.Total.Sealed)
 			changed.Subtract(total.Remaining)
 		}
 		account := s.DescribeRunAccount(&run)
+		if loss := losses[run.ID]; loss.missing != (clustermap.Tally{}) || !account.Balanced {
+			account = describeAccountWithLoss(run.Total, loss)
+		}
 		total.Moved.Add(clustermap.Tally(account.Moved))
 		missing.Add(clustermap.Tally(account.Missing))
 		if run.ID != last.ID && len(s.ListOverriddenSets(run.EndTime, last.EndTime)) > 0 {
-			unchecked.Add(clustermap.Tally(account.Moved))
+			account.Unchecked = account.Moved // A rebalance may have moved them on, to the set that has lost them.
 		}
+		unchecked.Add(clustermap.Tally(account.Unchecked))
 		total.Deleted.Add(run.Total.Deleted)
 		total.Remaining = run.Total.Remaining
 		total.SourceDigest += run.Total.SourceDigest
@@ -124,7 +131,6 @@ func (s *State) DescribeDrain(last *RunRecord, lastState RunState) *DrainAccount
 		return nil
 	}
 	drain.Runs[len(drain.Runs)-1].State = lastState
-	isBalanced = isBalanced && len(s.ListOverriddenSets(drain.Runs[0].StartTime, last.EndTime)) == 0
 	drain.RunAccount, drain.ChangedBetweenRuns = DescribeAccount(total, isBalanced), Counts(changed)
 	drain.Missing, drain.Unchecked = Counts(missing), Counts(unchecked)
 	return &drain

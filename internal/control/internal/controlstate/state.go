@@ -171,6 +171,7 @@ func (s *State) activatePending() {
 	if change.Run != nil {
 		s.updateLastRun(func(run *RunRecord) { run.Reports = nil })
 		s.Runs = appendBounded(s.Runs, *change.Run, maxRuns)
+		s.dropOldestIntervals()
 	}
 	operation := change.Operation
 	operation.State = OperationApplied

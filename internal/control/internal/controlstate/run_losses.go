@@ -1,0 +1,98 @@
+package controlstate
+
+import (
+	"slices"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+// An override takes a set's clustermap.MoveCounts back together with its records. The counts
+// with which the set begins its later runs therefore show how much of an earlier run it has kept.
+
+// maxRunsWithIntervals bounds the state, in which each of these runs takes up to 400 bytes for each set.
+const maxRunsWithIntervals = 32
+
+// MoveInterval has a set's counts at the start of a run, and in its last report on that run.
+type MoveInterval struct {
+	Start, End clustermap.MoveCounts `json:",omitzero"`
+}
+
+func getMoveIntervals(reports map[clustermap.SetID]clustermap.WalkReport) (intervals map[clustermap.SetID]MoveInterval) {
+	for set, report := range reports {
+		if !report.IsReceivedCounted {
+			continue
+		}
+		if intervals == nil {
+			intervals = map[clustermap.SetID]MoveInterval{}
+		}
+		intervals[set] = MoveInterval{Start: report.Earlier, End: report.SumMoveCounts()}
+	}
+	return intervals
+}
+
+func (s *State) dropOldestIntervals() {
+	if index := len(s.Runs) - maxRunsWithIntervals - 1; index >= 0 {
+		s.Runs = slices.Clone(s.Runs)
+		s.Runs[index].Intervals = nil
+	}
+}
+
+func getMinimumTally(a, b clustermap.Tally) clustermap.Tally {
+	a.Subtract(a.GetExcess(b))
+	return a
+}
+
+// countKeptMoves returns the removals and imports of the run that the sets still had at the start of each of laterRuns.
+func (r *RunRecord) countKeptMoves(laterRuns []RunRecord) clustermap.MoveCounts {
+	kept := clustermap.MoveCounts{Moved: r.Total.Moved, Received: r.Total.Received}
+	for set, interval := range r.Intervals {
+		lowest := interval.End
+		for index := range laterRuns {
+			if later, exists := laterRuns[index].Intervals[set]; exists {
+				lowest.Moved = getMinimumTally(lowest.Moved, later.Start.Moved)
+				lowest.Received = getMinimumTally(lowest.Received, later.Start.Received)
+			}
+		}
+		start, end := interval.Start, interval.End
+		kept.Moved.Subtract(getMinimumTally(end.Moved.GetExcess(lowest.Moved), end.Moved.GetExcess(start.Moved)))
+		kept.Received.Subtract(getMinimumTally(end.Received.GetExcess(lowest.Received), end.Received.GetExcess(start.Received)))
+	}
+	return kept
+}
+
+// runLoss bounds what overrides have lost of a run's moved versions: at least missing, and at most unchecked more.
+type runLoss struct{ missing, unchecked clustermap.Tally }
+
+// computeLoss takes the run's kept moves, and an upper bound of the versions that earlier runs had imported and not removed.
+func (r *RunRecord) computeLoss(kept clustermap.MoveCounts, duplicates clustermap.Tally) runLoss {
+	// A target does not count a duplicate again, but a client may have deleted it before this run.
+	uncounted := kept.Moved.GetExcess(kept.Received)
+	missing, unchecked := uncounted.GetExcess(duplicates), getMinimumTally(uncounted, duplicates)
+	// A target may have counted a version that its source has not removed as moved, which hides a lost one.
+	unchecked.Add(r.Total.Deleted)
+	unchecked.Add(r.Total.Remaining)
+	return runLoss{missing, getMinimumTally(unchecked, r.Total.Moved.GetExcess(missing))}
+}
+
+// countLosses returns the losses of the ended runs up to last, as far as the sets' reports on those runs show them.
+func (s *State) countLosses(last clustermap.RunID) map[clustermap.RunID]runLoss {
+	runs := s.Runs[:slices.IndexFunc(s.Runs, func(run RunRecord) bool { return run.ID == last })+1]
+	losses := map[clustermap.RunID]runLoss{}
+	var duplicates clustermap.Tally // at most these are on both a source and a target
+	for index, run := range runs {
+		switch {
+		case run.State.IsActive(): // Its reports are from different instants.
+		case run.Total.IsReceivedCounted:
+			kept := run.countKeptMoves(runs[index+1:])
+			losses[run.ID] = run.computeLoss(kept, duplicates)
+			duplicates.Add(kept.Received)
+			duplicates = duplicates.GetExcess(kept.Moved)
+		default:
+			duplicates.Add(run.Total.Remaining)
+		}
+		if run.State == RunCompleted {
+			duplicates = clustermap.Tally{}
+		}
+	}
+	return losses
+}
