@@ -258,16 +258,20 @@ func (c *router) callKey(ctx context.Context, call *keyCall) ([]byte, error) {
 		return nil, fmt.Errorf("%w: Body.Data has %d bytes, more than %d", catalog.ErrInvalidRequest,
 			len(call.body.Data), catalog.MaxSmallBodyBytes)
 	}
-	_, owner := c.GetOwner(call.target.Bucket, call.target.Key)
-	route := c.getRoute(owner)
+	clusterMap := c.view.GetMap()
+	assignment := clusterMap.GetAssignment(clusterMap.HashSlot(call.target.Bucket, call.target.Key))
+	route := c.getRoute(assignment.Owner)
+	epoch := route.limit.getEpochCalls(assignment.Epoch)
 	if len(call.body.Location) == 0 { // Refusing the commit of a stored body would discard finished work.
-		if err := route.admitCall(ctx); err != nil {
+		if err := route.admitCall(ctx, epoch); err != nil {
 			return nil, err
 		}
 	}
 	startTime := time.Now()
 	route.limit.admittedCalls.Add(1)
+	epoch.callCount.Add(1)
 	reply, err := c.retryKeyCall(ctx, call)
+	epoch.finishCall(startTime)
 	route.limit.finishCall(ctx, startTime, err)
 	return reply, err
 }

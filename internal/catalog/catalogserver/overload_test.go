@@ -143,6 +143,10 @@ func readBesideAnUnavailableSource(f *fixture, refusal error) error {
 	f.putVersion("moving", "body")
 	f.putVersion("at rest", "body")
 	f.HandOff(clustermap.SlotRange{First: slot, Last: slot}, 1)
+	return readAfterSourceCrash(f, refusal)
+}
+
+func readAfterSourceCrash(f *fixture, refusal error) error {
 	for _, member := range f.View.GetMap().GetSet(2).Members {
 		f.CrashNode(member.Node)
 	}
@@ -169,8 +173,20 @@ func TestOwnerWhoseSourceIsDownIsNotTakenForUnavailable(t *testing.T) {
 	})
 }
 
-func TestKnownIssueOwnerWhoseSourceIsDownIsTakenForOverloaded(t *testing.T) {
+func TestOwnerWhoseSourceIsDownIsNotTakenForOverloaded(t *testing.T) {
 	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
-		knownissue.ExpectFailure(t, "bug-unavailable-source-overloads-its-owner.md", readBesideAnUnavailableSource(f, catalog.ErrOverloaded))
+		require.NoError(t, readBesideAnUnavailableSource(f, catalog.ErrOverloaded))
+	})
+}
+
+func TestKnownIssueFailedSourceOverloadsOtherKeysOfItsHandoff(t *testing.T) {
+	runWithFixture(t, 3, func(t *testing.T, f *fixture) {
+		for index, key := range []string{"moving", "at rest"} {
+			slot, _ := f.Gateway.Client.GetOwner(testBucket, key)
+			f.HandOff(clustermap.SlotRange{First: slot, Last: slot}, clustermap.SetID(2+index))
+			f.putVersion(key, "body")
+		}
+		f.HandOff(clustermap.SlotRange{Last: clustermap.SlotCount - 1}, 1)
+		knownissue.ExpectFailure(t, "bug-unavailable-source-overloads-its-owner.md", readAfterSourceCrash(f, catalog.ErrOverloaded))
 	})
 }
