@@ -28,6 +28,16 @@ var errNoReplayBuffer = fmt.Errorf("%w: earlier bodies have held all buffers for
 // visit of the next one returns. It may be called again.
 type bodyParts func(visit func(data []byte) error) error
 
+// bodyAppender appends a whole body to set, in parts like template. It may be called again.
+type bodyAppender func(set clustermap.SetID, template extent.Body) (record.Location, error)
+
+func (s *Service) newBufferAppender(ctx context.Context, data []byte) bodyAppender {
+	return func(set clustermap.SetID, part extent.Body) (record.Location, error) {
+		part.Data = data
+		return s.packer.AppendAtMember(ctx, set, part)
+	}
+}
+
 // spoolAndStore receives a whole body into file before it appends any of it, so that its commit follows at once.
 func (s *Service) spoolAndStore(
 	ctx context.Context, target catalog.Target, source io.Reader, size int64, file *extent.SpoolFile, commit func(storedBody) error,
@@ -40,19 +50,25 @@ func (s *Service) spoolAndStore(
 	if err := s.checkOwnerAnswers(ctx, target); err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
-	bufferBytes := min(size, 2*extent.MaxPackedBytes)
-	if !reserveBuffer(ctx, s.replayBytes, bufferBytes, maxStartWait-time.Since(getUploadTimer(ctx).getWaitStart())) {
-		return cmp.Or(context.Cause(ctx), errNoReplayBuffer)
+	timeout := maxStartWait - time.Since(getUploadTimer(ctx).getWaitStart())
+	// The buffers are not held during the commit, which may wait for a source that is down.
+	appendBody := func(set clustermap.SetID, template extent.Body) (record.Location, error) {
+		bufferBytes := min(size, 2*extent.MaxPackedBytes)
+		if !reserveBuffer(ctx, s.replayBytes, bufferBytes, timeout) {
+			return nil, errNoReplayBuffer
+		}
+		defer s.replayBytes.Release(bufferBytes)
+		timeout = maxStartWait
+		buffer := rpc.GetBuffer(int(bufferBytes))
+		buffers := slices.Collect(slices.Chunk(buffer, extent.MaxPackedBytes))
+		parts := func(visit func([]byte) error) error { return file.Replay(visit, buffers...) }
+		location, err := s.appendParts(ctx, set, template, parts, size)
+		if err == nil { // after a cancellation, a packer may still read the buffer
+			rpc.ReleaseBuffer(buffer)
+		}
+		return location, err
 	}
-	defer s.replayBytes.Release(bufferBytes)
-	buffer := rpc.GetBuffer(int(bufferBytes))
-	buffers := slices.Collect(slices.Chunk(buffer, extent.MaxPackedBytes))
-	parts := func(visit func([]byte) error) error { return file.Replay(visit, buffers...) }
-	err = s.retryOnFullSet(target, func() error { return s.packAndCommit(ctx, target, parts, body, commit) })
-	if err == nil { // after a cancellation, a packer may still read the buffer
-		rpc.ReleaseBuffer(buffer)
-	}
-	return err
+	return s.retryOnFullSet(target, func() error { return s.packAndCommit(ctx, target, appendBody, body, commit) })
 }
 
 // checkOwnerAnswers makes a body wait for a set without a quorum before it takes buffers that all sets share.
@@ -84,7 +100,9 @@ func receiveBody(source io.Reader, size int64, destination io.Writer) (body stor
 	return body, nil
 }
 
-func (s *Service) packAndCommit(ctx context.Context, target catalog.Target, parts bodyParts, body storedBody, commit func(storedBody) error) error {
+func (s *Service) packAndCommit(
+	ctx context.Context, target catalog.Target, appendBody bodyAppender, body storedBody, commit func(storedBody) error,
+) error {
 	waitStart := getUploadTimer(ctx).getWaitStart()
 	part := extent.Body{
 		Hint: extent.RecordHint{Bucket: target.Bucket, Key: target.Key}, WaitStart: waitStart, StartDeadline: waitStart.Add(maxStartWait),
@@ -93,7 +111,7 @@ func (s *Service) packAndCommit(ctx context.Context, target catalog.Target, part
 		slot, owner := s.GetOwner(target.Bucket, target.Key)
 		var err error
 		body.Set, part.Slot = owner, slot
-		body.Location, err = s.appendParts(ctx, owner, part, parts, body.size)
+		body.Location, err = appendBody(owner, part)
 		part.StartDeadline = time.Time{}
 		if err == nil {
 			err = commit(body)

@@ -157,3 +157,32 @@ func TestSpooledBodiesOfASetWithoutAQuorumDelayNoOtherSet(t *testing.T) {
 		require.Less(t, time.Since(startTime), time.Second)
 	})
 }
+
+func TestSpooledBodiesThatWaitForASourceDelayNoOtherKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, body := newTestCluster(t), generateBody(1, extent.MaxPackedBytes)
+		c.addGatewaySSD()
+		slot, _ := c.GetOwner(bucketID, "moving")
+		c.HandOff(clustermap.SlotRange{First: slot, Last: slot}, 2)
+		c.putObject("moving", nil)
+		c.HandOff(clustermap.SlotRange{First: slot, Last: slot}, 1)
+		for _, member := range c.View.GetMap().GetSet(2).Members {
+			c.Network.Pause(rpctest.GetAddress(member.Node))
+			defer c.Network.Resume(rpctest.GetAddress(member.Node))
+		}
+		var uploads sync.WaitGroup
+		defer uploads.Wait()
+		for range 9 {
+			uploads.Go(func() {
+				request := newPutRequest("moving", body)
+				request.Conditions = catalog.Conditions{IfMatch: "*"}
+				_, err := c.Put(t.Context(), request)
+				assert.Error(t, err)
+			})
+		}
+		time.Sleep(2 * time.Second)
+		startTime := time.Now()
+		c.putObject("available", body)
+		require.Less(t, time.Since(startTime), time.Second)
+	})
+}

@@ -96,7 +96,7 @@ func (s *Service) bufferAndStore(ctx context.Context, target catalog.Target, sou
 	body := storedBody{size: int64(length), crc: checksum.ComputeCRC64(data)}
 	err = s.retryOnFullSet(target, func() error {
 		if length > catalog.MaxInlineBodyBytes {
-			return s.packAndCommit(ctx, target, func(visit func([]byte) error) error { return visit(data) }, body, commit)
+			return s.packAndCommit(ctx, target, s.newBufferAppender(ctx, data), body, commit)
 		}
 		body.Data = data
 		return commit(body)

@@ -25,7 +25,7 @@ func (s *Service) StoreVerified(
 	return s.storeBody(ctx, target, source, size, func(body storedBody) error {
 		if data := body.Data; len(data) > 0 { // it would be stored only together with its record
 			body.Data = nil
-			return s.packAndCommit(ctx, target, func(visit func([]byte) error) error { return visit(data) }, body,
+			return s.packAndCommit(ctx, target, s.newBufferAppender(ctx, data), body,
 				verifyAndCommit)
 		}
 		return verifyAndCommit(body)
