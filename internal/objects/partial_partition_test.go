@@ -3,6 +3,7 @@ package objects_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -13,6 +14,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
 
@@ -118,4 +120,42 @@ func TestGatewayKeepsItsRelayIfFewNodesReachTheLeader(t *testing.T) {
 			cancel()
 		}
 	})
+}
+
+// The gateway cannot cancel the request, because it is cut off once it has sent it. A client's later write would be replaced.
+func TestKnownIssueDelayedPutCommitsAfterItsClientHasLeft(t *testing.T) {
+	for _, path := range []string{"direct", "relayed"} {
+		t.Run(path, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := newTestCluster(t)
+				gateway, leader := c.Gateway.Transport.GetAddress(), c.WaitForLeader(1).Transport.GetAddress()
+				sender := gateway
+				if path == "relayed" {
+					sender = rpctest.GetAddress(4)
+					for node := range c.Nodes {
+						c.Network.Block(gateway, rpctest.GetAddress(node))
+					}
+					c.Network.Unblock(gateway, sender)
+				}
+				c.waitForRelay()
+				c.Network.Block(sender, leader)
+				ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+				defer cancel()
+				time.AfterFunc(100*time.Millisecond, func() { c.Network.Pause(gateway) })
+				_, err := c.Put(ctx, newPutRequest("key", nil))
+				require.ErrorIs(t, err, catalog.ErrOutcomeUnknown)
+				time.Sleep(time.Second)
+				c.Network.Resume(gateway)
+				c.Network.Heal()
+				time.Sleep(time.Minute)
+				var violation error
+				if _, err = c.GetVersion(t.Context(), &catalog.GetRequest{Target: newTarget("key")}); err == nil {
+					violation = errors.New("the PUT committed 1 s after its client had abandoned it")
+				} else {
+					require.ErrorIs(t, err, catalog.ErrNoSuchKey)
+				}
+				knownissue.ExpectFailure(t, "bug-delayed-put-commits-after-its-client-has-left.md", violation)
+			})
+		})
+	}
 }
