@@ -38,7 +38,7 @@ A healthy cluster of eight nodes with both builds, two runs, 34 kills and 8 empt
 
 **Still open.**
 
-- A majority that has diverged alike is reported, but answers: `TestKnownIssueMajorityThatDivergedAlikeAnswers`.
+- A majority that has diverged alike is reported, but answers: `TestKnownIssueMajorityThatDivergedAlikeAnswers`. An intact voter can also take the leadership from it, and then lacks its writes.
 - So does a replica that still runs c2996e1, or wins an election before it has met an intact voter. Waiting for that would delay every cold start, without a limit if the intact voter is down.
 - Writes that it acknowledged as the leader are not merged back. The control group, which has no such counter, is not compared.
 - An import's append advances the position only if it succeeds. A diverged replica that refused enough of them would be behind, and the others would be named.
