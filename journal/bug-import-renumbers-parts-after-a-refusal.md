@@ -10,4 +10,6 @@
 
 **Cost.** A key that may not read attributes, which the manual requires, imports no multipart version.
 
-**Test.** `TestPartsAreNumberedFromOneOnlyIfTheStoreLacksAttributes`.
+**Open.** A proxy's transient 501 or empty 200 still passes for such a store, also for the versions after it. No fix was tried.
+
+**Tests.** `TestPartsAreNumberedFromOneOnlyIfTheStoreLacksAttributes`; `TestKnownIssueTransientNotImplementedRenumbersParts` is expected to fail.

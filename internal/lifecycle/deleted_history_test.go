@@ -61,11 +61,7 @@ func (c *testCluster) handOffWithSlowHistory(key string) {
 	deleted := make([]record.Sequence, 40)
 	c.putObject(key)
 	for index := range deleted {
-		request := objects.PutRequest{Target: c.getTarget(key), Body: objects.NewBodyReader(bytes.NewReader(nil), record.ChecksumCRC32)}
-		request.Headers = []clustermap.Pair{{Name: "content-disposition", Value: strings.Repeat("v", 1<<20)}}
-		result, err := c.gateway.Put(c.t.Context(), &request)
-		require.NoError(c.t, err)
-		deleted[index] = result.Sequence
+		deleted[index] = c.putLargeRecord(key)
 	}
 	c.putObject(key)
 	c.HandOff(catalog.GetAllSlots(), 2)
@@ -104,5 +100,35 @@ func TestKnownIssueHistoryOfAMovingKeyWithManyDeletedVersionsTimesOut(t *testing
 			require.ErrorIs(t, err, catalog.ErrUnavailable)
 		}
 		knownissue.ExpectFailure(t, "bug-deleted-versions-stall-lifecycle-in-a-move.md", err)
+	})
+}
+
+// putLargeRecord stores an empty version with 1 MiB of headers.
+func (c *testCluster) putLargeRecord(key string) record.Sequence {
+	request := objects.PutRequest{Target: c.getTarget(key), Body: objects.NewBodyReader(bytes.NewReader(nil), record.ChecksumCRC32)}
+	request.Headers = []clustermap.Pair{{Name: "content-disposition", Value: strings.Repeat("v", 1<<20)}}
+	result, err := c.gateway.Put(c.t.Context(), &request)
+	require.NoError(c.t, err)
+	return result.Sequence
+}
+
+func TestKnownIssueLargeNewerVersionsOfAMovingKeyDelayItsExpiration(t *testing.T) {
+	runAtEachFormat(t, func(t *testing.T, c *testCluster) {
+		oldest := c.putObject("key")
+		for range 20 {
+			c.putLargeRecord("key")
+		}
+		c.HandOff(catalog.GetAllSlots(), 2)
+		c.putObject("key")
+		time.Sleep(2 * testDayLength)
+		c.putRules(clustermap.LifecycleRule{Enabled: true, NoncurrentExpiration: &clustermap.LifecycleAction{Days: 1, NewerNoncurrentVersions: 20}})
+		c.startLifecycle()
+		time.Sleep(time.Minute)
+		_, err := c.gateway.GetVersion(t.Context(), &catalog.GetRequest{Target: c.getTarget("key"), Version: catalog.Selector{Sequence: oldest}})
+		var violation error
+		if err == nil {
+			violation = fmt.Errorf("version %v is due and has not expired", oldest)
+		}
+		knownissue.ExpectFailure(t, "bug-newer-versions-exceed-a-log-entry.md", violation)
 	})
 }

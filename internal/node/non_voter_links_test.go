@@ -65,3 +65,15 @@ func TestKnownIssueStatusNamesNoLinkFromALeaderToANonVoter(t *testing.T) {
 		knownissue.ExpectFailure(t, "bug-status-names-no-link-from-a-leader-to-a-non-voter.md", violation)
 	})
 }
+
+func TestKnownIssueLargePutFailsThroughANodeThatIsCutFromDrives(t *testing.T) {
+	runWithoutLinksToNonVoters(t, func(t *testing.T, c *nodetest.Cluster) {
+		var violation error
+		response := c.ListCatalogVoters()[0].SendS3Request(http.MethodPut, "/data/large", make([]byte, 65<<20))
+		if response.Code != http.StatusOK {
+			require.Equal(t, http.StatusServiceUnavailable, response.Code)
+			violation = fmt.Errorf("PUT returned status %d", response.Code)
+		}
+		knownissue.ExpectFailure(t, "bug-node-cut-from-drives-keeps-serving.md", violation)
+	})
+}

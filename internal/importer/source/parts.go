@@ -98,7 +98,7 @@ func (c *Client) readLayout(ctx context.Context, key string, version *Version) (
 func isUnsupportedOperation(err error) bool {
 	answer := getStatusError(err)
 	return answer.status == http.StatusNotImplemented ||
-		answer.Code != "" && (answer.status == http.StatusBadRequest || answer.status == http.StatusMethodNotAllowed)
+		answer.Code != "" && answer.isPermanent() && (answer.status == http.StatusBadRequest || answer.status == http.StatusMethodNotAllowed)
 }
 
 func (c *Client) listParts(ctx context.Context, key, versionID string, count int) (listed layout, err error) {
