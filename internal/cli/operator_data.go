@@ -48,17 +48,25 @@ func showScrubStatus(s *operatorSession) error {
 }
 
 func describeRedundancy(status admin.ScrubStatus) string {
-	switch {
-	case status.State == "unknown":
+	if status.State == "unknown" {
 		return "the set does not answer"
-	case status.UnrecoverableExtents > 0:
-		return fmt.Sprintf("%d extents are unrecoverable", status.UnrecoverableExtents)
-	case status.OfflineDrives > 0:
-		return fmt.Sprintf("%d drives offline", status.OfflineDrives)
-	case status.Rebuilding:
-		return fmt.Sprintf("rebuilding: %d extents queued, %s written", status.PendingExtents, display.FormatBytes(status.RepairedBytes))
 	}
-	return "full"
+	var conditions []string
+	if status.UnrecoverableExtents > 0 {
+		conditions = append(conditions, fmt.Sprintf("%d extents are unrecoverable", status.UnrecoverableExtents))
+	}
+	if status.OfflineDrives > 0 {
+		conditions = append(conditions, fmt.Sprintf("%d drives offline", status.OfflineDrives))
+	}
+	// An unrecoverable extent stays pending for good.
+	if status.Rebuilding && (status.UnrecoverableExtents == 0 || status.PendingExtents > status.UnrecoverableExtents) {
+		conditions = append(conditions,
+			fmt.Sprintf("rebuilding: %d extents queued, %s written", status.PendingExtents, display.FormatBytes(status.RepairedBytes)))
+	}
+	if len(conditions) == 0 {
+		return "full"
+	}
+	return strings.Join(conditions, "; ")
 }
 
 func newObjectCommand() *cobra.Command {

@@ -47,6 +47,19 @@ func (r *runSupervisor) handleListRuns(_ context.Context, query RunQuery) ([]con
 	return statuses, nil
 }
 
+// describeMachineReuse returns "" if no machine of the run's retired pool can be a member of another pool.
+func describeMachineReuse(m *clustermap.Map, run *controlstate.RunRecord) string {
+	if reused := run.ListReusedNodes(m); len(reused) > 0 {
+		return fmt.Sprintf("%s is empty and retired, but machines of it have joined another pool as %s; keep those running",
+			run.PoolName, phrase.FormatList(reused))
+	}
+	if m.GetPool(run.Pool) == nil && len(run.PoolMachines) == 0 { // removed before format version 4
+		return fmt.Sprintf("%s is empty and was removed without a record of its machines; "+
+			"keep any of them running that have joined another pool", run.PoolName)
+	}
+	return ""
+}
+
 func (r *runSupervisor) describeRun(m *clustermap.Map, run *controlstate.RunRecord) controlstate.RunStatus {
 	total := run.Total
 	status := controlstate.RunStatus{
@@ -71,10 +84,8 @@ func (r *runSupervisor) describeRun(m *clustermap.Map, run *controlstate.RunReco
 			!run.IsPoolNameReused(m),
 	}
 	if status.SafeToPowerOff {
-		if reused := run.ListReusedNodes(m); len(reused) > 0 {
-			status.SafeToPowerOff = false
-			status.Message = fmt.Sprintf("%s is empty and retired, but machines of it have joined another pool as %s; keep those running",
-				run.PoolName, phrase.FormatList(reused))
+		if message := describeMachineReuse(m, run); message != "" {
+			status.SafeToPowerOff, status.Message = false, message
 		}
 	}
 	if status.SafeToPowerOff && r.monitor.isPoolRead(m, run.PoolName) {

@@ -50,8 +50,9 @@ func Open(filesystem FS) (*Drive, error) {
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	d := &Drive{FS: filesystem, uuid: uuid, unlock: sync.OnceValue(lock.Close), identityLock: make(chan struct{}, 1)}
+	d := &Drive{uuid: uuid, unlock: sync.OnceValue(lock.Close), identityLock: make(chan struct{}, 1)}
 	d.Watchdog = newWatchdog(func() { _ = d.Remove(probeName) }) // A device error fails the drive.
+	d.FS = d.WatchReads(filesystem)
 	d.failure, d.fail = context.WithCancelCause(context.Background())
 	return d, nil
 }
@@ -109,7 +110,6 @@ func (d *Drive) Open(name string, flags OpenFlags) (File, error) {
 	if err := d.Err(); err != nil {
 		return nil, err
 	}
-	defer d.endOperation(d.beginOperation())
 	var err error
 	guarded.File, err = d.FS.Open(name, flags)
 	if err != nil {
@@ -128,18 +128,6 @@ func (d *Drive) Remove(name string) error {
 	return d.guardWrite(func() error { return d.FS.Remove(name) })
 }
 
-// List implements FS.
-func (d *Drive) List(directory string) ([]string, error) {
-	defer d.endOperation(d.beginOperation())
-	return d.FS.List(directory)
-}
-
-// GetUsage implements FS.
-func (d *Drive) GetUsage() (Usage, error) {
-	defer d.endOperation(d.beginOperation())
-	return d.FS.GetUsage()
-}
-
 // MkdirAll implements FS.
 func (d *Drive) MkdirAll(name string) error {
 	return d.guardWrite(func() error { return d.FS.MkdirAll(name) })
@@ -153,11 +141,6 @@ func (d *Drive) SyncDirectory(directory string) error {
 type guardedFile struct {
 	File
 	drive *Drive
-}
-
-func (f *guardedFile) ReadAt(destination []byte, offset int64) (int, error) {
-	defer f.drive.endOperation(f.drive.beginOperation())
-	return f.File.ReadAt(destination, offset)
 }
 
 func (f *guardedFile) Preallocate(offset, length int64) error {

@@ -1,7 +1,9 @@
 package drive
 
 import (
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -27,54 +29,64 @@ const (
 type Watchdog struct {
 	probe func()
 
-	mutex         sync.Mutex
-	tick          int64
-	pendingCounts map[int64]int // by the tick at which the operations began
-	progressTick  int64         // of the last completion of a slow operation
-	isProbing     bool
-	isHung        bool
+	// Operations take no lock, because each read of a catalog's block is one.
+	currentTick  atomic.Pointer[watchdogTick]
+	progressTick atomic.Int64 // of the last completion of a slow operation
+
+	mutex     sync.Mutex
+	pastTicks []*watchdogTick // those that had pending operations at the last check, the oldest first
+	isProbing bool
+	isHung    bool
+}
+
+// watchdogTick counts the operations that began during one tick and have not returned.
+type watchdogTick struct {
+	index        int64
+	pendingCount atomic.Int64
 }
 
 func newWatchdog(probe func()) *Watchdog {
-	return &Watchdog{probe: probe, pendingCounts: map[int64]int{}}
+	w := &Watchdog{probe: probe}
+	w.currentTick.Store(&watchdogTick{})
+	return w
 }
 
 // NewSSDWatchdog watches a filesystem whose operations do not pass through a Drive. Its probe also flushes the device.
+// It detects a hung read only if that passes through WatchReads.
 func NewSSDWatchdog(filesystem FS) *Watchdog {
 	// The filesystem's users handle its errors.
 	return newWatchdog(func() { _, _ = filesystem.Remove(probeName), filesystem.SyncDirectory(".") })
 }
 
-func (w *Watchdog) beginOperation() (startTick int64) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.pendingCounts[w.tick]++
-	return w.tick
+// WatchReads returns a view of filesystem whose opens and reads, including Pebble's, count as operations of w.
+func (w *Watchdog) WatchReads(filesystem FS) FS { return watchedFS{filesystem, w} }
+
+func (w *Watchdog) beginOperation() (startTick *watchdogTick) {
+	for {
+		startTick = w.currentTick.Load()
+		startTick.pendingCount.Add(1)
+		if w.currentTick.Load() == startTick {
+			return startTick
+		}
+		startTick.pendingCount.Add(-1) // advanceTick may have discarded startTick before the increment.
+	}
 }
 
-func (w *Watchdog) endOperation(startTick int64) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.pendingCounts[startTick]--
-	if w.tick-startTick >= slowTicks {
-		w.progressTick = w.tick
+func (w *Watchdog) endOperation(startTick *watchdogTick) {
+	if index := w.currentTick.Load().index; index-startTick.index >= slowTicks {
+		w.progressTick.Store(index)
 	}
+	startTick.pendingCount.Add(-1)
 }
 
 // advanceTick updates isHung, and reports whether the caller must start a probe.
 func (w *Watchdog) advanceTick() (needsProbe bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.tick++
-	oldestTick := w.tick
-	for startTick, count := range w.pendingCounts {
-		if count == 0 {
-			delete(w.pendingCounts, startTick)
-		} else {
-			oldestTick = min(oldestTick, startTick)
-		}
-	}
-	w.isHung = w.tick-max(oldestTick, w.progressTick) > hangTicks
+	next := &watchdogTick{index: w.currentTick.Load().index + 1}
+	w.pastTicks = append(w.pastTicks, w.currentTick.Swap(next))
+	w.pastTicks = slices.DeleteFunc(w.pastTicks, func(tick *watchdogTick) bool { return tick.pendingCount.Load() == 0 })
+	w.isHung = len(w.pastTicks) > 0 && next.index-max(w.pastTicks[0].index, w.progressTick.Load()) > hangTicks
 	needsProbe, w.isProbing = !w.isProbing, true
 	return needsProbe
 }

@@ -56,12 +56,13 @@ func (d *localDrive) isSSDHung() bool { return d.ssdWatchdog != nil && d.ssdWatc
 // isHung reports whether the drive or its SSD is hung. The drive then counts as failed, until they respond.
 func (d *localDrive) isHung() bool { return d.isDriveHung() || d.isSSDHung() }
 
-// startSSDWatchdog returns nil if the node has no catalog-dir.
+// startSSDWatchdog returns nil if the node has no catalog-dir. It wraps config.CatalogFS, so it must precede any use of that.
 func (n *Node) startSSDWatchdog() *drive.Watchdog {
 	if n.config.CatalogFS == nil {
 		return nil
 	}
 	watchdog := drive.NewSSDWatchdog(n.config.CatalogFS)
+	n.config.CatalogFS = watchdog.WatchReads(n.config.CatalogFS)
 	n.workers.Go(func() {
 		for wait.Sleep(n.ctx, drive.WatchdogInterval) == nil {
 			watchdog.CheckProgress()
