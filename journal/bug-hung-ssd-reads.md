@@ -11,4 +11,4 @@ The watchdog counts operations with atomics, because its mutex would have been t
 
 **Cost.** Two atomic additions for each read system call; not measured. The requests that meet the hang wait about 10 s. A hang is noticed only once something reads from the device.
 
-**Tests.** `TestLeaderWhoseTableReadsHangIsReplaced` in `internal/node`; `TestDriveIsHungWhileAPebbleReadBlocks` and `TestLongQueueOfPebbleReadsIsNoHang` in `internal/drive`.
+**Tests.** `TestDriveIsHungWhileAPebbleReadBlocks` and `TestLongQueueOfPebbleReadsIsNoHang` in `internal/drive`. The handover was shown only on real processes: a test of whole nodes in one process deadlocked, which was not traced.
