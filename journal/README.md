@@ -21,7 +21,7 @@ of writing; [docs/](../docs) describes the current product.
 | [import](import.md) | Foreign version IDs, reconciling a live source, splitting its keys, and speed |
 | [import-proof](import-proof.md) | Listings that skip keys, the comparison in `finish`, and results with three real stores |
 | [import-splits](import-splits.md) | MinIO's listing caches, and dividing a bucket by pages |
-| [review-import-proof.md](review-import-proof.md) | A model's review of that proof: five fixes, and its cost with MinIO |
+| [review-import-proof.md](reviews/review-import-proof.md) | A model's review of that proof: five fixes, and its cost with MinIO |
 | [console](console.md) | One text for the CLI and the console; sign-out |
 | [replica-deletion](replica-deletion.md) | The proof before a replica is deleted, and the fence before an override |
 | [catalog-space](catalog-space.md) | A held reserve, so that a full catalog still reads, deletes and restarts |
@@ -78,31 +78,31 @@ of writing; [docs/](../docs) describes the current product.
 |---|---|
 | [independent-check](independent-check.md) | A second client and checker for the promises, and its runs |
 | [new-user-trial](new-user-trial.md) | The runbook, followed from the docs alone |
-| [review-bodies-and-admission](review-bodies-and-admission.md) | A model's review of the body paths, admission and relays: seven fixes, and what stays open |
-| [review-control-and-api](review-control-and-api.md) | Defects found by reading the control plane, lifecycle and the S3 API |
-| [review-final](review-final.md) | The findings that the other reviews left open, corrupt records, and the last commits |
-| [review-overrides-and-http](review-overrides-and-http.md) | A model's review of the override fixes, the HTTP fast path behind proxies, and splits by pages: three fixes |
-| [review-staging-and-import](review-staging-and-import.md) | Defects in recovery and the watchdog, and a verdict on each test that 0.2.0 changed |
-| [review-storage](review-storage.md) | Defects found by reading the storage packages |
-| [review-stored-state](review-stored-state.md) | Ways around the proofs before a deletion or an override; an upgrade from c9eed71 and a rollback |
+| [review-bodies-and-admission](reviews/review-bodies-and-admission.md) | A model's review of the body paths, admission and relays: seven fixes, and what stays open |
+| [review-control-and-api](reviews/review-control-and-api.md) | Defects found by reading the control plane, lifecycle and the S3 API |
+| [review-final](reviews/review-final.md) | The findings that the other reviews left open, corrupt records, and the last commits |
+| [review-overrides-and-http](reviews/review-overrides-and-http.md) | A model's review of the override fixes, the HTTP fast path behind proxies, and splits by pages: three fixes |
+| [review-staging-and-import](reviews/review-staging-and-import.md) | Defects in recovery and the watchdog, and a verdict on each test that 0.2.0 changed |
+| [review-storage](reviews/review-storage.md) | Defects found by reading the storage packages |
+| [review-stored-state](reviews/review-stored-state.md) | Ways around the proofs before a deletion or an override; an upgrade from c9eed71 and a rollback |
 | [padding-as-data](padding-as-data.md) | A GET that returned zeros after an override |
 | [package-structure](package-structure.md) | The layers of `control`, and what was not split |
 | [drive-states](drive-states.md) | Why intact drives showed as recovering |
 | [override-gaps](override-gaps.md) | What an override keeps, and when a recovered set takes writes |
-| [review-proofs-and-protocols](review-proofs-and-protocols.md) | Ways around the import's proof and the replacement of drives; hedged listings, unread deletes and staged cells |
-| [review-reads-and-imports](review-reads-and-imports.md) | Concurrent source reads, imports that bypass the leader, and the rolling upgrade |
-| [review-tests-and-libraries](review-tests-and-libraries.md) | Whether corrected tests are as strict as before; the use of Raft and Pebble against their sources |
+| [review-proofs-and-protocols](reviews/review-proofs-and-protocols.md) | Ways around the import's proof and the replacement of drives; hedged listings, unread deletes and staged cells |
+| [review-reads-and-imports](reviews/review-reads-and-imports.md) | Concurrent source reads, imports that bypass the leader, and the rolling upgrade |
+| [review-tests-and-libraries](reviews/review-tests-and-libraries.md) | Whether corrected tests are as strict as before; the use of Raft and Pebble against their sources |
 
 ## Bugs and their causes
 
-Each bug since commit c2996e1 has a file `bug-SUBJECT.md`. Suspicions that were ruled out have one too, most of them `lead-SUBJECT.md`. The README's [known issues](../README.md#known-issues) are those still open.
+Each bug since commit c2996e1 has a file in [bugs/](bugs). Suspicions that were ruled out have one too, most of them in [leads/](leads). The [known issues](../docs/known-issues.md) are the open ones.
 [cost-of-the-fixes](cost-of-the-fixes.md) has their measured cost. Earlier bugs are grouped:
 
 | Entry | Subject |
 |---|---|
-| [bugs-control](bugs-control.md) | The control plane |
-| [bugs-extent](bugs-extent.md) | Extents and repair |
-| [bugs-objects](bugs-objects.md) | Object operations and lifecycle |
-| [bugs-platform](bugs-platform.md) | Node wiring |
-| [bugs-s3](bugs-s3.md) | Those found by S3 clients and ceph/s3-tests |
-| [bugs-simulation](bugs-simulation.md) | Those found by the simulation and the Raft fault test |
+| [bugs-control](bugs/bugs-control.md) | The control plane |
+| [bugs-extent](bugs/bugs-extent.md) | Extents and repair |
+| [bugs-objects](bugs/bugs-objects.md) | Object operations and lifecycle |
+| [bugs-platform](bugs/bugs-platform.md) | Node wiring |
+| [bugs-s3](bugs/bugs-s3.md) | Those found by S3 clients and ceph/s3-tests |
+| [bugs-simulation](bugs/bugs-simulation.md) | Those found by the simulation and the Raft fault test |

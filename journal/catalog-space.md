@@ -49,4 +49,4 @@ while tombstones kept arriving. `ReclaimSpace` now splits the key space at the l
 Deletes are still not slowed for one voter that falls behind, since that voter may have been filled from outside.
 
 Once, on a machine with a load above 100, `status` did not show `catalog_full` after a 507. The level can fall again
-when the log is truncated, which may be the cause. See [bug-status-after-507](bug-status-after-507.md).
+when the log is truncated, which may be the cause. See [bug-status-after-507](bugs/bug-status-after-507.md).

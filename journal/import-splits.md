@@ -3,7 +3,7 @@
 ## Problem
 
 Once ranges were listed only from markers that the source had issued, an import from MinIO became
-[six times slower](review-import-proof.md#speed-a-regression-with-minio), and left gigabytes of listing caches there.
+[six times slower](reviews/review-import-proof.md#speed-a-regression-with-minio), and left gigabytes of listing caches there.
 
 A page at any other marker, or at none, ends with a marker that has the suffix `[minio_cache:v2,return:]`. By MinIO's
 `cmd/metacache-server-pool.go`, a request at such a marker starts a background listing into a new cache. A counting proxy confirmed it: 118 such

@@ -1,10 +1,10 @@
 # Closing the gaps around overrides and rollbacks
 
-[The review](review-stored-state.md) left these open. Each test failed before its fix, and all run in process.
+[The review](reviews/review-stored-state.md) left these open. Each test failed before its fix, and all run in process.
 
 | Gap | Choice | Rejected | Test |
 |---|---|---|---|
-| At format version 2 an override deleted unknown extents. | Each leader infers them from the gap of 2^20 IDs in the extent table and, since [a review](review-overrides-and-http.md), a boundary extent. The entry that raises the format stores the result. All older extents count as open. | A file on each node: a later leader may not have it. No collection at all: new garbage would stay too. | `TestOverrideAtFormat2KeepsTheExtentsOfLostEntries` |
+| At format version 2 an override deleted unknown extents. | Each leader infers them from the gap of 2^20 IDs in the extent table and, since [a review](reviews/review-overrides-and-http.md), a boundary extent. The entry that raises the format stores the result. All older extents count as open. | A file on each node: a later leader may not have it. No collection at all: new garbage would stay too. | `TestOverrideAtFormat2KeepsTheExtentsOfLostEntries` |
 | A restart forgot an override. | A marker beside the replica. A follower drops it when the next extent ID rises after a read barrier. | The generation alone: an override with a quorum keeps it. | `TestOverrideSurvivesARestart`, `TestLaterLeadersDoNotRepeatAnOverride` |
 | One voter acknowledged writes. | Writes need 2m voters. | Delaying only the reply: reads would see the write. | `TestOnlyVoterAfterAnOverrideAcknowledgesNoWrite` |
 | The extent ID check passed without enough drives. | It fails and is retried. A new leader that misses more than m drives opens and repairs nothing. | Skipping IDs: a slow cold start would need a release. | `TestExtentIDCheckNeedsAllButParityDrives` |

@@ -42,4 +42,4 @@ Each body still costs one GET. `finish` also sent 89,629 GetObjectTagging reques
 
 After the first two rows, MinIO held 342 listing caches of 1.8 GB in all. The inferred cause is that it starts a background listing
 at each marker from a probe, and that ranges are split again whenever one ends. The experiment was not kept: it leaves a bucket with one large
-branch to one node. A limit on the rate of splits is untried. [A later trace](import-splits.md) confirmed the cause, and led to the fix.
+branch to one node. A limit on the rate of splits is untried. [A later trace](../import-splits.md) confirmed the cause, and led to the fix.

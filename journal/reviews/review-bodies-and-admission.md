@@ -3,8 +3,8 @@
 A model that wrote none of the code read it for interleavings that lose, duplicate or hide a version, for races, leaks
 and starvation, and for breaks of the rolling upgrade from c9eed71. The last commit covered is 549dc52.
 
-The scope was the changes in [leaders-and-bodies](leaders-and-bodies.md), [admission](admission.md) and
-[relays](relays.md), and six others: the pause (121a357), run measurements (6d1e413), the pool plan (62d1fcc), the
+The scope was the changes in [leaders-and-bodies](../leaders-and-bodies.md), [admission](../admission.md) and
+[relays](../relays.md), and six others: the pause (121a357), run measurements (6d1e413), the pool plan (62d1fcc), the
 planner (90b1e10) and read pins (7e5c929, 38b66db). It excluded source reads, the walk's log entries, the importer,
 overrides and the HTTP fast path. No cluster of real processes was run, so the verdict on upgrades rests on reading
 both releases.

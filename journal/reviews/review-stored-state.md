@@ -18,7 +18,7 @@ Each test failed before its fix. All run in process.
 
 ## Where the code differs from the rule
 
-[Later changes](override-gaps.md) address the open rows.
+[Later changes](../override-gaps.md) address the open rows.
 
 | Difference | Verdict |
 |---|---|

@@ -1,6 +1,6 @@
 # Fewer than m+1 voters acknowledge a write after evictions
 
-**Raised by** a model [reviewing overrides](override-gaps.md). **Ruled out.**
+**Raised by** a model [reviewing overrides](../override-gaps.md). **Ruled out.**
 
 An evicted member is one of the set's m failures until it is replaced: its shards are gone too. With e evicted, the set must outlast m-e more. A set has at least 2m+1 members, so at least
 2m+1-e vote, and their quorum is at least m-e+1. An acknowledged write therefore outlasts every further failure that the set's bodies outlast. A replacement copies the whole catalog before it votes.

@@ -1,6 +1,6 @@
 # A rollback of every voter by under 10 s destroys the newer bodies
 
-**Found by** a model [reviewing commit marks](override-gaps.md). **Open.**
+**Found by** a model [reviewing commit marks](../override-gaps.md). **Open.**
 
 **How it shows.** After a crash, every SSD of a set goes back by less than the marks' lag, in which no extent was opened. The set starts without a warning, and repair cuts off the lost writes' bodies.
 Their version IDs [are no longer reused](bug-short-rollback-reuses-version-ids.md). The original SSDs no longer help.

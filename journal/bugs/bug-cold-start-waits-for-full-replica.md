@@ -1,6 +1,6 @@
 # A cold start waited for a full replica that had the best log
 
-**Found by** a model reviewing [deletions](replica-deletion.md).
+**Found by** a model reviewing [deletions](../replica-deletion.md).
 
 **Symptom.** After a power loss, the former leader had the longest log and no space to reopen in. Its set served nothing until space was freed, although the other voters ran.
 

@@ -20,7 +20,7 @@ That recheck ignored the queue's backoff. It is gone: a repair now reports which
 
 ## File sizes were taken as proof
 
-The version lost in the [independent check](independent-check.md) was one instance of a class: inventories and repairs took a
+The version lost in the [independent check](../independent-check.md) was one instance of a class: inventories and repairs took a
 file of the right size as a complete, durable shard. Looking for other ways to produce such a file gave these. Each test failed
 before the fix (21e00e9), except where marked.
 

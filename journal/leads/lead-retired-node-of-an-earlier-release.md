@@ -6,4 +6,4 @@ c2996e1 ignores a failed fetch of the settings in `authorizeRequest`, and answer
 
 Bucket changes and revocations could wait for that node. But a retired node that is cut off looks like one that was switched off, as it should be, so they would wait forever.
 
-Stop or upgrade such a node. This release [confirms its settings](bug-retired-set-confirms-a-revoked-key.md) or answers 503.
+Stop or upgrade such a node. This release [confirms its settings](../bugs/bug-retired-set-confirms-a-revoked-key.md) or answers 503.

@@ -1,6 +1,6 @@
 # A fenced majority behind a partition goes on acknowledging writes
 
-**Found by** a model [reviewing overrides](review-stored-state.md). **Open.**
+**Found by** a model [reviewing overrides](../reviews/review-stored-state.md). **Open.**
 
 **How it shows.** An operator fences voters that are in fact running behind a partition. They keep their leader, and their writes are discarded when the partition heals.
 

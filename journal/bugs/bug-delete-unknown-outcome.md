@@ -5,7 +5,7 @@
 **How it showed:** With the owner's read of the source delayed by 200 ms and the walk removing the record meanwhile, the delete of a marker
 returned an unknown outcome.
 
-**Cause:** To save a round trip, the owner committed the tombstone while it read the source ([unread-deletes.md](unread-deletes.md)). The
+**Cause:** To save a round trip, the owner committed the tombstone while it read the source ([unread-deletes.md](../unread-deletes.md)). The
 walk could then remove the only record that says whether the version was a marker.
 
 **Fix:** The gateway no longer uses that optimization: it sends the ordinary delete, which reads the source first. A delete that fails

@@ -34,7 +34,7 @@ A model that wrote none of the changes read the differences between c2996e1 and 
 - The power loss scenario runs 200 seeds, and all pass.
 - The override test reads the bodies, also with a delay of 30, 100 or 170 s added before the second override.
 - "pool still read" is checked again, and skipped keys are imported from a source that answers listings by prefix.
-- A download by positions works [unless a number is ambiguous](bug-imported-parts-with-gaps.md).
+- A download by positions works [unless a number is ambiguous](../bugs/bug-imported-parts-with-gaps.md).
 - In `run-local.sh`, only a fault of the request's own node excuses a failure. Eight runs pass that rule. The other scripts keep the old one:
   while `run-operator.sh` had a whole pool down, no reply named a set.
 - "retained tails" tries 34 of the seeds up to 100 again.

@@ -1,6 +1,6 @@
 # A set without a spare voter stops when one more restarts
 
-**Found by** models reviewing [voters](racks-and-voters.md) and [deletions](replica-deletion.md). **Open.** Neither case loses data. A third, [the best log on a full filesystem](bug-cold-start-waits-for-full-replica.md), has its own file.
+**Found by** models reviewing [voters](../racks-and-voters.md) and [deletions](../replica-deletion.md). **Open.** Neither case loses data. A third, [the best log on a full filesystem](bug-cold-start-waits-for-full-replica.md), has its own file.
 
 ## m voters are down and another restarts
 

@@ -1,6 +1,6 @@
 # A restarted drive counted as complete although an old shard file was missing
 
-**Found by** a model reading the journal of [rebuild](rebuild.md).
+**Found by** a model reading the journal of [rebuild](../rebuild.md).
 
 **How it showed.** A shard file is deleted or truncated while its node is down, as a check of the filesystem can do. After the restart the drive counts as complete, also for `node check`.
 

@@ -1,6 +1,6 @@
 # At format version 2, a range could read padding in an inner frame
 
-**Found by** a model reviewing [the earlier fix](padding-as-data.md); reproduced in process.
+**Found by** a model reviewing [the earlier fix](../padding-as-data.md); reproduced in process.
 
 **How it showed.** A range across the point at which a repair had cut a stripe, with stale frames behind it, was served with zeros.
 

@@ -1,6 +1,6 @@
 # A scrub waited for an extent that its writer never closed
 
-**Found by** a model checking a recorded history, once: see [independent-check](independent-check.md#the-scrub-that-waited-for-an-open-extent).
+**Found by** a model checking a recorded history, once: see [independent-check](../independent-check.md#the-scrub-that-waited-for-an-open-extent).
 
 **How it showed.** A scrub stood still at an open, staged extent whose lease was being renewed.
 

@@ -11,5 +11,5 @@ A transition that is interrupted after its upload leaves exactly that: the next 
 which is up to 6 minutes for that workload. The run kills four nodes just before its audits. `TestObjectOfAnInterruptedTransitionStaysUntilItsIntentTimesOut` in
 `internal/lifecycle` shows the extra object, and its removal on time.
 
-No path to a lasting leak was found by reading the entries that name a remote object, other than [a tier's old URL](bug-transition-to-old-tier.md), which that run did not have.
+No path to a lasting leak was found by reading the entries that name a remote object, other than [a tier's old URL](../bugs/bug-transition-to-old-tier.md), which that run did not have.
 Four runs of `run-local.sh` with the strict audit had equal counts, of 1,836 to 2,006 objects, and none had to wait.

@@ -1,6 +1,6 @@
 # A leader whose reads blocked kept its set
 
-**Found by** a model measuring [80 nodes](scale.md): reads hung for 78 and 111 s.
+**Found by** a model measuring [80 nodes](../scale.md): reads hung for 78 and 111 s.
 
 **Cause.** What blocked is still unknown, and it has not recurred. By the code, a barrier's callback can wait for a read of the catalog's files or for a commit of its state.
 A slow log write or apply made a leader hand over, but a blocked read did not, so every retry reached the same node.

@@ -1,6 +1,6 @@
 # Do two replicas, or two builds, apply an entry differently?
 
-**Raised by** a model, after a [diverged replica](bug-fenced-replica-applies-log-twice.md) had gone unnoticed. The simulation compares the replicas' records only at its end.
+**Raised by** a model, after a [diverged replica](../bugs/bug-fenced-replica-applies-log-twice.md) had gone unnoticed. The simulation compares the replicas' records only at its end.
 
 **Method.** A temporary patch of 8a6609e and c2996e1 recorded each command's writes, reply and error. It did not cover what a batch writes at its end: the counters and the extent index.
 
