@@ -19,8 +19,10 @@ const (
 	FormatVersion3 FormatVersion = 3
 	// FormatVersion4 must be active before a node stores or sends anything that version 3 does not define.
 	FormatVersion4 FormatVersion = 4
+	// FormatVersion5 must be active before a node stores or sends anything that version 4 does not define.
+	FormatVersion5 FormatVersion = 5
 	// NewestFormatVersion is the highest version that this build can read and write.
-	NewestFormatVersion FormatVersion = 4
+	NewestFormatVersion FormatVersion = 5
 )
 
 // FormatRange is the format versions, inclusive, at which a build can be a member of a cluster.
