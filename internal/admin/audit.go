@@ -27,18 +27,23 @@ type auditedArguments struct {
 		Name string `json:"name"`
 	} `json:"pool,omitzero"`
 	Key struct {
-		ID                string
-		Permission        auditedPermission
-		Buckets, Prefixes []string  `json:",omitempty"`
-		ExpiryTime        time.Time `json:",omitzero"`
+		ID         string            `json:"ID"`
+		Permission auditedPermission `json:"Permission"`
+		Buckets    []string          `json:"Buckets,omitempty"`
+		Prefixes   []string          `json:"Prefixes,omitempty"`
+		ExpiryTime time.Time         `json:"ExpiryTime,omitzero"`
 	} `json:"key,omitzero"`
 	Source struct {
 		Bucket string       `json:"bucket"`
 		URLs   []auditedURL `json:"urls"`
 	} `json:"source,omitzero"`
-	Tier     struct{ Name, Bucket, Prefix string } `json:"tier,omitzero"`
-	Throttle clustermap.Throttle                   `json:"throttle,omitzero"`
-	Window   clustermap.Window                     `json:"window,omitzero"`
+	Tier struct {
+		Name   string `json:"Name"`
+		Bucket string `json:"Bucket"`
+		Prefix string `json:"Prefix"`
+	} `json:"tier,omitzero"`
+	Throttle clustermap.Throttle `json:"throttle,omitzero"`
+	Window   clustermap.Window   `json:"window,omitzero"`
 }
 
 // auditedPermission is decoded from its number and encoded as its name.

@@ -14,26 +14,26 @@ const (
 
 // TierUsage counts the versions of one bucket in one storage class.
 type TierUsage struct {
-	Tier     string // empty for versions that are not tiered, and for markers
-	Versions int64  // markers included
-	Markers  int64
-	Bytes    int64
+	Tier     string `json:"Tier"`     // empty for versions that are not tiered, and for markers
+	Versions int64  `json:"Versions"` // markers included
+	Markers  int64  `json:"Markers"`
+	Bytes    int64  `json:"Bytes"`
 }
 
 // BucketUsage counts what one set stores of a bucket.
 type BucketUsage struct {
-	Bucket      clustermap.BucketID
-	Tiers       []TierUsage // by name, without empty ones
-	UploadBytes int64       // of the parts of open uploads
+	Bucket      clustermap.BucketID `json:"Bucket"`
+	Tiers       []TierUsage         `json:"Tiers"`       // by name, without empty ones
+	UploadBytes int64               `json:"UploadBytes"` // of the parts of open uploads
 	// ChangePosition is the position of the last command that changed a version or part of the bucket in this set.
-	ChangePosition uint64
+	ChangePosition uint64 `json:"ChangePosition"`
 }
 
 // SetUsageReport is the reply to OpListBucketUsage.
 type SetUsageReport struct {
-	Buckets []BucketUsage
+	Buckets []BucketUsage `json:"Buckets"`
 	// HasSources means that another set may count the same version, or one that this set has deleted.
-	HasSources bool
+	HasSources bool `json:"HasSources"`
 }
 
 // MaxPropertyBytes bounds a property's name and value together.
@@ -42,6 +42,6 @@ const MaxPropertyBytes = 256 << 10
 // Property is a named value that a set stores for a background service, so that the service's progress
 // and findings outlast a change of leader. Properties stay in their set, and no request depends on one.
 type Property struct {
-	Name  string
-	Value []byte // empty deletes the property
+	Name  string `json:"Name"`
+	Value []byte `json:"Value"` // empty deletes the property
 }

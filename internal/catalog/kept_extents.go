@@ -7,17 +7,20 @@ import (
 )
 
 // ExtentIDRange is the extent IDs from First to Last, inclusive.
-type ExtentIDRange struct{ First, Last record.ExtentID }
+type ExtentIDRange struct {
+	First record.ExtentID `json:"First"`
+	Last  record.ExtentID `json:"Last"`
+}
 
 // KeptExtents names the shard files that may hold the bodies of log entries which a set has
 // lost. They are neither deleted nor truncated until an operator releases them.
 type KeptExtents struct {
 	// Unknown has the IDs that the lost entries may have assigned.
-	Unknown []ExtentIDRange
+	Unknown []ExtentIDRange `json:"Unknown"`
 	// Unfinished has the extents that were open, to which the lost entries may have added bodies. It is sorted.
-	Unfinished []record.ExtentID
+	Unfinished []record.ExtentID `json:"Unfinished"`
 	// AreDrivesRestored keeps all pieces of Unfinished, for the original drives. It needs format version 4.
-	AreDrivesRestored bool `json:",omitempty"`
+	AreDrivesRestored bool `json:"AreDrivesRestored,omitempty"`
 }
 
 // IsUnknown reports whether id is in Unknown.
@@ -37,11 +40,13 @@ func (k KeptExtents) Contains(id record.ExtentID) bool { return k.IsUnknown(id) 
 // KeepExtentsCommand adds to a set's KeptExtents, if it is for an override or the set has not assigned HighestStoredID.
 type KeepExtentsCommand struct {
 	// HighestStoredID is the highest ID under which a drive holds a shard or a piece.
-	HighestStoredID record.ExtentID
-	IsOverride      bool
+	HighestStoredID record.ExtentID `json:"HighestStoredID"`
+	IsOverride      bool            `json:"IsOverride"`
 	// AreDrivesRestored sets that field of KeptExtents.
-	AreDrivesRestored bool `json:",omitempty"`
+	AreDrivesRestored bool `json:"AreDrivesRestored,omitempty"`
 }
 
 // SkipPositionsCommand advances a set's position past those of lost entries, whose version IDs clients may hold.
-type SkipPositionsCommand struct{ Count uint64 }
+type SkipPositionsCommand struct {
+	Count uint64 `json:"Count"`
+}

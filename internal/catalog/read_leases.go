@@ -16,10 +16,10 @@ const (
 // ReadLease is the request of OpLeaseExtents. Every voter keeps it in memory, so that no
 // leader drops Extents while the reader is silent. A build without that opcode refuses it.
 type ReadLease struct {
-	ID      uint64 // random
-	Extents []record.ExtentID
+	ID      uint64            `json:"ID"` // random
+	Extents []record.ExtentID `json:"Extents"`
 	// RemoteObject names the object of a tier that no leader deletes meanwhile. Extents is then empty.
-	RemoteObject string `json:",omitempty"`
+	RemoteObject string `json:"RemoteObject,omitempty"`
 	// IsReleased ends the lease. It also outranks a renewal that arrives later.
-	IsReleased bool `json:",omitempty"`
+	IsReleased bool `json:"IsReleased,omitempty"`
 }

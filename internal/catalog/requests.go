@@ -139,12 +139,12 @@ type Version struct {
 
 // Handoff is the output of Seal for one slot range, and the input of Acquire.
 type Handoff struct {
-	Slots            clustermap.SlotRange
-	Sources          []clustermap.Source // the sealed set first, then its own sources
-	SettingsRevision uint64              // the new owner must have applied it
+	Slots            clustermap.SlotRange `json:"Slots"`
+	Sources          []clustermap.Source  `json:"Sources"`          // the sealed set first, then its own sources
+	SettingsRevision uint64               `json:"SettingsRevision"` // the new owner must have applied it
 	// FormatVersion, which is zero below 3, must have been reached too. A read that began at the old owner
 	// relies on the sequences in the new owner's receipts.
-	FormatVersion clustermap.FormatVersion `json:",omitempty"`
+	FormatVersion clustermap.FormatVersion `json:"FormatVersion,omitempty"`
 }
 
 // GetHandoffFormat returns Handoff.FormatVersion for a seal at format version active.
@@ -167,14 +167,14 @@ const (
 
 // SlotState is a set's state for a range of slots.
 type SlotState struct {
-	Slots  clustermap.SlotRange
-	Status SlotStatus
+	Slots  clustermap.SlotRange `json:"Slots"`
+	Status SlotStatus           `json:"Status"`
 	// Epoch is the ownership epoch of owned slots, otherwise the last seal epoch.
 	// It never decreases.
-	Epoch clustermap.Epoch
+	Epoch clustermap.Epoch `json:"Epoch"`
 	// Sources only shrinks while Epoch is unchanged. For sealed slots it is the
 	// list at the time of the seal. It must not be modified in place.
-	Sources []clustermap.Source
+	Sources []clustermap.Source `json:"Sources"`
 }
 
 // Relocation replaces the location of one stored record if it still equals Old.

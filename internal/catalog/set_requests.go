@@ -12,16 +12,16 @@ import (
 
 // CopyQuery asks a replica that has applied Position commands for its value of Key.
 type CopyQuery struct {
-	Key      record.Key
-	Position uint64
+	Key      record.Key `json:"Key"`
+	Position uint64     `json:"Position"`
 }
 
 // PlaceholderCommand is the payload of OpStorePlaceholder.
 type PlaceholderCommand struct {
-	Key   record.Key
-	Value []byte // the proposer's copy, so that all replicas derive the same placeholder
-	Slot  clustermap.Slot
-	Now   int64
+	Key   record.Key      `json:"Key"`
+	Value []byte          `json:"Value"` // the proposer's copy, so that all replicas derive the same placeholder
+	Slot  clustermap.Slot `json:"Slot"`
+	Now   int64           `json:"Now"`
 }
 
 // SlotCounters counts what a set stores for a slot.
@@ -56,42 +56,42 @@ func ReadSlotCounters(r *codec.Reader) (clustermap.Slot, SlotCounters) {
 
 // CloseExtentCommand is the payload of OpCloseExtent.
 type CloseExtentCommand struct {
-	ID        record.ExtentID
-	Length    int64
-	ListBytes int64 `json:",omitempty"`
+	ID        record.ExtentID `json:"ID"`
+	Length    int64           `json:"Length"`
+	ListBytes int64           `json:"ListBytes,omitempty"`
 }
 
 // ListExtentsQuery is the payload of OpListExtents.
 type ListExtentsQuery struct {
-	After record.ExtentID
-	Last  record.ExtentID `json:",omitempty"` // if not 0, the highest ID to list
-	Limit int
+	After record.ExtentID `json:"After"`
+	Last  record.ExtentID `json:"Last,omitempty"` // if not 0, the highest ID to list
+	Limit int             `json:"Limit"`
 }
 
 // ExtentPage is the reply to OpListExtents.
 type ExtentPage struct {
-	Extents []extent.Descriptor
-	NextID  record.ExtentID
+	Extents []extent.Descriptor `json:"Extents"`
+	NextID  record.ExtentID     `json:"NextID"`
 }
 
 // EpochCommand is the payload of OpApplyEpoch.
 type EpochCommand struct {
-	Epoch clustermap.Epoch
-	Run   clustermap.RunID
+	Epoch clustermap.Epoch `json:"Epoch"`
+	Run   clustermap.RunID `json:"Run"`
 	// KeptSlots are no part of Run, also if they are sealed: their data is where it belongs.
-	KeptSlots []clustermap.SlotRange `json:",omitempty"`
+	KeptSlots []clustermap.SlotRange `json:"KeptSlots,omitempty"`
 }
 
 // SealCommand is the payload of OpSeal.
 type SealCommand struct {
-	Epoch clustermap.Epoch
-	Slots []clustermap.SlotRange
+	Epoch clustermap.Epoch       `json:"Epoch"`
+	Slots []clustermap.SlotRange `json:"Slots"`
 }
 
 // SealRequest is the payload of OpSealInGeneration. The leader logs Command as OpSeal if the catalog has Generation.
 type SealRequest struct {
-	Generation uint64
-	Command    SealCommand
+	Generation uint64      `json:"Generation"`
+	Command    SealCommand `json:"Command"`
 }
 
 // CheckGeneration returns ErrFenced unless generation, that of set, is the expected one. Zero means the first.
@@ -105,8 +105,8 @@ func (r SealRequest) CheckGeneration(set clustermap.SetID, generation uint64) er
 
 // AcquireCommand is the payload of OpAcquire.
 type AcquireCommand struct {
-	Epoch    clustermap.Epoch
-	Handoffs []Handoff
+	Epoch    clustermap.Epoch `json:"Epoch"`
+	Handoffs []Handoff        `json:"Handoffs"`
 }
 
 // ValidateSlotRange returns ErrInvalidRequest if slots is reversed.

@@ -10,23 +10,23 @@ import (
 // SetSettings is the part of the cluster settings that decides key operations.
 // It holds no secrets.
 type SetSettings struct {
-	Revision        uint64
-	Buckets         map[clustermap.BucketID]BucketSettings
-	AccessKeys      map[string]bool
-	TransitionTiers []string
+	Revision        uint64                                 `json:"Revision"`
+	Buckets         map[clustermap.BucketID]BucketSettings `json:"Buckets"`
+	AccessKeys      map[string]bool                        `json:"AccessKeys"`
+	TransitionTiers []string                               `json:"TransitionTiers"`
 	// AppendOnlyKeys are the access keys whose writes must not destroy a version's data.
-	AppendOnlyKeys map[string]bool `json:",omitempty"`
+	AppendOnlyKeys map[string]bool `json:"AppendOnlyKeys,omitempty"`
 }
 
 // BucketSettings is the part of a bucket's settings that decides key operations.
 type BucketSettings struct {
-	Versioning clustermap.Versioning
-	Frozen     bool
-	ObjectLock clustermap.ObjectLock
+	Versioning clustermap.Versioning `json:"Versioning"`
+	Frozen     bool                  `json:"Frozen"`
+	ObjectLock clustermap.ObjectLock `json:"ObjectLock"`
 	// While IsImporting is set, only ImportPass, if it is not zero, may write.
-	IsImporting  bool   `json:",omitempty"`
-	ImportPass   uint32 `json:",omitempty"`
-	SequenceBase uint64 `json:",omitempty"`
+	IsImporting  bool   `json:"IsImporting,omitempty"`
+	ImportPass   uint32 `json:"ImportPass,omitempty"`
+	SequenceBase uint64 `json:"SequenceBase,omitempty"`
 }
 
 // NewSetSettings selects what a set stores of the cluster settings.

@@ -9,34 +9,35 @@ import (
 // their source. The failure list stores spans, so a batch that differs on its target costs one
 // row; the versions are named from the records themselves.
 type FailedSpan struct {
-	Slots       clustermap.SlotRange
-	Target      clustermap.SetID
-	First, Last record.Key
-	RecordCount int
-	Kind        clustermap.FailureKind `json:",omitempty"`
-	Cause       string
+	Slots       clustermap.SlotRange   `json:"Slots"`
+	Target      clustermap.SetID       `json:"Target"`
+	First       record.Key             `json:"First"`
+	Last        record.Key             `json:"Last"`
+	RecordCount int                    `json:"RecordCount"`
+	Kind        clustermap.FailureKind `json:"Kind,omitempty"`
+	Cause       string                 `json:"Cause"`
 }
 
 // RecordFailuresCommand is the payload of OpRecordFailures.
 type RecordFailuresCommand struct {
-	Run   clustermap.RunID
-	Spans []FailedSpan
+	Run   clustermap.RunID `json:"Run"`
+	Spans []FailedSpan     `json:"Spans"`
 }
 
 // ListFailuresQuery is the payload of OpListWalkFailures.
 type ListFailuresQuery struct {
-	Cursor string
-	Limit  int
+	Cursor string `json:"Cursor"`
+	Limit  int    `json:"Limit"`
 }
 
 // FailurePage is the reply to OpListWalkFailures.
 type FailurePage struct {
-	Failures   []clustermap.WalkFailure
-	NextCursor string
+	Failures   []clustermap.WalkFailure `json:"Failures"`
+	NextCursor string                   `json:"NextCursor"`
 }
 
 // FinishWalkCommand is the payload of OpFinishWalk.
 type FinishWalkCommand struct {
-	Run             clustermap.RunID
-	FailedSlotCount int
+	Run             clustermap.RunID `json:"Run"`
+	FailedSlotCount int              `json:"FailedSlotCount"`
 }

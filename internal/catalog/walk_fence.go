@@ -14,10 +14,10 @@ var ErrFenced = rpc.NewError("catalog.fenced", "step of the walk is fenced")
 // and each set checks its half when it applies the step, so a step may be repeated
 // or arrive arbitrarily late.
 type Fence struct {
-	Run    clustermap.RunID // zero while no run is active
-	Source clustermap.Source
-	Target clustermap.SetID
-	Slots  clustermap.SlotRange // within one partition
+	Run    clustermap.RunID     `json:"Run"` // zero while no run is active
+	Source clustermap.Source    `json:"Source"`
+	Target clustermap.SetID     `json:"Target"`
+	Slots  clustermap.SlotRange `json:"Slots"` // within one partition
 }
 
 // AppendTo appends the encoding of f.

@@ -9,8 +9,8 @@ import (
 
 // BodyID names the body of a record that a walk copies in segments.
 type BodyID struct {
-	Slot clustermap.Slot
-	Key  record.Key
+	Slot clustermap.Slot `json:"Slot"`
+	Key  record.Key      `json:"Key"`
 }
 
 // GetBodyID returns the name of the body of entry.
@@ -19,9 +19,9 @@ func GetBodyID(entry WalkEntry) BodyID { return BodyID{entry.Value.Slot(), entry
 // Segment is a part of a body that is copied to a target and verified there. While the target stores it,
 // it references its extents as a record does, so they are repaired and not dropped. No reader sees it.
 type Segment struct {
-	Offset   int64  // in the body
-	CRC      uint64 // of the bytes at Location
-	Location record.Location
+	Offset   int64           `json:"Offset"` // in the body
+	CRC      uint64          `json:"CRC"`    // of the bytes at Location
+	Location record.Location `json:"Location"`
 }
 
 // GetEnd returns the offset in the body that follows the segment.
@@ -29,9 +29,9 @@ func (s *Segment) GetEnd() int64 { return s.Offset + s.Location.Size() }
 
 // SegmentRequest is the payload of OpSaveSegment, OpListSegments and OpDropSegments. Only the first has a Segment.
 type SegmentRequest struct {
-	Fence   Fence
-	Body    BodyID
-	Segment Segment `json:",omitzero"`
+	Fence   Fence   `json:"Fence"`
+	Body    BodyID  `json:"Body"`
+	Segment Segment `json:"Segment,omitzero"`
 }
 
 // Validate checks what does not depend on a set's state.
@@ -52,6 +52,6 @@ func (r SegmentRequest) Validate() error {
 
 // SegmentList is the reply to OpListSegments.
 type SegmentList struct {
-	Segments  []Segment // disjoint and in order
-	IsDeleted bool      // the target has a tombstone for the record
+	Segments  []Segment `json:"Segments"`  // disjoint and in order
+	IsDeleted bool      `json:"IsDeleted"` // the target has a tombstone for the record
 }

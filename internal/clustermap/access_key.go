@@ -68,13 +68,13 @@ func ParsePermission(text string) (Permission, error) {
 
 // AccessKey is a credential for S3 and the admin API. It never changes after its creation.
 type AccessKey struct {
-	ID           string
-	Secret       string
-	Permission   Permission
-	Buckets      []string // empty means every bucket
-	Prefixes     []string `json:",omitempty"` // of object keys, in each of the buckets; empty means every object
-	CreationTime time.Time
-	ExpiryTime   time.Time `json:",omitzero"` // zero means never
+	ID           string     `json:"ID"`
+	Secret       string     `json:"Secret"`
+	Permission   Permission `json:"Permission"`
+	Buckets      []string   `json:"Buckets"`            // empty means every bucket
+	Prefixes     []string   `json:"Prefixes,omitempty"` // of object keys, in each of the buckets; empty means every object
+	CreationTime time.Time  `json:"CreationTime"`
+	ExpiryTime   time.Time  `json:"ExpiryTime,omitzero"` // zero means never
 }
 
 // IsScoped reports whether the key is limited to buckets or prefixes.

@@ -6,12 +6,12 @@ import "slices"
 // control group keep a recent one, so that a catalog is caught if all of its replicas are rolled back.
 type CommitMark struct {
 	// Generation is raised by an override that gives committed entries up. Zero means unknown.
-	Generation uint64
-	Index      uint64
+	Generation uint64 `json:"Generation"`
+	Index      uint64 `json:"Index"`
 	// HistoryID is PositionSkips.GetHistoryID of Index. A set's own drives do not keep it. It needs format version 4.
-	HistoryID uint64 `json:",omitempty"`
+	HistoryID uint64 `json:"HistoryID,omitempty"`
 	// Position is a position that the catalog has had, near Index. It is kept like HistoryID.
-	Position uint64 `json:",omitempty"`
+	Position uint64 `json:"Position,omitempty"`
 }
 
 // IsBehind compares indexes only within one generation, because an override may lower them.
@@ -68,8 +68,9 @@ func (m *Map) selectWitness(set SetID, candidates []SetID) SetID {
 
 // PositionSkip is a log entry that has raised a catalog's position by a random amount, after a cold start or an override.
 type PositionSkip struct {
-	Index, Position uint64
-	Count           uint64 `json:",omitempty"` // of the positions just below Position that the catalog has never had
+	Index    uint64 `json:"Index"`
+	Position uint64 `json:"Position"`
+	Count    uint64 `json:"Count,omitempty"` // of the positions just below Position that the catalog has never had
 }
 
 // PositionSkips has the last skips of a catalog, in log order. It is never modified in place.

@@ -28,8 +28,8 @@ const (
 
 // Diversion records that Set keeps what it stores of Slots, because it or their home was too full to own them.
 type Diversion struct {
-	Set   SetID
-	Slots SlotRange
+	Set   SetID     `json:"Set"`
+	Slots SlotRange `json:"Slots"`
 }
 
 // ListKeptSlots returns the slots that set has diverted, and that a run must therefore not walk.

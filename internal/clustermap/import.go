@@ -57,15 +57,15 @@ type ImportOptions struct {
 // Import describes the import that fills or has filled a bucket. It stays for the bucket's lifetime.
 type Import struct {
 	ImportOptions
-	State       ImportState
-	OperationID string `json:",omitempty"` // of the command that started the pass
+	State       ImportState `json:"State"`
+	OperationID string      `json:"OperationID,omitempty"` // of the command that started the pass
 	// Pass counts the starts. It and SequenceBase are zero until the bucket is known to be empty.
-	Pass uint32
+	Pass uint32 `json:"Pass"`
 	// SequenceBase is a random multiple of ImportSequenceSpan that is added to the position of every
 	// sequence in the bucket. It keeps the bucket's own version IDs apart from those of another poolstore.
-	SequenceBase uint64
-	StartTime    time.Time
-	EndTime      time.Time `json:",omitzero"`
+	SequenceBase uint64    `json:"SequenceBase"`
+	StartTime    time.Time `json:"StartTime"`
+	EndTime      time.Time `json:"EndTime,omitzero"`
 }
 
 // IsImporting reports whether an import holds the bucket: it takes no other writes, and its lifecycle rules wait.
@@ -166,33 +166,34 @@ type ImportFailure struct {
 
 // ImportChange identifies the deletion of an imported version, or an update of its tags and locks.
 type ImportChange struct {
-	Key KeyBound
+	Key KeyBound `json:"Key"`
 	// Epoch and Position are the version's sequence.
-	Epoch    Epoch
-	Position uint64
-	IsUpdate bool `json:",omitempty"`
+	Epoch    Epoch  `json:"Epoch"`
+	Position uint64 `json:"Position"`
+	IsUpdate bool   `json:"IsUpdate,omitempty"`
 	// RevisionEpoch and RevisionPosition are the revision that an update replaces.
-	RevisionEpoch    Epoch  `json:",omitempty"`
-	RevisionPosition uint64 `json:",omitempty"`
+	RevisionEpoch    Epoch  `json:"RevisionEpoch,omitempty"`
+	RevisionPosition uint64 `json:"RevisionPosition,omitempty"`
 }
 
 // ImportProgress is the checkpoint of a bucket's newest pass.
 type ImportProgress struct {
-	Pass       uint32
-	Ranges     []KeyRange // that are not finished
-	Counts     ImportCounts
-	Failures   []ImportFailure `json:",omitempty"` // the first ones
-	UpdateTime time.Time       // which is the pass's end once Ranges is empty
+	Pass       uint32          `json:"Pass"`
+	Ranges     []KeyRange      `json:"Ranges"` // that are not finished
+	Counts     ImportCounts    `json:"Counts"`
+	Failures   []ImportFailure `json:"Failures,omitempty"` // the first ones
+	UpdateTime time.Time       `json:"UpdateTime"`         // which is the pass's end once Ranges is empty
 	// ExpectedVersions is what the last complete pass found, or zero.
-	ExpectedVersions int64
+	ExpectedVersions int64 `json:"ExpectedVersions"`
 	// UnconfirmedDeletions were granted to steps that have not replied. It is logged from format version 4.
-	UnconfirmedDeletions int64 `json:",omitempty"`
+	UnconfirmedDeletions int64 `json:"UnconfirmedDeletions,omitempty"`
 	// HasFoundChange is logged, from format version 4, before the pass first updates or deletes a version.
-	HasFoundChange bool `json:",omitempty"`
+	HasFoundChange bool `json:"HasFoundChange,omitempty"`
 	// PendingChanges may have been made, and are not in Counts. They are logged from format version 4.
-	PendingChanges []ImportChange `json:",omitempty"`
+	PendingChanges []ImportChange `json:"PendingChanges,omitempty"`
 
-	VersionsPerSecond, BytesPerSecond float64
-	RemainingSeconds                  *float64 `json:",omitempty"`
-	StallReason                       string   `json:",omitempty"`
+	VersionsPerSecond float64  `json:"VersionsPerSecond"`
+	BytesPerSecond    float64  `json:"BytesPerSecond"`
+	RemainingSeconds  *float64 `json:"RemainingSeconds,omitempty"`
+	StallReason       string   `json:"StallReason,omitempty"`
 }

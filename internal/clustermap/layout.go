@@ -25,20 +25,20 @@ func ValidateName(kind, name string) error {
 
 // DriveSpec describes a formatted drive that is not in the map.
 type DriveSpec struct {
-	UUID         string
-	Path         string
-	TotalBytes   int64
-	FilesystemID uint64
+	UUID         string `json:"UUID"`
+	Path         string `json:"Path"`
+	TotalBytes   int64  `json:"TotalBytes"`
+	FilesystemID uint64 `json:"FilesystemID"`
 }
 
 // NodeSpec describes a server that is not in the map.
 type NodeSpec struct {
-	Name     string
-	Address  string
-	Endpoint string
-	Rack     string
-	Drives   []DriveSpec
-	Formats  FormatRange
+	Name     string      `json:"Name"`
+	Address  string      `json:"Address"`
+	Endpoint string      `json:"Endpoint"`
+	Rack     string      `json:"Rack"`
+	Drives   []DriveSpec `json:"Drives"`
+	Formats  FormatRange `json:"Formats"`
 }
 
 // PoolSpec describes a new pool. A zero Name, SetSize or Parity selects a default.

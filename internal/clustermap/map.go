@@ -31,7 +31,10 @@ type Slot uint16
 const SlotCount = 1 << 16
 
 // SlotRange is the slots from First to Last, inclusive.
-type SlotRange struct{ First, Last Slot }
+type SlotRange struct {
+	First Slot `json:"First"`
+	Last  Slot `json:"Last"`
+}
 
 // Contains reports whether slot is in the range.
 func (r SlotRange) Contains(slot Slot) bool { return r.First <= slot && slot <= r.Last }
@@ -52,83 +55,83 @@ const (
 
 // Node is one server process.
 type Node struct {
-	ID       NodeID
-	Name     string
-	Pool     PoolID
-	Address  string // node-to-node host:port
-	Endpoint string // S3 host:port
-	Rack     string `json:",omitempty"` // normalized; empty if unknown
-	Evicted  bool   // the identity is fenced for good
+	ID       NodeID `json:"ID"`
+	Name     string `json:"Name"`
+	Pool     PoolID `json:"Pool"`
+	Address  string `json:"Address"`        // node-to-node host:port
+	Endpoint string `json:"Endpoint"`       // S3 host:port
+	Rack     string `json:"Rack,omitempty"` // normalized; empty if unknown
+	Evicted  bool   `json:"Evicted"`        // the identity is fenced for good
 	// SlowLeaderTime is when the node last lost a leadership because it was slow. It needs format version 3.
-	SlowLeaderTime time.Time `json:",omitzero"`
+	SlowLeaderTime time.Time `json:"SlowLeaderTime,omitzero"`
 }
 
 // Drive binds a formatted drive to a set. A replaced drive leaves the map.
 type Drive struct {
-	ID   DriveID
-	UUID string // written when the drive was formatted
-	Node NodeID
-	Set  SetID
-	Path string
+	ID   DriveID `json:"ID"`
+	UUID string  `json:"UUID"` // written when the drive was formatted
+	Node NodeID  `json:"Node"`
+	Set  SetID   `json:"Set"`
+	Path string  `json:"Path"`
 	// Founder is set if the set was created with this drive. Any other drive
 	// joins the set's existing Raft group as a learner.
-	Founder      bool
-	TotalBytes   int64 // of the filesystem, when the drive joined
-	FilesystemID uint64
+	Founder      bool   `json:"Founder"`
+	TotalBytes   int64  `json:"TotalBytes"` // of the filesystem, when the drive joined
+	FilesystemID uint64 `json:"FilesystemID"`
 }
 
 // FormerDrive is a replaced drive. It may return to its position, where it is merely
 // out of date, but anywhere else its files would be taken for other shards.
 type FormerDrive struct {
-	UUID        string
-	Set         SetID
-	MemberIndex int
+	UUID        string `json:"UUID"`
+	Set         SetID  `json:"Set"`
+	MemberIndex int    `json:"MemberIndex"`
 }
 
 // Pool is a group of erasure sets with one erasure code.
 type Pool struct {
-	ID           PoolID
-	Name         string
-	State        PoolState
-	DataShards   int
-	ParityShards int
+	ID           PoolID    `json:"ID"`
+	Name         string    `json:"Name"`
+	State        PoolState `json:"State"`
+	DataShards   int       `json:"DataShards"`
+	ParityShards int       `json:"ParityShards"`
 	// FormerAssignments is what a draining pool owned. Stopping the decommission restores it.
-	FormerAssignments []Assignment `json:",omitempty"`
+	FormerAssignments []Assignment `json:"FormerAssignments,omitempty"`
 }
 
 // Member is one drive of an erasure set.
 type Member struct {
-	Node  NodeID
-	Drive DriveID
+	Node  NodeID  `json:"Node"`
+	Drive DriveID `json:"Drive"`
 }
 
 // Set is DataShards+ParityShards drives, each on a different node.
 type Set struct {
-	ID      SetID
-	Pool    PoolID
-	Members []Member
+	ID      SetID    `json:"ID"`
+	Pool    PoolID   `json:"Pool"`
+	Members []Member `json:"Members"`
 	// VoterIndexes overrides which members vote in the catalog, by default the first. Use Map.GetVoters.
-	VoterIndexes []int        `json:",omitempty"`
-	LeaderChange LeaderChange `json:",omitzero"`
+	VoterIndexes []int        `json:"VoterIndexes,omitempty"`
+	LeaderChange LeaderChange `json:"LeaderChange,omitzero"`
 }
 
 // LeaderChange is the last replacement of a set's slow leader. It needs format version 3.
 type LeaderChange struct {
-	Time     time.Time
-	Interval time.Duration // the minimum before the next
+	Time     time.Time     `json:"Time"`
+	Interval time.Duration `json:"Interval"` // the minimum before the next
 }
 
 // Assignment gives a range of slots to a set from an ownership epoch on.
 type Assignment struct {
-	Slots SlotRange
-	Owner SetID
-	Epoch Epoch
+	Slots SlotRange `json:"Slots"`
+	Owner SetID     `json:"Owner"`
+	Epoch Epoch     `json:"Epoch"`
 }
 
 // Source is a former owner that may still hold records of a slot.
 type Source struct {
-	Set       SetID
-	SealEpoch Epoch
+	Set       SetID `json:"Set"`
+	SealEpoch Epoch `json:"SealEpoch"`
 }
 
 // RunKind distinguishes a rebalance from a decommission.
@@ -142,42 +145,42 @@ const (
 
 // Run is an active migration run. Every start has a new ID, also after a stop.
 type Run struct {
-	ID        RunID
-	Kind      RunKind
-	Pool      PoolID // the draining pool of a decommission
-	Epoch     Epoch  // the map epoch that started the run
-	StartTime time.Time
+	ID        RunID     `json:"ID"`
+	Kind      RunKind   `json:"Kind"`
+	Pool      PoolID    `json:"Pool"`  // the draining pool of a decommission
+	Epoch     Epoch     `json:"Epoch"` // the map epoch that started the run
+	StartTime time.Time `json:"StartTime"`
 	// CorrectionCount is how often a rebalance was extended by CorrectRebalance.
-	CorrectionCount int
+	CorrectionCount int `json:"CorrectionCount"`
 }
 
 // Map is one immutable version of the cluster's topology and slot ownership.
 type Map struct {
-	ClusterID   string
-	Epoch       Epoch
-	SlotHashKey uint64
-	Nodes       []Node       // sorted by ID
-	Pools       []Pool       // sorted by ID
-	Sets        []Set        // sorted by ID
-	Drives      []Drive      // sorted by ID
-	Assignments []Assignment // sorted by slot, covering every slot
-	Run         *Run         // nil unless the walk must run
+	ClusterID   string       `json:"ClusterID"`
+	Epoch       Epoch        `json:"Epoch"`
+	SlotHashKey uint64       `json:"SlotHashKey"`
+	Nodes       []Node       `json:"Nodes"`       // sorted by ID
+	Pools       []Pool       `json:"Pools"`       // sorted by ID
+	Sets        []Set        `json:"Sets"`        // sorted by ID
+	Drives      []Drive      `json:"Drives"`      // sorted by ID
+	Assignments []Assignment `json:"Assignments"` // sorted by slot, covering every slot
+	Run         *Run         `json:"Run"`         // nil unless the walk must run
 	// ControlVoters is the desired membership of the control group.
-	ControlVoters []Member
-	FormerDrives  []FormerDrive `json:",omitempty"`
-	Diversions    []Diversion   `json:",omitempty"` // oldest first
-	LastIDs       LastIDs
+	ControlVoters []Member      `json:"ControlVoters"`
+	FormerDrives  []FormerDrive `json:"FormerDrives,omitempty"`
+	Diversions    []Diversion   `json:"Diversions,omitempty"` // oldest first
+	LastIDs       LastIDs       `json:"LastIDs"`
 	// FormatVersion is zero in a map of 0.1.0. Read it with GetFormatVersion.
-	FormatVersion FormatVersion `json:",omitempty"`
+	FormatVersion FormatVersion `json:"FormatVersion,omitempty"`
 }
 
 // LastIDs holds the highest identifiers ever assigned, so that none is reused.
 type LastIDs struct {
-	Node  NodeID
-	Drive DriveID
-	Set   SetID
-	Pool  PoolID
-	Run   RunID
+	Node  NodeID  `json:"Node"`
+	Drive DriveID `json:"Drive"`
+	Set   SetID   `json:"Set"`
+	Pool  PoolID  `json:"Pool"`
+	Run   RunID   `json:"Run"`
 }
 
 // View is a node's copy of the activated map and settings. It may be stale: use

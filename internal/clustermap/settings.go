@@ -5,23 +5,23 @@ import "time"
 // Settings is one immutable revision of the buckets, credentials and tiers.
 // Every set applies a bucket change or a revocation in its log before it is acknowledged.
 type Settings struct {
-	Revision uint64
-	Buckets  map[string]*Bucket    // by name
-	Keys     map[string]*AccessKey // by access key ID
-	Tiers    map[string]*Tier      // by name, which is also the S3 storage class
-	Throttle Throttle
+	Revision uint64                `json:"Revision"`
+	Buckets  map[string]*Bucket    `json:"Buckets"` // by name
+	Keys     map[string]*AccessKey `json:"Keys"`    // by access key ID
+	Tiers    map[string]*Tier      `json:"Tiers"`   // by name, which is also the S3 storage class
+	Throttle Throttle              `json:"Throttle"`
 	// Runs move data only within Window, and not while Paused is set. Both need format version 3.
-	Paused bool   `json:",omitempty"`
-	Window Window `json:",omitzero"`
+	Paused bool   `json:"Paused,omitempty"`
+	Window Window `json:"Window,omitzero"`
 	// No transition to SuspendedTier begins, while `tier add` checks that it is unused. It needs format version 4.
-	SuspendedTier string `json:",omitempty"`
+	SuspendedTier string `json:"SuspendedTier,omitempty"`
 	// An operator starts a lifecycle scan by incrementing its generation.
-	LifecycleScanGeneration uint64
+	LifecycleScanGeneration uint64 `json:"LifecycleScanGeneration"`
 	// RevokedKeyIDs are never reused. A set checks only a key's ID, so it would
 	// accept the old secret through a gateway whose settings are stale.
-	RevokedKeyIDs []string `json:",omitempty"`
+	RevokedKeyIDs []string `json:"RevokedKeyIDs,omitempty"`
 	// EndedSessions holds the time at which each console session signed out, while its token could still be valid.
-	EndedSessions map[string]time.Time `json:",omitempty"`
+	EndedSessions map[string]time.Time `json:"EndedSessions,omitempty"`
 }
 
 // Versioning is the versioning state of a bucket.
@@ -45,66 +45,69 @@ const (
 )
 
 // Pair is a tag, a header or an item of user metadata.
-type Pair struct{ Name, Value string }
+type Pair struct {
+	Name  string `json:"Name"`
+	Value string `json:"Value"`
+}
 
 // Bucket holds the settings of one bucket.
 type Bucket struct {
-	ID           BucketID
-	Name         string
-	CreationTime time.Time
-	Versioning   Versioning
-	Frozen       bool // DeleteBucket is checking emptiness; sets reject writes
-	ObjectLock   ObjectLock
-	Tags         []Pair
-	Lifecycle    []LifecycleRule
-	CORS         []CORSRule
-	Import       *Import `json:",omitempty"`
+	ID           BucketID        `json:"ID"`
+	Name         string          `json:"Name"`
+	CreationTime time.Time       `json:"CreationTime"`
+	Versioning   Versioning      `json:"Versioning"`
+	Frozen       bool            `json:"Frozen"` // DeleteBucket is checking emptiness; sets reject writes
+	ObjectLock   ObjectLock      `json:"ObjectLock"`
+	Tags         []Pair          `json:"Tags"`
+	Lifecycle    []LifecycleRule `json:"Lifecycle"`
+	CORS         []CORSRule      `json:"CORS"`
+	Import       *Import         `json:"Import,omitempty"`
 	// HasMFADeleteSetting is stored, from format version 4, once a client has disabled MFA delete. S3 reports it only then.
-	HasMFADeleteSetting bool `json:",omitempty"`
+	HasMFADeleteSetting bool `json:"HasMFADeleteSetting,omitempty"`
 }
 
 // ObjectLock is a bucket's Object Lock configuration.
 type ObjectLock struct {
-	Enabled      bool
-	DefaultMode  RetentionMode
-	DefaultDays  int
-	DefaultYears int
+	Enabled      bool          `json:"Enabled"`
+	DefaultMode  RetentionMode `json:"DefaultMode"`
+	DefaultDays  int           `json:"DefaultDays"`
+	DefaultYears int           `json:"DefaultYears"`
 }
 
 // CORSRule is one rule of a bucket's CORS configuration.
 type CORSRule struct {
-	ID             string
-	AllowedOrigins []string
-	AllowedMethods []string
-	AllowedHeaders []string
-	ExposeHeaders  []string
-	MaxAgeSeconds  *int
+	ID             string   `json:"ID"`
+	AllowedOrigins []string `json:"AllowedOrigins"`
+	AllowedMethods []string `json:"AllowedMethods"`
+	AllowedHeaders []string `json:"AllowedHeaders"`
+	ExposeHeaders  []string `json:"ExposeHeaders"`
+	MaxAgeSeconds  *int     `json:"MaxAgeSeconds"`
 }
 
 // LifecycleRule is one rule of a bucket's lifecycle configuration.
 type LifecycleRule struct {
-	ID                    string
-	Enabled               bool
-	Prefix                string
-	LegacyPrefix          bool // the client gave Prefix without a Filter element
-	Tags                  []Pair
-	SizeGreaterThan       *int64
-	SizeLessThan          *int64
-	Expiration            *LifecycleAction
-	NoncurrentExpiration  *LifecycleAction
-	Transitions           []LifecycleAction
-	NoncurrentTransitions []LifecycleAction
-	ExpireDeleteMarkers   bool
-	AbortUploadDays       *int
-	MinTransitionSize     MinTransitionSize `json:",omitempty"` // the same in all rules of a bucket
-	Spelling              RuleSpelling      `json:",omitzero"`
+	ID                    string            `json:"ID"`
+	Enabled               bool              `json:"Enabled"`
+	Prefix                string            `json:"Prefix"`
+	LegacyPrefix          bool              `json:"LegacyPrefix"` // the client gave Prefix without a Filter element
+	Tags                  []Pair            `json:"Tags"`
+	SizeGreaterThan       *int64            `json:"SizeGreaterThan"`
+	SizeLessThan          *int64            `json:"SizeLessThan"`
+	Expiration            *LifecycleAction  `json:"Expiration"`
+	NoncurrentExpiration  *LifecycleAction  `json:"NoncurrentExpiration"`
+	Transitions           []LifecycleAction `json:"Transitions"`
+	NoncurrentTransitions []LifecycleAction `json:"NoncurrentTransitions"`
+	ExpireDeleteMarkers   bool              `json:"ExpireDeleteMarkers"`
+	AbortUploadDays       *int              `json:"AbortUploadDays"`
+	MinTransitionSize     MinTransitionSize `json:"MinTransitionSize,omitempty"` // the same in all rules of a bucket
+	Spelling              RuleSpelling      `json:"Spelling,omitzero"`
 }
 
 // RuleSpelling holds the elements of a rule's XML that have no effect. Terraform waits until it reads them back.
 type RuleSpelling struct {
-	HasAnd                   bool `json:",omitempty"`
-	HasEmptyPrefix           bool `json:",omitempty"`
-	HasFalseMarkerExpiration bool `json:",omitempty"`
+	HasAnd                   bool `json:"HasAnd,omitempty"`
+	HasEmptyPrefix           bool `json:"HasEmptyPrefix,omitempty"`
+	HasFalseMarkerExpiration bool `json:"HasFalseMarkerExpiration,omitempty"`
 }
 
 // MinTransitionSize says which small versions a rule without a size filter keeps local. The zero value keeps none.
@@ -127,14 +130,14 @@ func (r *LifecycleRule) GetMinTransitionBytes(tier string) int64 {
 
 // LifecycleAction says when an expiration or a transition is due.
 type LifecycleAction struct {
-	Days                    int
-	Date                    time.Time // replaces Days unless zero
-	NewerNoncurrentVersions int
-	Tier                    string // transitions only
+	Days                    int       `json:"Days"`
+	Date                    time.Time `json:"Date"` // replaces Days unless zero
+	NewerNoncurrentVersions int       `json:"NewerNoncurrentVersions"`
+	Tier                    string    `json:"Tier"` // transitions only
 }
 
 // Throttle limits the walk. The zero value selects the feedback controller.
 type Throttle struct {
-	Unlimited      bool
-	BytesPerSecond int64 // for the whole cluster, if positive
+	Unlimited      bool  `json:"Unlimited"`
+	BytesPerSecond int64 `json:"BytesPerSecond"` // for the whole cluster, if positive
 }

@@ -7,38 +7,39 @@ import (
 
 // SetSummary is what a set's leader reports to the control group. Its size does not depend on the stored data.
 type SetSummary struct {
-	Epoch            Epoch // the newest map epoch applied in the set's log
-	Run              RunID // the run applied with that epoch, or zero
-	SettingsRevision uint64
-	Leader           NodeID
-	AppliedIndex     uint64
-	Generation       uint64 `json:",omitempty"` // as in CommitMark
-	Stored           Tally  // every record in the set, sealed slots included
-	Sealed           Tally  // the part of Stored that is in sealed slots
-	Walk             WalkReport
+	Epoch            Epoch      `json:"Epoch"` // the newest map epoch applied in the set's log
+	Run              RunID      `json:"Run"`   // the run applied with that epoch, or zero
+	SettingsRevision uint64     `json:"SettingsRevision"`
+	Leader           NodeID     `json:"Leader"`
+	AppliedIndex     uint64     `json:"AppliedIndex"`
+	Generation       uint64     `json:"Generation,omitempty"` // as in CommitMark
+	Stored           Tally      `json:"Stored"`               // every record in the set, sealed slots included
+	Sealed           Tally      `json:"Sealed"`               // the part of Stored that is in sealed slots
+	Walk             WalkReport `json:"Walk"`
 	// CatalogFull means that the set refuses new records, because its voters' filesystems are full.
-	CatalogFull bool
+	CatalogFull bool `json:"CatalogFull"`
 	// CatalogAvailableBytes is the least room that a voter has for new records.
-	CatalogAvailableBytes int64
-	WalkActivity          WalkActivity
+	CatalogAvailableBytes int64        `json:"CatalogAvailableBytes"`
+	WalkActivity          WalkActivity `json:"WalkActivity"`
 	// IsStagingBlocked means that the set refuses new bodies, because too few of its journals take them.
-	IsStagingBlocked bool       `json:",omitempty"`
-	Load             LeaderLoad `json:",omitzero"`
+	IsStagingBlocked bool       `json:"IsStagingBlocked,omitempty"`
+	Load             LeaderLoad `json:"Load,omitzero"`
 	// PositionSkips is at least as new as AppliedIndex.
-	PositionSkips PositionSkips `json:",omitempty"`
-	Position      uint64        `json:",omitempty"` // as in CommitMark
+	PositionSkips PositionSkips `json:"PositionSkips,omitempty"`
+	Position      uint64        `json:"Position,omitempty"` // as in CommitMark
 	// IsUnverified means that the log may be a restored copy, and has taken no key write since its cold start.
 	// No mark advances to it, because that would refuse the original drives.
-	IsUnverified bool `json:",omitempty"`
+	IsUnverified bool `json:"IsUnverified,omitempty"`
 }
 
 // LeaderLoad describes a leader's key operations in the last seconds. It is zero unless it has been busy for a while.
 type LeaderLoad struct {
 	// MeanLatency is their typical duration on the leader, and MinLatency that of the best two seconds.
-	MeanLatency, MinLatency time.Duration
-	RequestRate             float64 // per second
+	MeanLatency time.Duration `json:"MeanLatency"`
+	MinLatency  time.Duration `json:"MinLatency"`
+	RequestRate float64       `json:"RequestRate"` // per second
 	// CommitTailLatency is the usual 90th percentile of the commits in the last 30 s. It is zero if they are few.
-	CommitTailLatency time.Duration `json:",omitempty"`
+	CommitTailLatency time.Duration `json:"CommitTailLatency,omitempty"`
 }
 
 // SlotTally counts the records that one set holds for one slot.

@@ -14,15 +14,15 @@ var tierNamePattern = regexp.MustCompile(`^[A-Z0-9][A-Z0-9_-]{0,63}$`)
 
 // Tier is a remote S3 location that holds transitioned bodies.
 type Tier struct {
-	Name           string
-	Endpoint       string
-	Region         string
-	Bucket         string
-	Prefix         string
-	AccessKey      string
-	SecretKey      string
-	StorageClass   string `json:",omitempty"` // of new remote objects; empty selects the remote bucket's default
-	CACertificates string `json:",omitempty"` // PEM; empty selects the system's
+	Name           string `json:"Name"`
+	Endpoint       string `json:"Endpoint"`
+	Region         string `json:"Region"`
+	Bucket         string `json:"Bucket"`
+	Prefix         string `json:"Prefix"`
+	AccessKey      string `json:"AccessKey"`
+	SecretKey      string `json:"SecretKey"`
+	StorageClass   string `json:"StorageClass,omitempty"`   // of new remote objects; empty selects the remote bucket's default
+	CACertificates string `json:"CACertificates,omitempty"` // PEM; empty selects the system's
 }
 
 // FormatObjectKey returns the key of an object in the remote bucket.

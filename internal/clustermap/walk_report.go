@@ -5,10 +5,10 @@ import "time"
 // Tally counts versions. Markers and Tiered are included in Versions; Bytes
 // counts local bodies, without parity, including the parts of open uploads.
 type Tally struct {
-	Versions int64
-	Markers  int64
-	Tiered   int64
-	Bytes    int64
+	Versions int64 `json:"Versions"`
+	Markers  int64 `json:"Markers"`
+	Tiered   int64 `json:"Tiered"`
+	Bytes    int64 `json:"Bytes"`
 }
 
 // Add adds other to the tally.
@@ -32,30 +32,31 @@ func (t Tally) GetExcess(other Tally) Tally {
 
 // MoveCounts sums WalkReport.Moved and WalkReport.Received over the runs of one set. Only an override lowers it.
 type MoveCounts struct {
-	Moved, Received Tally `json:",omitzero"`
+	Moved    Tally `json:"Moved,omitzero"`
+	Received Tally `json:"Received,omitzero"`
 }
 
 // WalkReport is one source set's replicated account of one run. The account
 // balances when Sealed = Moved + Deleted + Remaining and the digests are equal.
 type WalkReport struct {
-	Run            RunID
-	Sealed         Tally // in sealed slots when the set began the run
-	Moved          Tally // removed on a receipt for an equivalent version
-	Deleted        Tally // removed on a receipt for a tombstone
-	Remaining      Tally // in sealed slots now, failed versions included
-	FailedVersions int64
+	Run            RunID `json:"Run"`
+	Sealed         Tally `json:"Sealed"`    // in sealed slots when the set began the run
+	Moved          Tally `json:"Moved"`     // removed on a receipt for an equivalent version
+	Deleted        Tally `json:"Deleted"`   // removed on a receipt for a tombstone
+	Remaining      Tally `json:"Remaining"` // in sealed slots now, failed versions included
+	FailedVersions int64 `json:"FailedVersions"`
 	// UnreadableVersions is the part of FailedVersions that has the kind FailureUnreadable.
-	UnreadableVersions int64  `json:",omitempty"`
-	SourceDigest       uint64 // sum over moved records, computed by the source
-	TargetDigest       uint64 // the same sum, computed by the targets from their catalogs
+	UnreadableVersions int64  `json:"UnreadableVersions,omitempty"`
+	SourceDigest       uint64 `json:"SourceDigest"` // sum over moved records, computed by the source
+	TargetDigest       uint64 `json:"TargetDigest"` // the same sum, computed by the targets from their catalogs
 	// Received is what the set has imported as a target, and did not count before.
-	Received Tally `json:",omitzero"`
+	Received Tally `json:"Received,omitzero"`
 	// IsReceivedCounted is set if the set began the run at format version 4 or later.
-	IsReceivedCounted bool `json:",omitempty"`
+	IsReceivedCounted bool `json:"IsReceivedCounted,omitempty"`
 	// Earlier covers the set's runs before this one. It is zero unless IsReceivedCounted.
-	Earlier MoveCounts `json:",omitzero"`
+	Earlier MoveCounts `json:"Earlier,omitzero"`
 	// Finished is set when every sealed slot is released or holds only failed records.
-	Finished bool
+	Finished bool `json:"Finished"`
 	// UnusedStallReason is always empty. Format version 1 stored it, and all replicas must store equal bytes.
 	UnusedStallReason string `json:"StallReason"`
 }
@@ -79,20 +80,21 @@ const ProgressDeadline = 5 * time.Minute
 // WalkActivity is what a source's leader knows about its walk beyond the WalkReport. It is not replicated.
 type WalkActivity struct {
 	// CopiedBytes is the work that is done on bodies whose records the source still stores.
-	CopiedBytes int64
+	CopiedBytes int64 `json:"CopiedBytes"`
 	// StallReason says what the walk waits for. It is empty while the walk advances.
-	StallReason string
+	StallReason string `json:"StallReason"`
 	// IsOverdue is set while a part of the walk has made no progress for ProgressDeadline.
-	IsOverdue       bool
-	WaitingVersions int64 // for that part
+	IsOverdue       bool  `json:"IsOverdue"`
+	WaitingVersions int64 `json:"WaitingVersions"` // for that part
 	// Flows has an element for each target of the walk. It is empty while no walk is running.
-	Flows []WalkFlow `json:",omitempty"`
+	Flows []WalkFlow `json:"Flows,omitempty"`
 }
 
 // WalkFlow is the work that a source has left for one target. Bytes leaves out WalkActivity.CopiedBytes.
 type WalkFlow struct {
-	Target         SetID
-	Records, Bytes int64
+	Target  SetID `json:"Target"`
+	Records int64 `json:"Records"`
+	Bytes   int64 `json:"Bytes"`
 }
 
 // FailureKind says which side keeps a version from moving.
@@ -107,12 +109,12 @@ const (
 
 // WalkFailure names a version that stayed on its source.
 type WalkFailure struct {
-	Source    SetID
-	Target    SetID
-	Bucket    BucketID
-	Key       string
-	VersionID string
-	UploadID  string // replaces VersionID for an open upload or one of its parts
-	Kind      FailureKind
-	Cause     string
+	Source    SetID       `json:"Source"`
+	Target    SetID       `json:"Target"`
+	Bucket    BucketID    `json:"Bucket"`
+	Key       string      `json:"Key"`
+	VersionID string      `json:"VersionID"`
+	UploadID  string      `json:"UploadID"` // replaces VersionID for an open upload or one of its parts
+	Kind      FailureKind `json:"Kind"`
+	Cause     string      `json:"Cause"`
 }

@@ -31,9 +31,9 @@ type addressEntry struct {
 
 // addressClaim is an addressEntry on the wire. An age needs no agreement between clocks.
 type addressClaim struct {
-	Node    clustermap.NodeID
-	Address string
-	Age     time.Duration
+	Node    clustermap.NodeID `json:"Node"`
+	Address string            `json:"Address"`
+	Age     time.Duration     `json:"Age"`
 }
 
 // routedMap is a map with the addresses of the book.

@@ -116,7 +116,7 @@ func (a *Agent) GetStatus(ctx context.Context) (clusterhealth.ClusterStatus, err
 }
 
 type statusQuery struct {
-	NeedsNewPoll bool `json:",omitempty"`
+	NeedsNewPoll bool `json:"NeedsNewPoll,omitempty"`
 }
 
 // GetCurrentStatus is GetStatus from a poll of the nodes that begins after the call, also in a large cluster.

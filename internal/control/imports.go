@@ -34,14 +34,14 @@ func (l ImportLog) CommitProgress(bucket clustermap.BucketID, progress clusterma
 
 // ImportQuery asks for a bucket and its import.
 type ImportQuery struct {
-	Bucket       string
-	WithFailures bool
+	Bucket       string `json:"Bucket"`
+	WithFailures bool   `json:"WithFailures"`
 }
 
 // ImportRecord is a bucket with its checkpoint, which may be of an earlier pass.
 type ImportRecord struct {
-	Bucket   *clustermap.Bucket // nil if it does not exist
-	Progress clustermap.ImportProgress
+	Bucket   *clustermap.Bucket        `json:"Bucket"` // nil if it does not exist
+	Progress clustermap.ImportProgress `json:"Progress"`
 }
 
 // GetImport reads a bucket and its checkpoint from one state of the control group.

@@ -38,8 +38,8 @@ func handleOnLeader[Request, Reply any](
 
 // probeReply is a voter's answer to the question of whether it leads.
 type probeReply struct {
-	IsLeader   bool
-	WaitReason string `json:",omitempty"`
+	IsLeader   bool   `json:"IsLeader"`
+	WaitReason string `json:"WaitReason,omitempty"`
 }
 
 func (h *voterHost) handleProbeLeader(context.Context, struct{}) (probeReply, error) {

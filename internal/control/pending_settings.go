@@ -28,8 +28,8 @@ var ErrChangePending = rpc.NewError("control.change_pending", "a change is logge
 
 // changeQuery selects the changes of one kind, and of one subject unless that is empty.
 type changeQuery struct {
-	Kind    controlstate.OperationKind
-	Subject string
+	Kind    controlstate.OperationKind `json:"Kind"`
+	Subject string                     `json:"Subject"`
 }
 
 // ConfirmChanges returns nil if every set has applied the changes of kind that the node's settings had before the call.

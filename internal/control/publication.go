@@ -15,23 +15,23 @@ import (
 // publication carries the control group's state to one node, and is also that
 // node's disk format. On the wire, the documents that the node holds are omitted.
 type publication struct {
-	ClusterID string
-	Recipient clustermap.NodeID
-	Stamp     controlstate.Stamp
-	Map       []byte `json:",omitempty"`
-	Pending   []byte `json:",omitempty"`
-	Settings  []byte `json:",omitempty"`
+	ClusterID string             `json:"ClusterID"`
+	Recipient clustermap.NodeID  `json:"Recipient"`
+	Stamp     controlstate.Stamp `json:"Stamp"`
+	Map       []byte             `json:"Map,omitempty"`
+	Pending   []byte             `json:"Pending,omitempty"`
+	Settings  []byte             `json:"Settings,omitempty"`
 	// PendingDelta replaces Pending by a map without the nodes, sets and drives, which equal the active map's.
-	PendingDelta []byte `json:",omitempty"`
+	PendingDelta []byte `json:"PendingDelta,omitempty"`
 	// LeaderAddress is the sender's address, if the sender leads the control group.
-	LeaderAddress string `json:",omitempty"`
+	LeaderAddress string `json:"LeaderAddress,omitempty"`
 	// VotersSettled is set if the control group consists of exactly the map's
 	// ControlVoters, so any other node may delete its replica.
-	VotersSettled bool `json:",omitempty"`
+	VotersSettled bool `json:"VotersSettled,omitempty"`
 	// IsClusterFull is set by a leader that has found no set with room for new bodies.
-	IsClusterFull bool `json:",omitempty"`
+	IsClusterFull bool `json:"IsClusterFull,omitempty"`
 	// IsDuplicate is set in the reply to a syncRequest if another process has answered at the recipient's address in the map.
-	IsDuplicate bool `json:",omitempty"`
+	IsDuplicate bool `json:"IsDuplicate,omitempty"`
 }
 
 // document is a value with its encoding, which is computed once however many nodes receive it.

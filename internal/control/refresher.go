@@ -20,11 +20,11 @@ import (
 // syncRequest asks the leader for whatever is newer than Held. It also carries the
 // node's location if that differs from the one in the node's map.
 type syncRequest struct {
-	Node     clustermap.NodeID
-	Location clusterhealth.NodeLocation
-	Held     controlstate.Stamp
+	Node     clustermap.NodeID          `json:"Node"`
+	Location clusterhealth.NodeLocation `json:"Location"`
+	Held     controlstate.Stamp         `json:"Held"`
 	// Incarnation is that of the sender's NodeReport. Releases before format version 4 omit it.
-	Incarnation string `json:",omitempty"`
+	Incarnation string `json:"Incarnation,omitempty"`
 }
 
 // refresher coalesces requests for a fetch. A request is served by a fetch that begins after it.

@@ -10,10 +10,10 @@ import (
 
 // claim is what a command is going to make of a waiting server. The zero value claims nothing.
 type claim struct {
-	ClusterID string
+	ClusterID string `json:"ClusterID"`
 	// MinNodeID is the lowest ID that the server may get. An emptied node is offered its old ID
 	// at the same time, and must not take it while `node replace` is about to evict that ID.
-	MinNodeID clustermap.NodeID
+	MinNodeID clustermap.NodeID `json:"MinNodeID"`
 }
 
 // reservation keeps two racing commands from splitting servers between two clusters. adoptLock guards it.

@@ -20,8 +20,8 @@ const (
 
 // checkpoint is the state at one log index: the unit of flushes and snapshots.
 type checkpoint struct {
-	AppliedIndex uint64
-	State        *controlstate.State
+	AppliedIndex uint64              `json:"AppliedIndex"`
+	State        *controlstate.State `json:"State"`
 }
 
 // WriteTo implements replica.Snapshot.

@@ -31,15 +31,15 @@ type Layout = format.Layout
 
 // Descriptor is the catalog's entry for an extent.
 type Descriptor struct {
-	ID     record.ExtentID
-	Layout Layout
-	Closed bool
+	ID     record.ExtentID `json:"ID"`
+	Layout Layout          `json:"Layout"`
+	Closed bool            `json:"Closed"`
 	// Length is the final logical length if Closed, otherwise the end of the
 	// highest range that a record has referenced.
-	Length    int64
-	LiveBytes int64 // logical bytes that records reference now
+	Length    int64 `json:"Length"`
+	LiveBytes int64 `json:"LiveBytes"` // logical bytes that records reference now
 	// ListBytes is the part of Length that holds the record list, or 0 if the extent has none.
-	ListBytes int64 `json:",omitempty"`
+	ListBytes int64 `json:"ListBytes,omitempty"`
 }
 
 // CloseAtReferencedLength makes CloseExtent use the end of the highest range that

@@ -47,11 +47,11 @@ type RepairPace func(ctx context.Context, shardBytes int64) error
 
 // RepairResult describes a call of RepairExtent, whether or not it failed.
 type RepairResult struct {
-	WrittenBytes int64
+	WrittenBytes int64 `json:"WrittenBytes"`
 	// Incomplete has the members that did not confirm their shard as complete and durable.
-	Incomplete MemberSet
+	Incomplete MemberSet `json:"Incomplete"`
 	// IsRestagingRefused means that the journals did not take the pieces that would protect the tail again.
-	IsRestagingRefused bool `json:",omitempty"`
+	IsRestagingRefused bool `json:"IsRestagingRefused,omitempty"`
 }
 
 // rebuild is one call of RepairExtent.
@@ -85,14 +85,14 @@ type rebuiltShard struct {
 
 // RepairTask names an extent to repair.
 type RepairTask struct {
-	Extent Descriptor
-	Scope  RepairScope
+	Extent Descriptor  `json:"Extent"`
+	Scope  RepairScope `json:"Scope"`
 	// UsesLargeIO is ignored. Nodes of format version 2 send it, and rebuild with short transfers without it.
-	UsesLargeIO bool
+	UsesLargeIO bool `json:"UsesLargeIO"`
 	// KeepsExcess leaves the stripes and pieces past the extent's length, which the catalog's lost records may reference.
-	KeepsExcess bool `json:",omitempty"`
+	KeepsExcess bool `json:"KeepsExcess,omitempty"`
 	// KeepsTail also leaves the pieces that the repair has written as stripes.
-	KeepsTail bool `json:",omitempty"`
+	KeepsTail bool `json:"KeepsTail,omitempty"`
 }
 
 // RepairExtent fences the writer of a closed extent, and rewrites the missing and

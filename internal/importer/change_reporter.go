@@ -20,8 +20,10 @@ import (
 // changeReport tells the coordinator which changes a step is about to make, or how they have ended.
 type changeReport struct {
 	passID
-	StepID               uint64
-	Begun, Made, Omitted []clustermap.ImportChange `json:",omitempty"`
+	StepID  uint64                    `json:"StepID"`
+	Begun   []clustermap.ImportChange `json:"Begun,omitempty"`
+	Made    []clustermap.ImportChange `json:"Made,omitempty"`
+	Omitted []clustermap.ImportChange `json:"Omitted,omitempty"`
 }
 
 // changeReporter has the updates and deletions of one step logged before it makes them, because a repeated step

@@ -79,8 +79,8 @@ type Service struct {
 
 // passID names one pass of one bucket's import.
 type passID struct {
-	Bucket clustermap.BucketID
-	Pass   uint32
+	Bucket clustermap.BucketID `json:"Bucket"`
+	Pass   uint32              `json:"Pass"`
 }
 
 // New registers the package's handlers, and coordinates the imports whenever the node leads the control group.

@@ -15,17 +15,17 @@ import (
 // only to divide the range into at most that many.
 type stepRequest struct {
 	passID
-	Keys       source.Range
-	SplitCount int `json:",omitempty"`
+	Keys       source.Range `json:"Keys"`
+	SplitCount int          `json:"SplitCount,omitempty"`
 	// MaxDeletions is nil only from a coordinator of format version 2. Nodes of that release, whose
 	// listings can skip keys, refuse the field, and so leave the steps to the upgraded ones.
-	MaxDeletions *int64
+	MaxDeletions *int64 `json:"MaxDeletions"`
 	// DefersDeletions is set if the pass allows more than MaxDeletions, so that further ones are no failures.
-	DefersDeletions bool `json:",omitempty"`
+	DefersDeletions bool `json:"DefersDeletions,omitempty"`
 	// StepID is set from format version 4. The step then reports its updates and deletions, and its reply's counts of them are ignored.
-	StepID uint64 `json:",omitempty"`
+	StepID uint64 `json:"StepID,omitempty"`
 	// PendingChanges are those that interrupted steps have left in Keys.
-	PendingChanges []clustermap.ImportChange `json:",omitempty"`
+	PendingChanges []clustermap.ImportChange `json:"PendingChanges,omitempty"`
 }
 
 // deletionBudget is shared by the keys of one step.
@@ -36,15 +36,15 @@ type deletionBudget struct {
 
 // outcome is the account of some keys.
 type outcome struct {
-	Counts   clustermap.ImportCounts
-	Failures []clustermap.ImportFailure
+	Counts   clustermap.ImportCounts    `json:"Counts"`
+	Failures []clustermap.ImportFailure `json:"Failures"`
 }
 
 type stepReply struct {
 	outcome
-	Remaining []source.Range // the part of the request's keys that the outcome does not cover
+	Remaining []source.Range `json:"Remaining"` // the part of the request's keys that the outcome does not cover
 	// DeferredDeletions exceeded MaxDeletions. If there are any, Remaining is the whole range of the request.
-	DeferredDeletions int64 `json:",omitempty"`
+	DeferredDeletions int64 `json:"DeferredDeletions,omitempty"`
 }
 
 func (s *Service) handleStep(

@@ -45,8 +45,8 @@ type refusal struct {
 
 // activity is a worker's answer to the coordinator's poll.
 type activity struct {
-	ReceivedBytes int64 // since the previous answer
-	Problem       string
+	ReceivedBytes int64  `json:"ReceivedBytes"` // since the previous answer
+	Problem       string `json:"Problem"`
 }
 
 // findActiveBucket requires that the node's settings have the pass. Every catalog request carries their

@@ -19,12 +19,12 @@ import (
 
 // LostVersion is a tiered version whose remote object is missing, truncated, archived or denied.
 type LostVersion struct {
-	Bucket    clustermap.BucketID
-	Key       string
-	Sequence  record.Sequence
-	Remote    record.Remote
-	Cause     string
-	FoundTime time.Time
+	Bucket    clustermap.BucketID `json:"Bucket"`
+	Key       string              `json:"Key"`
+	Sequence  record.Sequence     `json:"Sequence"`
+	Remote    record.Remote       `json:"Remote"`
+	Cause     string              `json:"Cause"`
+	FoundTime time.Time           `json:"FoundTime"`
 }
 
 // A remote object belongs to one version, so its name identifies the entry.

@@ -22,18 +22,18 @@ const (
 
 // permitRequest asks the source's leader for the permission to do Work, and reports the attempt's progress.
 type permitRequest struct {
-	Attempt     uint64
-	Work        permittedWork
-	CopiedBytes int64
+	Attempt     uint64        `json:"Attempt"`
+	Work        permittedWork `json:"Work"`
+	CopiedBytes int64         `json:"CopiedBytes"`
 	// CommitRecords and CommitBytes describe an import. From the permit on, the removal counts its bodies.
-	CommitRecords int
-	CommitBytes   int64
+	CommitRecords int   `json:"CommitRecords"`
+	CommitBytes   int64 `json:"CommitBytes"`
 }
 
 type permittedWork struct {
 	throttle.Work
 	// IsStream is ignored. Workers that support only format version 2 send it.
-	IsStream bool `json:",omitempty"`
+	IsStream bool `json:"IsStream,omitempty"`
 }
 
 // handleRequestPermit returns when the throttle admits the work. Its error is also how a worker

@@ -155,14 +155,14 @@ func (l *largeBody) startSegments(segments *sync.WaitGroup, gaps []byteSpan) err
 
 // segmentRequest asks a worker to copy, verify and save one segment.
 type segmentRequest struct {
-	Attempt uint64
-	Fence   catalog.Fence
-	Slots   clustermap.SlotRange // of the new extent
-	Body    catalog.BodyID
-	Offset  int64
-	Ranges  record.Location // on the source
+	Attempt uint64               `json:"Attempt"`
+	Fence   catalog.Fence        `json:"Fence"`
+	Slots   clustermap.SlotRange `json:"Slots"` // of the new extent
+	Body    catalog.BodyID       `json:"Body"`
+	Offset  int64                `json:"Offset"`
+	Ranges  record.Location      `json:"Ranges"` // on the source
 	// Remote is the remote object of a restored copy. Workers refuse this field before format version 4.
-	Remote *record.Remote `json:",omitempty"`
+	Remote *record.Remote `json:"Remote,omitempty"`
 }
 
 func (l *largeBody) copySegment(a *attempt, span byteSpan) error {

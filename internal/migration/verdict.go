@@ -13,8 +13,8 @@ const maxCauseBytes = 300
 
 // moveFailure says why a record stays on its source. The zero value means that it may move.
 type moveFailure struct {
-	Kind  clustermap.FailureKind
-	Cause string
+	Kind  clustermap.FailureKind `json:"Kind"`
+	Cause string                 `json:"Cause"`
 }
 
 var wrongChecksum = moveFailure{clustermap.FailureUnreadable, "source body does not match the checksum of its upload"}

@@ -26,7 +26,10 @@ const (
 )
 
 // catalogMount says which filesystem held a catalog-dir.
-type catalogMount struct{ Directory, MountPoint string }
+type catalogMount struct {
+	Directory  string `json:"Directory"`
+	MountPoint string `json:"MountPoint"`
+}
 
 // getCatalogDirectory returns the directory within Config.CatalogFS that holds the catalog replica of a drive.
 func getCatalogDirectory(driveUUID string) string { return "catalog-" + driveUUID }

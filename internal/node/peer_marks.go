@@ -85,11 +85,14 @@ func (f *peerMarkFile) advanceMarks(ctx context.Context) peerMarks {
 	return marks
 }
 
-type peerMarkRequest struct{ Witness, Set clustermap.SetID }
+type peerMarkRequest struct {
+	Witness clustermap.SetID `json:"Witness"`
+	Set     clustermap.SetID `json:"Set"`
+}
 
 type peerMarkReply struct {
-	Mark     clustermap.CommitMark
-	IsLeader bool // of the witness
+	Mark     clustermap.CommitMark `json:"Mark"`
+	IsLeader bool                  `json:"IsLeader"` // of the witness
 }
 
 func (n *Node) handleGetPeerMark(_ context.Context, _ clustermap.NodeID, request peerMarkRequest) (peerMarkReply, error) {

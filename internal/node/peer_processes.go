@@ -20,7 +20,10 @@ const (
 	peerProcessesInterval = time.Second
 )
 
-type peerProcesses struct{ Current, Superseded []rpc.Process }
+type peerProcesses struct {
+	Current    []rpc.Process `json:"Current"`
+	Superseded []rpc.Process `json:"Superseded"`
+}
 
 // loadPeerProcesses gives the stored processes to the transport, and returns them.
 func (d *localDrive) loadPeerProcesses(opened *drive.Drive) (stored peerProcesses, err error) {

@@ -5,8 +5,8 @@ import "github.com/poolstore/poolstore/internal/clustermap"
 
 // Sequence orders the records and revisions of a key without a clock.
 type Sequence struct {
-	Epoch    clustermap.Epoch // the slot's ownership epoch
-	Position uint64           // increases with the owner's log
+	Epoch    clustermap.Epoch `json:"Epoch"`    // the slot's ownership epoch
+	Position uint64           `json:"Position"` // increases with the owner's log
 }
 
 // Kind is the type of a record. Every kind moves with its key's slot.
@@ -85,7 +85,10 @@ type Immutable struct {
 }
 
 // Remote names an object in a tier. The zero value means no object.
-type Remote struct{ Tier, Object string }
+type Remote struct {
+	Tier   string `json:"Tier"`
+	Object string `json:"Object"`
+}
 
 // Mutable is the part of a record that a higher Revision replaces as a whole.
 type Mutable struct {
@@ -106,9 +109,9 @@ type ExtentID uint64
 
 // Range is a span of an extent's logical bytes, which exclude parity and framing.
 type Range struct {
-	Extent ExtentID
-	Offset int64
-	Length int64
+	Extent ExtentID `json:"Extent"`
+	Offset int64    `json:"Offset"`
+	Length int64    `json:"Length"`
 }
 
 // Location lists the ranges that hold a body. It is valid in one set only.

@@ -22,8 +22,8 @@ func (s *Service) ReleaseKeptExtents(ctx context.Context, set clustermap.SetID) 
 }
 
 type releaseRequest struct {
-	Set       clustermap.SetID
-	AccessKey string
+	Set       clustermap.SetID `json:"Set"`
+	AccessKey string           `json:"AccessKey"`
 }
 
 // ReleaseKeptExtentsForKey is ReleaseKeptExtents for an operator, whose key the set checks from format version 4 on.

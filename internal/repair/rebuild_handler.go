@@ -11,22 +11,23 @@ import (
 )
 
 type repairRequest struct {
-	Set   clustermap.SetID
-	Tasks []extent.RepairTask
-	Class admission.Class
+	Set   clustermap.SetID    `json:"Set"`
+	Tasks []extent.RepairTask `json:"Tasks"`
+	Class admission.Class     `json:"Class"`
 	// MapEpoch keeps a node with an older map from repairing a drive that has been replaced.
-	MapEpoch clustermap.Epoch
+	MapEpoch clustermap.Epoch `json:"MapEpoch"`
 }
 
 // repairReply carries a result together with the error, which a failed call would not.
 type repairReply struct {
 	extent.RepairResult
-	Failure *repairFailure
+	Failure *repairFailure `json:"Failure"`
 }
 
 type repairFailure struct {
-	Message                        string
-	IsUnavailable, IsUnrecoverable bool
+	Message         string `json:"Message"`
+	IsUnavailable   bool   `json:"IsUnavailable"`
+	IsUnrecoverable bool   `json:"IsUnrecoverable"`
 }
 
 func (f *repairFailure) Error() string { return f.Message }
@@ -70,8 +71,8 @@ func (s *Service) handleRepairExtents(
 }
 
 type creditRequest struct {
-	Set        clustermap.SetID
-	ShardBytes int64
+	Set        clustermap.SetID `json:"Set"`
+	ShardBytes int64            `json:"ShardBytes"`
 }
 
 // handleAwaitCredit answers a member that supports only format version 2, and asks before each step of a repair.

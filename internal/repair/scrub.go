@@ -26,10 +26,11 @@ const (
 type scrubCheckpoint struct {
 	ScrubStatus
 	// Revision orders the drives' copies.
-	Revision uint64
-	DueTime  time.Time
+	Revision uint64    `json:"Revision"`
+	DueTime  time.Time `json:"DueTime"`
 	// The extents above Cursor, up to LastExtent, remain to be checked.
-	Cursor, LastExtent record.ExtentID
+	Cursor     record.ExtentID `json:"Cursor"`
+	LastExtent record.ExtentID `json:"LastExtent"`
 }
 
 // scrubber reads every shard to find the damage that no client has run into.

@@ -14,54 +14,57 @@ import (
 // Status describes the health of one set's extents.
 type Status struct {
 	// OfflineMembers holds indexes into the set's members.
-	OfflineMembers []int
+	OfflineMembers []int `json:"OfflineMembers"`
 	// IsChecking is true while the files of a new or restarted drive are being checked and rebuilt.
-	IsChecking bool
+	IsChecking bool `json:"IsChecking"`
 	// IncompleteMembers holds the indexes of the members that are offline or unchecked, or
 	// that have not recorded their shard of an extent as complete and synced, if a record references it or still can.
-	IncompleteMembers []int
+	IncompleteMembers []int `json:"IncompleteMembers"`
 	// UncheckedMembers are in IncompleteMembers only because this leader has not finished its first inventory of them.
-	UncheckedMembers []int
+	UncheckedMembers []int `json:"UncheckedMembers"`
 	// PendingExtents counts the extents that are known to need repair.
-	PendingExtents int
+	PendingExtents int `json:"PendingExtents"`
 	// UnrecoverableExtents lists the first of the UnrecoverableCount extents
 	// with a stripe that has lost more than its parity.
-	UnrecoverableCount   int
-	UnrecoverableExtents []record.ExtentID
+	UnrecoverableCount   int               `json:"UnrecoverableCount"`
+	UnrecoverableExtents []record.ExtentID `json:"UnrecoverableExtents"`
 	// HasKeptExtents is set from an override or a rollback until the operator releases its extents.
-	HasKeptExtents bool
+	HasKeptExtents bool `json:"HasKeptExtents"`
 	// RepairedBytes counts the shard bytes rewritten under the current leader.
-	RepairedBytes int64
-	Extents       ExtentTotals
-	Scrub         ScrubStatus
+	RepairedBytes int64        `json:"RepairedBytes"`
+	Extents       ExtentTotals `json:"Extents"`
+	Scrub         ScrubStatus  `json:"Scrub"`
 }
 
 // ExtentTotals sums a set's extent table. Sizes are logical.
 type ExtentTotals struct {
-	Count int
-	Open  int
+	Count int `json:"Count"`
+	Open  int `json:"Open"`
 	// Narrow counts the extents that were written without some of the set's drives.
-	Narrow      int
-	StoredBytes int64
-	LiveBytes   int64
+	Narrow      int   `json:"Narrow"`
+	StoredBytes int64 `json:"StoredBytes"`
+	LiveBytes   int64 `json:"LiveBytes"`
 	// DeadBytes is what a rewrite of all closed extents would free. Their record lists are neither live nor dead.
-	DeadBytes int64
+	DeadBytes int64 `json:"DeadBytes"`
 }
 
 // ScrubStatus describes the running or last scrub. Times are zero if there was none.
 type ScrubStatus struct {
-	IsRunning bool
+	IsRunning bool `json:"IsRunning"`
 	// IsRequested distinguishes an operator's scrub from the slower periodic one.
-	IsRequested        bool
-	StartTime, EndTime time.Time
-	CheckedExtents     int
+	IsRequested    bool      `json:"IsRequested"`
+	StartTime      time.Time `json:"StartTime"`
+	EndTime        time.Time `json:"EndTime"`
+	CheckedExtents int       `json:"CheckedExtents"`
 	// CheckedBytes and TotalBytes are logical.
-	CheckedBytes, TotalBytes int64
+	CheckedBytes int64 `json:"CheckedBytes"`
+	TotalBytes   int64 `json:"TotalBytes"`
 	// CorruptShards counts the shards found missing or corrupt, RepairedShards those then rebuilt.
-	CorruptShards, RepairedShards int
+	CorruptShards  int `json:"CorruptShards"`
+	RepairedShards int `json:"RepairedShards"`
 	// SkippedShards counts the shards on drives that did not respond.
-	SkippedShards        int
-	UnrecoverableExtents int
+	SkippedShards        int `json:"SkippedShards"`
+	UnrecoverableExtents int `json:"UnrecoverableExtents"`
 }
 
 type metrics struct {

@@ -127,14 +127,14 @@ const (
 
 // Status describes a replica. Its slices must not be modified.
 type Status struct {
-	Role         Role
-	Leader       clustermap.NodeID // zero if unknown
-	Term         uint64
-	Generation   uint64 `json:",omitempty"` // as in clustermap.CommitMark
-	CommitIndex  uint64
-	AppliedIndex uint64
-	Voters       []clustermap.NodeID // sorted
-	Learners     []clustermap.NodeID // sorted
+	Role         Role                `json:"Role"`
+	Leader       clustermap.NodeID   `json:"Leader"` // zero if unknown
+	Term         uint64              `json:"Term"`
+	Generation   uint64              `json:"Generation,omitempty"` // as in clustermap.CommitMark
+	CommitIndex  uint64              `json:"CommitIndex"`
+	AppliedIndex uint64              `json:"AppliedIndex"`
+	Voters       []clustermap.NodeID `json:"Voters"`   // sorted
+	Learners     []clustermap.NodeID `json:"Learners"` // sorted
 	// WaitReason says what a recovering replica waits for.
-	WaitReason string
+	WaitReason string `json:"WaitReason"`
 }

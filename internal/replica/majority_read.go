@@ -30,9 +30,9 @@ var ErrReadUnconfirmed = rpc.NewError("replica.read_unconfirmed", "a majority ha
 
 // confirmRequest asks a voter whether a read of Scope at Index is current.
 type confirmRequest struct {
-	Generation uint64
-	Index      uint64
-	Scope      []byte
+	Generation uint64 `json:"Generation"`
+	Index      uint64 `json:"Index"`
+	Scope      []byte `json:"Scope"`
 }
 
 // logSuffix is a replica's entries after some index.

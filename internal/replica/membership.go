@@ -28,7 +28,10 @@ func getNodes(replicaIDs []uint64) []clustermap.NodeID {
 }
 
 // position identifies a log entry.
-type position struct{ Term, Index uint64 }
+type position struct {
+	Term  uint64 `json:"Term"`
+	Index uint64 `json:"Index"`
+}
 
 // isBehind orders logs by their last entries, as Raft's election rule does.
 func (p position) isBehind(other position) bool {
@@ -40,10 +43,10 @@ func (p position) isBehind(other position) bool {
 type membership struct {
 	// Generation is 1 from bootstrap on. Each override raises it, as
 	// generation.go says; logs of different generations may diverge.
-	Generation uint64
-	Version    uint64
-	Voters     []uint64 // sorted
-	Learners   []uint64 // sorted
+	Generation uint64   `json:"Generation"`
+	Version    uint64   `json:"Version"`
+	Voters     []uint64 `json:"Voters"`   // sorted
+	Learners   []uint64 `json:"Learners"` // sorted
 }
 
 func (m membership) isNewerThan(other membership) bool {

@@ -128,38 +128,38 @@ func (l *raftLoop) setRecoveryFloor(floor recoveryFloor) {
 
 // pollRequest asks a replica for its report.
 type pollRequest struct {
-	Generation  uint64 // the highest that the caller knows
-	MinimumTerm uint64 // the replica raises its term to this first
-	Override    bool
-	Fenced      []clustermap.NodeID `json:",omitempty"` // completes the last Override
+	Generation  uint64              `json:"Generation"`  // the highest that the caller knows
+	MinimumTerm uint64              `json:"MinimumTerm"` // the replica raises its term to this first
+	Override    bool                `json:"Override"`
+	Fenced      []clustermap.NodeID `json:"Fenced,omitempty"` // completes the last Override
 	// AreReleasesChecked marks an Override from a release with format version 4, which refuses one that no control leader could align.
-	AreReleasesChecked bool `json:",omitempty"`
+	AreReleasesChecked bool `json:"AreReleasesChecked,omitempty"`
 }
 
 // report is a replica's answer to a poll.
 type report struct {
-	ID           uint64
-	Term         uint64
-	Last         position
-	Commit       uint64 // the highest index that the replica knows to be committed
-	Membership   membership
-	IsRecovered  bool
-	IsLeader     bool
-	IsOverridden bool
+	ID           uint64     `json:"ID"`
+	Term         uint64     `json:"Term"`
+	Last         position   `json:"Last"`
+	Commit       uint64     `json:"Commit"` // the highest index that the replica knows to be committed
+	Membership   membership `json:"Membership"`
+	IsRecovered  bool       `json:"IsRecovered"`
+	IsLeader     bool       `json:"IsLeader"`
+	IsOverridden bool       `json:"IsOverridden"`
 	// IsRestoring means that Membership comes from a snapshot which the replica has not stored yet.
-	IsRestoring bool `json:",omitempty"`
+	IsRestoring bool `json:"IsRestoring,omitempty"`
 	// IsStopped means that the replica does not run. The report is from its log, and its term was not raised.
-	IsStopped bool `json:",omitempty"`
+	IsStopped bool `json:"IsStopped,omitempty"`
 	// MayRecoverAsLearner is unset in releases whose learners never become the only voter of an override.
-	MayRecoverAsLearner bool `json:",omitempty"`
+	MayRecoverAsLearner bool `json:"MayRecoverAsLearner,omitempty"`
 	// StoredCommit is from GroupConfig.GetStoredCommit.
-	StoredCommit clustermap.CommitMark `json:",omitzero"`
+	StoredCommit clustermap.CommitMark `json:"StoredCommit,omitzero"`
 	// IsDriveRestored is from GroupConfig.IsDriveRestored.
-	IsDriveRestored bool `json:",omitempty"`
+	IsDriveRestored bool `json:"IsDriveRestored,omitempty"`
 	// IsLogUnconfirmed means that WaitUntilLogConfirmed would wait.
-	IsLogUnconfirmed bool `json:",omitempty"`
+	IsLogUnconfirmed bool `json:"IsLogUnconfirmed,omitempty"`
 	// Superseded has the processes of voters that the replica refuses.
-	Superseded []rpc.Process `json:",omitempty"`
+	Superseded []rpc.Process `json:"Superseded,omitempty"`
 
 	fenced []clustermap.NodeID // only in the local replica's report
 }

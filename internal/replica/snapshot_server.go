@@ -19,13 +19,19 @@ const (
 
 // A follower pulls a snapshot: it opens a session on the leader and reads its chunks in order.
 type (
-	openSnapshotRequest struct{ ReplicaID uint64 }
-	snapshotHeader      struct {
-		Session    uint64
-		Position   position
-		Membership membership
+	openSnapshotRequest struct {
+		ReplicaID uint64 `json:"ReplicaID"`
 	}
-	readSnapshotRequest struct{ ReplicaID, Session, ChunkIndex uint64 }
+	snapshotHeader struct {
+		Session    uint64     `json:"Session"`
+		Position   position   `json:"Position"`
+		Membership membership `json:"Membership"`
+	}
+	readSnapshotRequest struct {
+		ReplicaID  uint64 `json:"ReplicaID"`
+		Session    uint64 `json:"Session"`
+		ChunkIndex uint64 `json:"ChunkIndex"`
+	}
 )
 
 // snapshotChunk is a piece of the stream. An empty one ends it.

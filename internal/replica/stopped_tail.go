@@ -32,8 +32,8 @@ type stoppedLog struct {
 
 // tailRequest asks for the entries that follow Last in a log of Generation.
 type tailRequest struct {
-	Generation uint64
-	Last       position
+	Generation uint64   `json:"Generation"`
+	Last       position `json:"Last"`
 }
 
 func (h *Host) handleReadTail(_ context.Context, _ clustermap.NodeID, data []byte) ([]byte, error) {

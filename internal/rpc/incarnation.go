@@ -31,8 +31,8 @@ const maxListedProcesses = 8
 
 // Process names one incarnation of a node.
 type Process struct {
-	Node        clustermap.NodeID
-	Incarnation uint64
+	Node        clustermap.NodeID `json:"Node"`
+	Incarnation uint64            `json:"Incarnation"`
 }
 
 // peerProcess is one incarnation of another node.

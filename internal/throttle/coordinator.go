@@ -31,13 +31,13 @@ type sourceState struct {
 }
 
 type sharesRequest struct {
-	Source clustermap.SetID
-	Demand Demand
+	Source clustermap.SetID `json:"Source"`
+	Demand Demand           `json:"Demand"`
 }
 
 type shares struct {
-	RateShare    float64 // of a fixed rate
-	TargetShares map[clustermap.SetID]float64
+	RateShare    float64                      `json:"RateShare"` // of a fixed rate
+	TargetShares map[clustermap.SetID]float64 `json:"TargetShares"`
 }
 
 // computeShare returns the fraction that source gets among those to which getWeight gives a weight.

@@ -33,8 +33,8 @@ const (
 
 // Work is an amount of migration work.
 type Work struct {
-	Bytes   int64 // of bodies and encoded records
-	Records int64
+	Bytes   int64 `json:"Bytes"` // of bodies and encoded records
+	Records int64 `json:"Records"`
 }
 
 // Add adds other to w.

@@ -71,8 +71,8 @@ func (t *pinTable) storeLease(lease catalog.ReadLease, holder clustermap.NodeID)
 // listedLease is an element of the reply to OpListLeases.
 type listedLease struct {
 	catalog.ReadLease
-	Holder        clustermap.NodeID
-	RemainingTime time.Duration
+	Holder        clustermap.NodeID `json:"Holder"`
+	RemainingTime time.Duration     `json:"RemainingTime"`
 }
 
 func (t *pinTable) listLeases() (listed []listedLease) {

@@ -7,15 +7,15 @@ import (
 
 // setState is the rarely changing part of a set's state. A published value is immutable.
 type setState struct {
-	Epoch     clustermap.Epoch
-	Run       clustermap.RunID // zero while no run is active
-	Slots     catalog.SlotTable
-	KeptSlots []clustermap.SlotRange `json:",omitempty"` // as in catalog.EpochCommand
+	Epoch     clustermap.Epoch       `json:"Epoch"`
+	Run       clustermap.RunID       `json:"Run"` // zero while no run is active
+	Slots     catalog.SlotTable      `json:"Slots"`
+	KeptSlots []clustermap.SlotRange `json:"KeptSlots,omitempty"` // as in catalog.EpochCommand
 
-	KeptExtents  catalog.KeptExtents `json:",omitzero"`
-	ReleaseIndex uint64              `json:",omitempty"` // of the last release of KeptExtents, from format version 4
+	KeptExtents  catalog.KeptExtents `json:"KeptExtents,omitzero"`
+	ReleaseIndex uint64              `json:"ReleaseIndex,omitempty"` // of the last release of KeptExtents, from format version 4
 
-	PositionSkips clustermap.PositionSkips `json:",omitempty"`
+	PositionSkips clustermap.PositionSkips `json:"PositionSkips,omitempty"`
 
 	settings *catalog.SetSettings
 	// committed is non-nil while the batch that produced this state is being

@@ -10,13 +10,13 @@ import (
 
 // Layout is fixed when an extent is opened.
 type Layout struct {
-	Slots        clustermap.SlotRange // every body in the extent belongs to one of these slots
-	DataShards   int
-	ParityShards int
-	CellBytes    int // logical bytes of one shard in one stripe
+	Slots        clustermap.SlotRange `json:"Slots"` // every body in the extent belongs to one of these slots
+	DataShards   int                  `json:"DataShards"`
+	ParityShards int                  `json:"ParityShards"`
+	CellBytes    int                  `json:"CellBytes"` // logical bytes of one shard in one stripe
 	// Members holds, for each shard, an index into the set's members. A replacement
 	// drive takes the index of the drive that it replaces.
-	Members []uint8
+	Members []uint8 `json:"Members"`
 }
 
 // Logical bytes fill the cells of data shards 0 to k-1 in turn, then start the

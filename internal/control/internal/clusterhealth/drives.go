@@ -7,7 +7,11 @@ import (
 )
 
 // NodeLocation is the part of a node's entry in the map that its configuration decides.
-type NodeLocation struct{ Address, Endpoint, Rack string }
+type NodeLocation struct {
+	Address  string `json:"Address"`
+	Endpoint string `json:"Endpoint"`
+	Rack     string `json:"Rack"`
+}
 
 // ListSpareDrives returns the working drives of a node that belong to no set.
 func (s *Snapshot) ListSpareDrives(node clustermap.NodeID) []DriveReport {

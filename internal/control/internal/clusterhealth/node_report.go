@@ -11,41 +11,41 @@ import (
 
 // NodeReport is a node's reply to a publication.
 type NodeReport struct {
-	Stamp controlstate.Stamp
+	Stamp controlstate.Stamp `json:"Stamp"`
 	// Problem says why the node does not acknowledge Stamp. It is empty if Stamp is durable.
-	Problem string `json:",omitempty"`
-	Drives  []DriveReport
+	Problem string        `json:"Problem,omitempty"`
+	Drives  []DriveReport `json:"Drives"`
 	// Incarnation differs after each restart, in which the node's drives may have lost shards.
-	Incarnation string
-	Replicas    []ReplicaReport `json:",omitempty"`
-	Faults      []fault.Report  `json:",omitempty"`
+	Incarnation string          `json:"Incarnation"`
+	Replicas    []ReplicaReport `json:"Replicas,omitempty"`
+	Faults      []fault.Report  `json:"Faults,omitempty"`
 	// ReadSets are the sets from which the node reads a version without knowing of its move or deletion.
-	ReadSets []clustermap.SetID `json:",omitempty"`
+	ReadSets []clustermap.SetID `json:"ReadSets,omitempty"`
 	// IsVoterStopped is set if the node should run a replica of the control group, and does not.
-	IsVoterStopped bool `json:",omitempty"`
-	Build          Build
+	IsVoterStopped bool  `json:"IsVoterStopped,omitempty"`
+	Build          Build `json:"Build"`
 	// LinkDelay is the node's rpc.Link.GetLongTermDelay. It is zero below format version 3.
-	LinkDelay time.Duration `json:",omitempty"`
+	LinkDelay time.Duration `json:"LinkDelay,omitempty"`
 }
 
 // DriveReport is the measured state of one local drive.
 type DriveReport struct {
 	clustermap.DriveSpec
-	AvailableBytes int64 // for bodies, which leave a reserve to the catalog
-	Failed         bool  `json:",omitempty"`
-	Recovering     bool  `json:",omitempty"`
+	AvailableBytes int64 `json:"AvailableBytes"` // for bodies, which leave a reserve to the catalog
+	Failed         bool  `json:"Failed,omitempty"`
+	Recovering     bool  `json:"Recovering,omitempty"`
 	// IsTakingVote means that Recovering is only due to a vote that has moved to the drive. It needs format version 3.
-	IsTakingVote bool `json:",omitempty"`
-	IsUnmeasured bool `json:",omitempty"` // the filesystem did not tell its sizes in time
+	IsTakingVote bool `json:"IsTakingVote,omitempty"`
+	IsUnmeasured bool `json:"IsUnmeasured,omitempty"` // the filesystem did not tell its sizes in time
 }
 
 // ReplicaReport is the state of one of a node's catalog replicas.
 type ReplicaReport struct {
-	Set clustermap.SetID
+	Set clustermap.SetID `json:"Set"`
 	replica.Status
-	Summary *clustermap.SetSummary `json:",omitempty"` // only from a leader
+	Summary *clustermap.SetSummary `json:"Summary,omitempty"` // only from a leader
 	// LeaseHolders are the nodes whose reads have a lease at the replica.
-	LeaseHolders []clustermap.NodeID `json:",omitempty"`
+	LeaseHolders []clustermap.NodeID `json:"LeaseHolders,omitempty"`
 }
 
 // HasSizes reports whether the drive works and was measured. r may be nil.

@@ -10,26 +10,29 @@ import (
 
 // HandoffID identifies a handoff. Source is zero for the slots of a new cluster.
 type HandoffID struct {
-	Epoch          clustermap.Epoch
-	Source, Target clustermap.SetID
+	Epoch  clustermap.Epoch `json:"Epoch"`
+	Source clustermap.SetID `json:"Source"`
+	Target clustermap.SetID `json:"Target"`
 }
 
 // Handoff is an unfinished transfer of slots between two sets. Its steps are
 // seal, log the seal's output, acquire, and log the acquisition, which removes it.
 type Handoff struct {
-	ID     HandoffID
-	Slots  []clustermap.SlotRange
-	Output []catalog.Handoff // of the seal; nil until that is logged
+	ID     HandoffID              `json:"ID"`
+	Slots  []clustermap.SlotRange `json:"Slots"`
+	Output []catalog.Handoff      `json:"Output"` // of the seal; nil until that is logged
 }
 
 // SealOutcome logs the output of a seal.
 type SealOutcome struct {
-	ID     HandoffID
-	Output []catalog.Handoff
+	ID     HandoffID         `json:"ID"`
+	Output []catalog.Handoff `json:"Output"`
 }
 
 // AcquireOutcome logs that a target has acquired its slots.
-type AcquireOutcome struct{ ID HandoffID }
+type AcquireOutcome struct {
+	ID HandoffID `json:"ID"`
+}
 
 func (o *SealOutcome) applyTo(handoffs []Handoff) []Handoff {
 	handoffs = slices.Clone(handoffs)

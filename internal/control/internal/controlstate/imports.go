@@ -9,8 +9,8 @@ import (
 
 // ImportUpdate replaces a bucket's checkpoint. Within one pass, its failures are appended.
 type ImportUpdate struct {
-	Bucket   clustermap.BucketID
-	Progress clustermap.ImportProgress
+	Bucket   clustermap.BucketID       `json:"Bucket"`
+	Progress clustermap.ImportProgress `json:"Progress"`
 }
 
 // applyImportUpdate also drops the checkpoints of deleted buckets.

@@ -110,8 +110,8 @@ type Request struct {
 // LeaderRequest extends Request with the arguments that only gateways may send.
 type LeaderRequest struct {
 	Request
-	Bucket         *clustermap.Bucket `json:",omitempty"`
-	ExpectedBucket *clustermap.Bucket `json:",omitempty"` // an update applies only to this value, a deletion to its ID
+	Bucket         *clustermap.Bucket `json:"Bucket,omitempty"`
+	ExpectedBucket *clustermap.Bucket `json:"ExpectedBucket,omitempty"` // an update applies only to this value, a deletion to its ID
 }
 
 // OperationState is the outcome of a command.

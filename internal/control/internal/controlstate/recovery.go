@@ -14,14 +14,16 @@ const lostMessage = "its outcome was lost with the control group's log; `poolsto
 
 // Restoration replaces the map and the settings of a state that has lost changes.
 type Restoration struct {
-	Stamp    Stamp
-	Map      *clustermap.Map
-	Settings *clustermap.Settings
-	Time     time.Time
+	Stamp    Stamp                `json:"Stamp"`
+	Map      *clustermap.Map      `json:"Map"`
+	Settings *clustermap.Settings `json:"Settings"`
+	Time     time.Time            `json:"Time"`
 }
 
 // RebuiltHandoffs logs the handoffs that were derived from the sets after a Restoration.
-type RebuiltHandoffs struct{ Handoffs []Handoff }
+type RebuiltHandoffs struct {
+	Handoffs []Handoff `json:"Handoffs"`
+}
 
 // BuildRestoration returns the entry that applies r. pending is the undecided map that came with r.Map, or nil.
 func (s *State) BuildRestoration(r Restoration, pending *clustermap.Map) Command {

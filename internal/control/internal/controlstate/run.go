@@ -28,32 +28,33 @@ func (s RunState) IsActive() bool { return s == RunRunning || s == RunPaused || 
 // so they do not go backwards when the leader changes or a set is unreachable.
 type RunRecord struct {
 	clustermap.Run
-	PoolName           string
-	State              RunState
-	Message            string
-	StartedBy, EndedBy string
-	EndTime            time.Time
-	Total              clustermap.WalkReport
-	Progress           float64 // see RunStatus
+	PoolName  string                `json:"PoolName"`
+	State     RunState              `json:"State"`
+	Message   string                `json:"Message"`
+	StartedBy string                `json:"StartedBy"`
+	EndedBy   string                `json:"EndedBy"`
+	EndTime   time.Time             `json:"EndTime"`
+	Total     clustermap.WalkReport `json:"Total"`
+	Progress  float64               `json:"Progress"` // see RunStatus
 	// ModelSeconds is computeModelSeconds of the run's plan, or zero if a fixed throttle decided its duration.
-	ModelSeconds float64 `json:",omitempty"`
+	ModelSeconds float64 `json:"ModelSeconds,omitempty"`
 	// RunningSeconds is the duration without pauses and stalls. It is zero before format version 3.
-	RunningSeconds float64 `json:",omitempty"`
+	RunningSeconds float64 `json:"RunningSeconds,omitempty"`
 	// RolledBackMoved has the highest Total.Moved that an override of a source has lowered. It needs format version 4.
-	RolledBackMoved clustermap.Tally `json:",omitzero"`
+	RolledBackMoved clustermap.Tally `json:"RolledBackMoved,omitzero"`
 	// PoolMachines are the nodes of a decommission's pool at its start and at `pool remove`, which deletes them from the map.
 	// It is empty before format version 4.
-	PoolMachines []Machine `json:",omitempty"`
+	PoolMachines []Machine `json:"PoolMachines,omitempty"`
 	// Intervals outlasts Reports, for the last maxRunsWithIntervals runs. It is empty before format version 4.
-	Intervals map[clustermap.SetID]MoveInterval `json:",omitempty"`
+	Intervals map[clustermap.SetID]MoveInterval `json:"Intervals,omitempty"`
 	// Reports holds the last report of each set, until the next run starts.
-	Reports map[clustermap.SetID]clustermap.WalkReport
+	Reports map[clustermap.SetID]clustermap.WalkReport `json:"Reports"`
 }
 
 // RunEnd is the outcome that a map change gives to the active run.
 type RunEnd struct {
-	State   RunState
-	Message string
+	State   RunState `json:"State"`
+	Message string   `json:"Message"`
 }
 
 func (r *RunRecord) mergeReports(reports map[clustermap.SetID]clustermap.WalkReport) {
@@ -92,10 +93,10 @@ const MaxActiveProgress = 0.99
 
 // RunMeasurement is the part of a RunRecord that only the leader's observations give. It needs format version 3.
 type RunMeasurement struct {
-	Run            clustermap.RunID
-	Progress       float64
-	RunningSeconds float64
-	IsThrottled    bool // by a fixed rate
+	Run            clustermap.RunID `json:"Run"`
+	Progress       float64          `json:"Progress"`
+	RunningSeconds float64          `json:"RunningSeconds"`
+	IsThrottled    bool             `json:"IsThrottled"` // by a fixed rate
 }
 
 func (r *RunRecord) applyMeasurement(measurement *RunMeasurement) {

@@ -14,7 +14,8 @@ const maxRunsWithIntervals = 32
 
 // MoveInterval has a set's counts at the start of a run, and in its last report on that run.
 type MoveInterval struct {
-	Start, End clustermap.MoveCounts `json:",omitzero"`
+	Start clustermap.MoveCounts `json:"Start,omitzero"`
+	End   clustermap.MoveCounts `json:"End,omitzero"`
 }
 
 func getMoveIntervals(reports map[clustermap.SetID]clustermap.WalkReport) (intervals map[clustermap.SetID]MoveInterval) {

@@ -68,7 +68,10 @@ func (r *RunRecord) IsPoolNameReused(m *clustermap.Map) bool {
 }
 
 // Machine is what a server keeps when its drives are erased.
-type Machine struct{ Name, Address string }
+type Machine struct {
+	Name    string `json:"Name"`
+	Address string `json:"Address"`
+}
 
 // ListPoolMachines returns the machines of the nodes of pool that are not evicted.
 func ListPoolMachines(m *clustermap.Map, pool clustermap.PoolID) (machines []Machine) {

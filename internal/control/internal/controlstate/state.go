@@ -20,31 +20,31 @@ type State struct {
 	// Coordinator is the token of the only coordinator whose commands are applied.
 	// The coordinator computes every transition from the state that it has read, so
 	// a command of a deposed one must have no effect.
-	Coordinator string
+	Coordinator string `json:"Coordinator"`
 	// Version increases whenever Map, Pending or Settings changes.
-	Version      uint64
-	Map          *clustermap.Map
-	Pending      *MapChange       // logged, and neither activated nor aborted
-	LastEpoch    clustermap.Epoch // includes aborted epochs, which are never reused
-	Handoffs     []Handoff        // unfinished
-	Settings     *clustermap.Settings
-	LastBucketID clustermap.BucketID
-	Operations   []Operation // operator commands and automatic changes
+	Version      uint64               `json:"Version"`
+	Map          *clustermap.Map      `json:"Map"`
+	Pending      *MapChange           `json:"Pending"`   // logged, and neither activated nor aborted
+	LastEpoch    clustermap.Epoch     `json:"LastEpoch"` // includes aborted epochs, which are never reused
+	Handoffs     []Handoff            `json:"Handoffs"`  // unfinished
+	Settings     *clustermap.Settings `json:"Settings"`
+	LastBucketID clustermap.BucketID  `json:"LastBucketID"`
+	Operations   []Operation          `json:"Operations"` // operator commands and automatic changes
 	// BucketOperations only deduplicates retries. It is separate so that S3
 	// traffic cannot push operator commands out of the history.
-	BucketOperations []Operation
-	Runs             []RunRecord
+	BucketOperations []Operation `json:"BucketOperations"`
+	Runs             []RunRecord `json:"Runs"`
 	// AreHandoffsLost is set from a restoration until Handoffs is rebuilt from the sets.
-	AreHandoffsLost bool `json:",omitempty"`
+	AreHandoffsLost bool `json:"AreHandoffsLost,omitempty"`
 	// WitnessedCommits is a log index that each set is known to have committed.
-	WitnessedCommits map[clustermap.SetID]uint64
+	WitnessedCommits map[clustermap.SetID]uint64 `json:"WitnessedCommits"`
 	// WitnessedHistories has the CommitMark.HistoryID of each such index, from format version 4 on.
-	WitnessedHistories map[clustermap.SetID]uint64 `json:",omitempty"`
+	WitnessedHistories map[clustermap.SetID]uint64 `json:"WitnessedHistories,omitempty"`
 	// WitnessedPositions has the CommitMark.Position of each such index, from format version 4 on.
-	WitnessedPositions map[clustermap.SetID]uint64 `json:",omitempty"`
+	WitnessedPositions map[clustermap.SetID]uint64 `json:"WitnessedPositions,omitempty"`
 	// WitnessedGenerations has the generation of each such index, from format version 3 on.
-	WitnessedGenerations map[clustermap.SetID]uint64                       `json:",omitempty"`
-	Imports              map[clustermap.BucketID]clustermap.ImportProgress `json:",omitempty"`
+	WitnessedGenerations map[clustermap.SetID]uint64                       `json:"WitnessedGenerations,omitempty"`
+	Imports              map[clustermap.BucketID]clustermap.ImportProgress `json:"Imports,omitempty"`
 	// SetStatistics lets a new leader show the last known figures of a set that does not answer.
 	SetStatistics map[clustermap.SetID]SetStatistics `json:"SetFigures,omitempty"`
 }
@@ -52,32 +52,32 @@ type State struct {
 // MapChange is a new map with everything that its activation records, so that a
 // new leader can decide a change that its predecessor logged.
 type MapChange struct {
-	Map       *clustermap.Map
-	Operation Operation
-	Run       *RunRecord `json:",omitempty"` // the run that starts
-	RunEnd    *RunEnd    `json:",omitempty"`
+	Map       *clustermap.Map `json:"Map"`
+	Operation Operation       `json:"Operation"`
+	Run       *RunRecord      `json:"Run,omitempty"` // the run that starts
+	RunEnd    *RunEnd         `json:"RunEnd,omitempty"`
 }
 
 // Command is one log entry. Every field that is set is applied, atomically.
 type Command struct {
-	Coordinator string
-	TakeOver    bool                                       `json:",omitempty"`
-	Restore     *Restoration                               `json:",omitempty"`
-	Rebuilt     *RebuiltHandoffs                           `json:",omitempty"`
-	Propose     *MapChange                                 `json:",omitempty"`
-	Activate    bool                                       `json:",omitempty"`
-	Abort       bool                                       `json:",omitempty"`
-	Sealed      *SealOutcome                               `json:",omitempty"`
-	Acquired    *AcquireOutcome                            `json:",omitempty"`
-	Settings    *clustermap.Settings                       `json:",omitempty"`
-	Operation   *Operation                                 `json:",omitempty"`
-	Progress    map[clustermap.SetID]clustermap.WalkReport `json:",omitempty"`
-	Measurement *RunMeasurement                            `json:",omitempty"`
-	Import      *ImportUpdate                              `json:",omitempty"`
-	Commits     map[clustermap.SetID]uint64                `json:",omitempty"`
-	Histories   map[clustermap.SetID]uint64                `json:",omitempty"`
-	Positions   map[clustermap.SetID]uint64                `json:",omitempty"`
-	Generations map[clustermap.SetID]uint64                `json:",omitempty"`
+	Coordinator string                                     `json:"Coordinator"`
+	TakeOver    bool                                       `json:"TakeOver,omitempty"`
+	Restore     *Restoration                               `json:"Restore,omitempty"`
+	Rebuilt     *RebuiltHandoffs                           `json:"Rebuilt,omitempty"`
+	Propose     *MapChange                                 `json:"Propose,omitempty"`
+	Activate    bool                                       `json:"Activate,omitempty"`
+	Abort       bool                                       `json:"Abort,omitempty"`
+	Sealed      *SealOutcome                               `json:"Sealed,omitempty"`
+	Acquired    *AcquireOutcome                            `json:"Acquired,omitempty"`
+	Settings    *clustermap.Settings                       `json:"Settings,omitempty"`
+	Operation   *Operation                                 `json:"Operation,omitempty"`
+	Progress    map[clustermap.SetID]clustermap.WalkReport `json:"Progress,omitempty"`
+	Measurement *RunMeasurement                            `json:"Measurement,omitempty"`
+	Import      *ImportUpdate                              `json:"Import,omitempty"`
+	Commits     map[clustermap.SetID]uint64                `json:"Commits,omitempty"`
+	Histories   map[clustermap.SetID]uint64                `json:"Histories,omitempty"`
+	Positions   map[clustermap.SetID]uint64                `json:"Positions,omitempty"`
+	Generations map[clustermap.SetID]uint64                `json:"Generations,omitempty"`
 	Statistics  map[clustermap.SetID]SetStatistics         `json:"Figures,omitempty"`
 }
 
@@ -266,15 +266,16 @@ func (s *State) ListRequiredNodes() []clustermap.Node {
 // Stamp identifies what a node holds. Epochs and revisions are never reused, so
 // equal numbers mean equal content.
 type Stamp struct {
-	Version          uint64
-	MapEpoch         clustermap.Epoch
-	PendingEpoch     clustermap.Epoch // zero if no map is undecided
-	SettingsRevision uint64
+	Version          uint64           `json:"Version"`
+	MapEpoch         clustermap.Epoch `json:"MapEpoch"`
+	PendingEpoch     clustermap.Epoch `json:"PendingEpoch"` // zero if no map is undecided
+	SettingsRevision uint64           `json:"SettingsRevision"`
 }
 
 // SetStatistics are the measured figures of a set that the control group logs.
 type SetStatistics struct {
-	Stored, Sealed clustermap.Tally
-	AvailableBytes int64
-	Time           time.Time // by the clock of the leader that measured them
+	Stored         clustermap.Tally `json:"Stored"`
+	Sealed         clustermap.Tally `json:"Sealed"`
+	AvailableBytes int64            `json:"AvailableBytes"`
+	Time           time.Time        `json:"Time"` // by the clock of the leader that measured them
 }
