@@ -108,7 +108,7 @@ func (a *applier) runTask(task applyTask) error {
 	if err := a.group.config.StateMachine.Apply(a.commands, last.GetIndex()); err != nil {
 		return fmt.Errorf("apply entries up to index %d: %w", last.GetIndex(), err)
 	}
-	a.applied, a.membership = position{last.GetTerm(), last.GetIndex()}, task.membership
+	a.applied, a.membership = position{Term: last.GetTerm(), Index: last.GetIndex()}, task.membership
 	if err := a.checkColdStartMark(); err != nil {
 		return err
 	}

@@ -3,19 +3,16 @@ package replica
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/replica/recovery"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
 // The voters cannot tell that all of them were rolled back. Witnesses outside the group's
 // storage can: the mark that each node keeps on another device, the control group's, and those of other pools.
-
-// divergedIndex replaces the index of a witnessed mark that the log contradicts. No log of that generation reaches it.
-const divergedIndex = math.MaxUint64
 
 // GetCommitMark returns the replica's latest commit position that updateCommitMark has accepted, or
 // zero. Once the replica has stopped, that covers every entry that it has acknowledged as the leader.
@@ -94,19 +91,19 @@ func (s *supervisor) verifyColdStart() {
 		isComparable := g.config.ContradictsMark != nil && s.witnessed.Generation == self.Membership.Generation
 		hasApplied := self.IsRecovered && slices.Contains(self.Membership.Voters, self.ID) && g.appliedIndex.Load() >= s.witnessed.Index
 		if isComparable && hasApplied && s.contradictsWitness() {
-			s.witnessed.Index = divergedIndex
+			s.witnessed.Index = recovery.DivergedIndex
 			s.stopIfRolledBack(s.compareWithWitness(self))
 			return
 		}
 		// The best log of a quorum of recovered voters has every committed entry.
 		p := s.pollVoters(self, 0)
-		if members := p.getMembership(); self.IsRecovered && self.Membership.Generation == members.Generation &&
-			slices.Contains(members.Voters, self.ID) && len(p.getRecoveredVoters())+1 >= members.getQuorum() {
-			summary := coldStart{generation: members.Generation, floor: p.summarizeColdStart().floor}
-			summary.addWitness(s.witnessed, 1)
+		if members := p.GetMembership(); self.IsRecovered && self.Membership.Generation == members.Generation &&
+			slices.Contains(members.Voters, self.ID) && len(p.GetRecoveredVoters())+1 >= members.GetQuorum() {
+			summary := recovery.Summary{Generation: members.Generation, Floor: p.SummarizeColdStart().Floor}
+			summary.AddWitness(s.witnessed, 1)
 			// A voter that joins a confirmed one does not depend on the other pools.
 			isCompared := !isWitnessSilent && (s.havePeersAnswered ||
-				slices.ContainsFunc(p.getRecoveredVoters(), func(r report) bool { return !r.IsLogUnconfirmed }))
+				slices.ContainsFunc(p.GetRecoveredVoters(), func(r report) bool { return !r.IsLogUnconfirmed }))
 			if s.stopIfRolledBack(summary); g.ctx.Err() == nil && isCompared && (hasApplied || !isComparable) {
 				close(g.logConfirmed)
 				return
@@ -135,16 +132,16 @@ func (g *Group) IsLogConfirmed() bool {
 	}
 }
 
-func (s *supervisor) stopIfRolledBack(summary coldStart) {
-	if summary.isRolledBack() {
+func (s *supervisor) stopIfRolledBack(summary recovery.Summary) {
+	if summary.IsRolledBack() {
 		s.group.Fail(s.group.recordRollback(s.witnessed, summary))
 	}
 }
 
 // recordRollback makes the replica's next cold start wait for missing, and returns the error that stops it.
-func (g *Group) recordRollback(missing clustermap.CommitMark, summary coldStart) error {
+func (g *Group) recordRollback(missing clustermap.CommitMark, summary recovery.Summary) error {
 	g.host.missingCommits.Store(g.config.ID, missing)
-	return fmt.Errorf("every voter was rolled back: %s", summary.describeRollback())
+	return fmt.Errorf("every voter was rolled back: %s", summary.DescribeRollback())
 }
 
 // checkColdStartMark fails if the applied entries contradict the mark that the witness gave to this replica's cold start.
@@ -158,36 +155,13 @@ func (a *applier) checkColdStartMark() error {
 	if g.coldStartMark.Store(nil); a.membership.Generation != mark.Generation || !g.config.ContradictsMark(*mark) {
 		return nil
 	}
-	missing := clustermap.CommitMark{Generation: mark.Generation, Index: divergedIndex}
-	return g.recordRollback(missing, coldStart{generation: mark.Generation, commit: missing})
+	missing := clustermap.CommitMark{Generation: mark.Generation, Index: recovery.DivergedIndex}
+	return g.recordRollback(missing, recovery.Summary{Generation: mark.Generation, Commit: missing})
 }
 
 // compareWithWitness needs a report that is newer than s.witnessed.
-func (s *supervisor) compareWithWitness(leader report) coldStart {
-	summary := coldStart{generation: leader.Membership.Generation, floor: recoveryFloor{last: leader.Last}}
-	summary.addWitness(s.witnessed, 1)
+func (s *supervisor) compareWithWitness(leader report) recovery.Summary {
+	summary := recovery.Summary{Generation: leader.Membership.Generation, Floor: recovery.Floor{Last: leader.Last}}
+	summary.AddWitness(s.witnessed, 1)
 	return summary
-}
-
-// addWitness takes a mark that has no generation, as at format version 2, for one of assumedGeneration.
-func (c *coldStart) addWitness(witnessed clustermap.CommitMark, assumedGeneration uint64) {
-	if witnessed.Generation == 0 {
-		witnessed.Generation = assumedGeneration
-	}
-	c.commit.Advance(witnessed)
-}
-
-func (c coldStart) isRolledBack() bool {
-	return clustermap.CommitMark{Generation: c.generation, Index: c.floor.last.Index}.IsBehind(c.commit)
-}
-
-func (c coldStart) describeRollback() string {
-	if c.generation < c.commit.Generation {
-		return fmt.Sprintf("the best log ends at index %d of generation %d, but an override has started generation %d",
-			c.floor.last.Index, c.generation, c.commit.Generation)
-	}
-	if c.commit.Index == divergedIndex {
-		return "the best log continues an earlier copy, and lacks entries that were committed"
-	}
-	return fmt.Sprintf("the best log ends at index %d, but index %d was committed", c.floor.last.Index, c.commit.Index)
 }

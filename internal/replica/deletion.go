@@ -99,21 +99,21 @@ func (s Storage) DeleteRemoved(ctx context.Context) error {
 // except one that runs, and copyCount of its voters have durably stored it.
 func (s Storage) checkRemovalStored(ctx context.Context, copyCount int) error {
 	p := s.Host.pollNodes(ctx, s.Group, append(slices.Clone(s.Voters), s.Node), pollRequest{})
-	members := p.getMembership()
-	if _, hasLeader := p.findConfirmedLeader(); !hasLeader {
+	members := p.GetMembership()
+	if _, hasLeader := p.FindConfirmedLeader(); !hasLeader {
 		return fmt.Errorf("%w: the other voters have no quorum", ErrStillNeeded)
 	}
 	if slices.ContainsFunc(slices.Concat(members.Voters, members.Learners), func(id uint64) bool {
-		return getNode(id) == s.Node && id != p.reports[s.Node].ID
+		return getNode(id) == s.Node && id != p.Reports[s.Node].ID
 	}) {
 		return fmt.Errorf("%w: the group has not removed its vote", ErrStillNeeded)
 	}
 	// A poll with a term is answered after the log writes before it. Every voter is past term 1 already.
 	synced := s.Host.pollNodes(ctx, s.Group, getNodes(members.Voters), pollRequest{MinimumTerm: 1})
 	storedCount := 0
-	for _, r := range p.getRecoveredVoters() {
-		later := synced.reports[getNode(r.ID)]
-		if !members.isNewerThan(r.Membership) && !r.IsRestoring && later.ID == r.ID && !later.Last.isBehind(r.Last) {
+	for _, r := range p.GetRecoveredVoters() {
+		later := synced.Reports[getNode(r.ID)]
+		if !members.IsNewerThan(r.Membership) && !r.IsRestoring && later.ID == r.ID && !later.Last.IsBehind(r.Last) {
 			storedCount++
 		}
 	}

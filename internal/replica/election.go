@@ -21,11 +21,11 @@ func (l *raftLoop) resetElectionTimer(timeout time.Duration) {
 }
 
 func (l *raftLoop) mayCampaign() bool {
-	return l.state.membership.isVoter(l.state.id) && l.isRecovered() && !l.restoring && !l.detectStall()
+	return l.state.membership.IsVoter(l.state.id) && l.isRecovered() && !l.restoring && !l.detectStall()
 }
 
 func (l *raftLoop) advanceElection() time.Time {
-	if l.leadership != nil || l.recovery.polling || l.leaderID == 0 && !l.state.membership.isVoter(l.state.id) {
+	if l.leadership != nil || l.recovery.polling || l.leaderID == 0 && !l.state.membership.IsVoter(l.state.id) {
 		return time.Time{}
 	}
 	if l.timer.checkExpired(l.now, l.getVoterRank(), l.leaderID != 0, l.raftState == raft.StateCandidate) {
@@ -43,8 +43,8 @@ func (l *raftLoop) stepLocal(kind raftpb.MessageType, term uint64) {
 }
 
 func (l *raftLoop) receiveVoteRequest(m *raftpb.Message) {
-	if m.GetTerm() <= l.recovery.floor.term ||
-		(position{m.GetLogTerm(), m.GetIndex()}).isBehind(l.recovery.floor.last) {
+	if m.GetTerm() <= l.recovery.floor.Term ||
+		(position{Term: m.GetLogTerm(), Index: m.GetIndex()}).IsBehind(l.recovery.floor.Last) {
 		if m.GetTerm() <= l.state.term { // a rejection lets the candidate learn the term
 			l.transmit(&raftpb.Message{
 				Type: new(raftpb.MsgPreVoteResp), To: m.From, From: m.To, Term: new(l.state.term), Reject: new(true),
@@ -63,8 +63,8 @@ func (l *raftLoop) receiveVoteRequest(m *raftpb.Message) {
 
 // avoidSecondSplitVote lets the better of two candidates in one term retry first.
 func (l *raftLoop) avoidSecondSplitVote(request *raftpb.Message) {
-	own, other := l.storage.getLast(), position{request.GetLogTerm(), request.GetIndex()}
-	if own.isBehind(other) || own == other && l.state.id < request.GetFrom() {
+	own, other := l.storage.getLast(), position{Term: request.GetLogTerm(), Index: request.GetIndex()}
+	if own.IsBehind(other) || own == other && l.state.id < request.GetFrom() {
 		l.resetElectionTimer(2 * l.timer.getRetryTimeout())
 	}
 }
@@ -74,11 +74,11 @@ func (l *raftLoop) receiveVote(m *raftpb.Message) {
 		l.step(m)
 		return
 	}
-	if l.raftState != raft.StateCandidate || !l.state.membership.isVoter(m.GetFrom()) {
+	if l.raftState != raft.StateCandidate || !l.state.membership.IsVoter(m.GetFrom()) {
 		return
 	}
 	l.group.host.transport.RefuseProcesses(decodeSupersededVoters(m.Context))
-	for _, request := range l.election.addVote(m, l.state.membership.getQuorum()) {
+	for _, request := range l.election.addVote(m, l.state.membership.GetQuorum()) {
 		l.transmit(request)
 	}
 }

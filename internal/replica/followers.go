@@ -83,7 +83,7 @@ func (t *followerTracker) hasCaughtUp(f *follower) bool {
 }
 
 func (t *followerTracker) dropFormerMembers() {
-	maps.DeleteFunc(t.byID, func(id uint64, _ *follower) bool { return !t.state.membership.contains(id) })
+	maps.DeleteFunc(t.byID, func(id uint64, _ *follower) bool { return !t.state.membership.Contains(id) })
 }
 
 // hasActiveQuorum reports whether a quorum has answered within maxUnansweredHeartbeats.
@@ -94,14 +94,14 @@ func (t *followerTracker) hasActiveQuorum() bool {
 			activeCount++
 		}
 	}
-	return activeCount >= t.state.membership.getQuorum()
+	return activeCount >= t.state.membership.GetQuorum()
 }
 
 // listResponsiveMembers returns the leader, and then the members that answer it and store minimumIndex.
 func (t *followerTracker) listResponsiveMembers(minimumIndex uint64, now time.Time) []uint64 {
 	ids := []uint64{t.state.id}
 	for id, f := range t.byID {
-		if t.state.membership.contains(id) && now.Sub(f.contactTime) < responsiveAge && f.matchIndex >= minimumIndex {
+		if t.state.membership.Contains(id) && now.Sub(f.contactTime) < responsiveAge && f.matchIndex >= minimumIndex {
 			ids = append(ids, id)
 		}
 	}
@@ -111,7 +111,7 @@ func (t *followerTracker) listResponsiveMembers(minimumIndex uint64, now time.Ti
 // getTransferCandidate returns the state of a voter that could take over now, or nil.
 func (t *followerTracker) getTransferCandidate(id uint64, now time.Time) *follower {
 	f := t.byID[id]
-	if f == nil || !t.state.membership.isVoter(id) || !f.isFitToLead || now.Sub(f.contactTime) > responsiveAge ||
+	if f == nil || !t.state.membership.IsVoter(id) || !f.isFitToLead || now.Sub(f.contactTime) > responsiveAge ||
 		!t.hasCaughtUp(f) {
 		return nil
 	}
@@ -159,5 +159,5 @@ func (t *followerTracker) combineSpace(local reserve.Space, now time.Time) reser
 			spaces = append(spaces, f.space)
 		}
 	}
-	return reserve.CombineVoters(spaces, t.state.membership.getQuorum())
+	return reserve.CombineVoters(spaces, t.state.membership.GetQuorum())
 }

@@ -37,10 +37,10 @@ func (l *raftLoop) getNextGeneration(markedGeneration uint64) uint64 {
 // startGeneration installs a membership without consensus. It may be called only within restartRaft.
 func (l *raftLoop) startGeneration(generation uint64, voters []uint64) {
 	if l.storage.getLast().Index == 0 {
-		l.resetLog(position{bootstrapIndex, bootstrapIndex})
+		l.resetLog(position{Term: bootstrapIndex, Index: bootstrapIndex})
 	}
 	l.state.membership = membership{Generation: generation, Version: 1, Voters: voters}
-	l.recovery = recovery{isIdentitySaved: true}
+	l.recovery = recoveryState{isIdentitySaved: true}
 }
 
 // bootstrap creates the group with voters, which are all empty.
@@ -102,7 +102,7 @@ func (l *raftLoop) observeGeneration(generation uint64, p poll) (isReached bool)
 			l.restartRaft(func() { l.adoptMembership(logged) })
 			return true
 		}
-		if logged.Generation > generation && p.mayFormQuorum(logged) {
+		if logged.Generation > generation && mayFormQuorum(p, logged) {
 			if !l.recovery.polling {
 				l.restartRaft(func() { l.recovery.polling = true })
 			}
@@ -120,11 +120,11 @@ func (l *raftLoop) observeGeneration(generation uint64, p poll) (isReached bool)
 }
 
 // mayFormQuorum reports whether a quorum of logged has neither been lost nor joined another override's generation.
-func (p poll) mayFormQuorum(logged membership) bool {
+func mayFormQuorum(p poll, logged membership) bool {
 	remaining := slices.DeleteFunc(getNodes(logged.Voters), func(node clustermap.NodeID) bool {
-		return p.reports[node].Membership.Generation > p.self.Membership.Generation || slices.Contains(p.nodesWithoutDrive, node)
+		return p.Reports[node].Membership.Generation > p.Self.Membership.Generation || slices.Contains(p.NodesWithoutDrive, node)
 	})
-	return len(remaining) >= logged.getQuorum()
+	return len(remaining) >= logged.GetQuorum()
 }
 
 // listUnappliedMemberships returns the memberships of the entries that are not applied yet, in log order.

@@ -216,7 +216,7 @@ func (c *testCluster) addLearner(node nodeID) {
 	c.setVoters()
 	c.waitUntil("a leader", func() bool { return c.findLeader() != 0 })
 	leader := c.getReplica(c.findLeader())
-	id := leader.host.pollNodes(c.test.Context(), 7, []nodeID{node}, pollRequest{Generation: 1}).reports[node].ID
+	id := leader.host.pollNodes(c.test.Context(), 7, []nodeID{node}, pollRequest{Generation: 1}).Reports[node].ID
 	_, err := queryLoop(c.test.Context(), leader.Group, func(l *raftLoop, reply func(bool)) {
 		reply(l.changeMembership(membershipTarget{nodes: c.getNodes(), currentIDs: map[nodeID]uint64{node: id}}))
 	})

@@ -175,8 +175,10 @@ func TestMembershipFollowsTheDesiredVoters(t *testing.T) {
 func TestSuccessorIsPromotedBeforeASilentVoterIsRemoved(t *testing.T) {
 	ids := []uint64{1 << 32, 2 << 32, 3 << 32, 4 << 32}
 	target, members := membershipTarget{nodes: []nodeID{2, 3, 4}}, membership{Voters: ids[:3], Learners: ids[3:]}
-	members = members.applyChange(target.planChange(members, ids[1], ids[1:]))
+	kind, id := target.planChange(members, ids[1], ids[1:])
+	members = applyMembershipChange(members, kind, id)
 	require.Equal(t, ids, members.Voters)
-	members = members.applyChange(target.planChange(members, ids[1], ids[1:]))
+	kind, id = target.planChange(members, ids[1], ids[1:])
+	members = applyMembershipChange(members, kind, id)
 	require.Equal(t, ids[1:], members.Voters)
 }

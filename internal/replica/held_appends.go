@@ -50,14 +50,14 @@ func (h *appendHolder) chooseEagerVoters(
 		h.eagerVoters = h.eagerVoters[:0]
 		return
 	}
-	voters := slices.DeleteFunc(h.eagerVoters, func(id uint64) bool { return !members.isVoter(id) })
+	voters := slices.DeleteFunc(h.eagerVoters, func(id uint64) bool { return !members.IsVoter(id) })
 	for _, id := range members.Voters {
 		if id != leaderID && !slices.Contains(voters, id) {
 			voters = append(voters, id)
 		}
 	}
 	slices.SortStableFunc(voters, func(a, b uint64) int { return cmp.Compare(getMatchIndex(b), getMatchIndex(a)) })
-	eagerCount := members.getQuorum() - 1
+	eagerCount := members.GetQuorum() - 1
 	if eagerCount >= minEagerCountForSpare {
 		eagerCount++
 	}

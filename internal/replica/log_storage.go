@@ -97,7 +97,7 @@ func (s *logStorage) getPosition(index uint64) position {
 	case index < s.base.Index || index > s.base.Index+uint64(len(s.slots)):
 		return position{Index: index}
 	}
-	return position{s.getSlot(index).term, index}
+	return position{Term: s.getSlot(index).term, Index: index}
 }
 
 func (s *logStorage) getLast() position { return s.getPosition(s.base.Index + uint64(len(s.slots))) }
@@ -130,7 +130,7 @@ func (s *logStorage) clearSlots(slots []entrySlot) {
 
 func (s *logStorage) setLocations(entries []*raftpb.Entry, locations []entryLocation) {
 	for i, entry := range entries {
-		if entry.GetIndex() > s.base.Index && s.contains(position{entry.GetTerm(), entry.GetIndex()}) {
+		if entry.GetIndex() > s.base.Index && s.contains(position{Term: entry.GetTerm(), Index: entry.GetIndex()}) {
 			s.getSlot(entry.GetIndex()).location = locations[i]
 		}
 	}

@@ -26,7 +26,7 @@ func TestReplayAfterOverwritesRecyclingAndPowerLoss(t *testing.T) {
 	disk := drivetest.NewFS()
 	storage, err := openLogStorage(logDirectory{disk, "log"})
 	require.NoError(t, err)
-	storage.appendEntries(position{1, 1}, nil)
+	storage.appendEntries(position{Term: 1, Index: 1}, nil)
 	writer := logWriter{directory: storage.directory, segmentBytes: 32 << 10}
 	for term := uint64(2); term < 200; term++ {
 		lastIndex := storage.getLast().Index

@@ -36,7 +36,7 @@ type raftLoop struct {
 	followers  followerTracker // empty unless this replica leads
 	leadDone   chan struct{}   // closed when the last call of Lead has returned
 	election   election
-	recovery   recovery
+	recovery   recoveryState
 	reads      readState
 	truncation truncation
 	commitMark clustermap.CommitMark
@@ -205,9 +205,9 @@ func (l *raftLoop) getRole() Role {
 		return RoleLeader
 	case l.isCatchingUp():
 		return RoleRecovering
-	case l.state.membership.isVoter(l.state.id):
+	case l.state.membership.IsVoter(l.state.id):
 		return RoleFollower
-	case l.state.membership.contains(l.state.id) || l.leaderID != 0:
+	case l.state.membership.Contains(l.state.id) || l.leaderID != 0:
 		return RoleLearner
 	}
 	return RoleIdle

@@ -81,7 +81,7 @@ func (g *Group) collectConfirmations(ctx context.Context, members membership, lo
 			results <- err == nil && codec.NewReader(reply).Uint64() == id
 		})
 	}
-	missingCount := members.getQuorum() - (len(members.Voters) - len(others))
+	missingCount := members.GetQuorum() - (len(members.Voters) - len(others))
 	for pendingCount := len(others); missingCount > 0; pendingCount-- {
 		if pendingCount < missingCount {
 			return fmt.Errorf("%w: it lacks %d voters at index %d", ErrReadUnconfirmed, missingCount, request.Index)
@@ -130,7 +130,7 @@ func (g *Group) hasConflict(scope []byte, entry *raftpb.Entry) bool {
 
 // mayConfirmReads reports whether the log has all that this voter has acknowledged, and continues its state machine.
 func (l *raftLoop) mayConfirmReads() bool {
-	return l.isRecovered() && l.state.membership.isVoter(l.state.id) && !l.restoring && l.state.restoring.Index == 0
+	return l.isRecovered() && l.state.membership.IsVoter(l.state.id) && !l.restoring && l.state.restoring.Index == 0
 }
 
 func (l *raftLoop) getLogSuffix(request confirmRequest) logSuffix {

@@ -8,7 +8,18 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/replica/recovery"
 )
+
+type (
+	position   = recovery.Position
+	membership = recovery.Membership
+	report     = recovery.Report
+	poll       = recovery.Poll
+)
+
+func getNode(replicaID uint64) clustermap.NodeID       { return recovery.GetNode(replicaID) }
+func getNodes(replicaIDs []uint64) []clustermap.NodeID { return recovery.GetNodes(replicaIDs) }
 
 // newReplicaID returns a Raft ID: the node in the high half and a random
 // incarnation in the low half. A replica that has lost state takes a new ID, so
@@ -17,52 +28,8 @@ func newReplicaID(node clustermap.NodeID) uint64 {
 	return uint64(node)<<32 | uint64(rand.Uint32()|1)
 }
 
-func getNode(replicaID uint64) clustermap.NodeID { return clustermap.NodeID(replicaID >> 32) }
-
-func getNodes(replicaIDs []uint64) []clustermap.NodeID {
-	var nodes []clustermap.NodeID
-	for _, id := range replicaIDs {
-		nodes = append(nodes, getNode(id))
-	}
-	return nodes
-}
-
-// position identifies a log entry.
-type position struct {
-	Term  uint64 `json:"Term"`
-	Index uint64 `json:"Index"`
-}
-
-// isBehind orders logs by their last entries, as Raft's election rule does.
-func (p position) isBehind(other position) bool {
-	return p.Term < other.Term || p.Term == other.Term && p.Index < other.Index
-}
-
-// membership is one immutable configuration of a group. A configuration entry
-// carries the whole value, so replaying an old entry is harmless.
-type membership struct {
-	// Generation is 1 from bootstrap on. Each override raises it, as
-	// generation.go says; logs of different generations may diverge.
-	Generation uint64   `json:"Generation"`
-	Version    uint64   `json:"Version"`
-	Voters     []uint64 `json:"Voters"`   // sorted
-	Learners   []uint64 `json:"Learners"` // sorted
-}
-
-func (m membership) isNewerThan(other membership) bool {
-	return m.Generation > other.Generation || m.Generation == other.Generation && m.Version > other.Version
-}
-
-func (m membership) isVoter(id uint64) bool  { return slices.Contains(m.Voters, id) }
-func (m membership) contains(id uint64) bool { return m.isVoter(id) || slices.Contains(m.Learners, id) }
-func (m membership) getQuorum() int          { return len(m.Voters)/2 + 1 }
-
-func (m membership) listNodes() []clustermap.NodeID {
-	return getNodes(slices.Concat(m.Voters, m.Learners))
-}
-
-// applyChange returns the next version, in which id is a voter, a learner or absent.
-func (m membership) applyChange(kind raftpb.ConfChangeType, id uint64) membership {
+// applyMembershipChange returns the next version, in which id is a voter, a learner or absent.
+func applyMembershipChange(m membership, kind raftpb.ConfChangeType, id uint64) membership {
 	update := func(ids []uint64, include bool) []uint64 {
 		ids = slices.DeleteFunc(slices.Clone(ids), func(other uint64) bool { return other == id })
 		if include {

@@ -90,7 +90,7 @@ func (l *raftLoop) receiveMessage(m *raftpb.Message) {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		l.receiveLeaderMessage(m)
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		if l.leadership != nil && m.GetTerm() == l.state.term && l.state.membership.contains(m.GetFrom()) {
+		if l.leadership != nil && m.GetTerm() == l.state.term && l.state.membership.Contains(m.GetFrom()) {
 			l.followers.recordResponse(m, l.now)
 			l.leadership.readQuorum.recordResponse(m, l.state.membership)
 			if m.GetReject() && m.GetIndex() <= l.followers.getMatchIndex(m.GetFrom()) {
@@ -106,7 +106,7 @@ func (l *raftLoop) receiveMessage(m *raftpb.Message) {
 	case msgConfirmVote:
 		l.confirmVote(m)
 	case msgConfirmVoteResp:
-		for _, vote := range l.election.addConfirmation(m, l.state.term, l.state.membership.getQuorum()) {
+		for _, vote := range l.election.addConfirmation(m, l.state.term, l.state.membership.GetQuorum()) {
 			l.step(vote)
 		}
 	case raftpb.MsgTimeoutNow:

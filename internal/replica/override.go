@@ -8,10 +8,8 @@ import (
 	"strings"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/replica/recovery"
 )
-
-// overrideSuffix ends the wait reasons that no voter's return can resolve.
-const overrideSuffix = "an override is required"
 
 // ErrHasLeader means that a group needs no override.
 var ErrHasLeader = errors.New("it has a leader and a quorum, so there is nothing to recover")
@@ -37,63 +35,63 @@ func (e *OutdatedLearnerError) Error() string {
 }
 
 // NeedsOverride reports whether the replica has heard from every voter, and still cannot recover.
-func (s Status) NeedsOverride() bool { return strings.HasSuffix(s.WaitReason, overrideSuffix) }
+func (s Status) NeedsOverride() bool { return strings.HasSuffix(s.WaitReason, recovery.OverrideSuffix) }
 
 // checkFenced returns an *AbsentVotersError unless each possible voter runs, is proven lost or is in fenced.
 // A voter that answers from its log is proven intact, so it cannot be fenced.
-func (c coldStart) checkFenced(fenced []clustermap.NodeID) error {
-	unfenced := slices.DeleteFunc(slices.Concat(c.absent, c.failed, c.unknown), func(node clustermap.NodeID) bool {
+func checkFenced(c recovery.Summary, fenced []clustermap.NodeID) error {
+	unfenced := slices.DeleteFunc(slices.Concat(c.Absent, c.Failed, c.Unknown), func(node clustermap.NodeID) bool {
 		return slices.Contains(fenced, node)
 	})
-	if len(c.stopped)+len(unfenced) > 0 {
-		return &AbsentVotersError{Stopped: c.stopped, Unfenced: unfenced}
+	if len(c.Stopped)+len(unfenced) > 0 {
+		return &AbsentVotersError{Stopped: c.Stopped, Unfenced: unfenced}
 	}
 	return nil
 }
 
 // CheckRecovery returns the error with which ForceRecovery would be refused. It changes nothing.
 func (h *Host) CheckRecovery(ctx context.Context, group GroupID, nodes []clustermap.NodeID, fenced ...clustermap.NodeID) error {
-	return h.pollMembers(ctx, group, nodes).checkOverride(fenced)
+	return checkOverride(h.pollMembers(ctx, group, nodes), fenced)
 }
 
 // pollMembers polls nodes, and every other member that their logs name.
 func (h *Host) pollMembers(ctx context.Context, group GroupID, nodes []clustermap.NodeID) poll {
 	p := h.pollNodes(ctx, group, nodes, pollRequest{})
-	members := p.getMembership().listNodes()
+	members := p.GetMembership().ListNodes()
 	if slices.ContainsFunc(members, func(node clustermap.NodeID) bool { return !slices.Contains(nodes, node) }) {
 		p = h.pollNodes(ctx, group, slices.Concat(nodes, members), pollRequest{})
 	}
-	p.possibleVoters = nodes // The logs that are left may be older than a move of a vote.
+	p.PossibleVoters = nodes // The logs that are left may be older than a move of a vote.
 	return p
 }
 
-func (p poll) checkOverride(fenced []clustermap.NodeID) error {
-	if _, hasLeader := p.findConfirmedLeader(); hasLeader {
+func checkOverride(p poll, fenced []clustermap.NodeID) error {
+	if _, hasLeader := p.FindConfirmedLeader(); hasLeader {
 		return ErrHasLeader
 	}
-	summary := p.summarizeOverride()
-	if node := getNode(summary.bestID); slices.Contains(p.getMembership().Learners, summary.bestID) &&
-		!p.reports[node].MayRecoverAsLearner {
+	summary := summarizeOverride(p)
+	if node := getNode(summary.BestID); slices.Contains(p.GetMembership().Learners, summary.BestID) &&
+		!p.Reports[node].MayRecoverAsLearner {
 		return &OutdatedLearnerError{Node: node}
 	}
-	return summary.checkFenced(fenced)
+	return checkFenced(summary, fenced)
 }
 
-// summarizeOverride is summarizeColdStart with the logs of learners, which may hold entries that only absent
+// summarizeOverride is SummarizeColdStart with the logs of learners, which may hold entries that only absent
 // voters have acknowledged. If one is better than every voter's, bestID names the learner.
-func (p poll) summarizeOverride() coldStart {
-	summary, members := p.summarizeColdStart(), p.getMembership()
+func summarizeOverride(p poll) recovery.Summary {
+	summary, members := p.SummarizeColdStart(), p.GetMembership()
 	isBestLearner := func(r report, id uint64) bool {
-		return r.ID == id && r.Membership.Generation == members.Generation && summary.floor.last.isBehind(r.Last)
+		return r.ID == id && r.Membership.Generation == members.Generation && summary.Floor.Last.IsBehind(r.Last)
 	}
 	for _, id := range members.Learners {
-		if r := p.reports[getNode(id)]; isBestLearner(r, id) {
-			summary.floor.last, summary.bestID = r.Last, id
+		if r := p.Reports[getNode(id)]; isBestLearner(r, id) {
+			summary.Floor.Last, summary.BestID = r.Last, id
 		}
 	}
 	for _, id := range members.Learners {
-		if isBestLearner(p.stoppedReports[getNode(id)], id) {
-			summary.stopped = append(summary.stopped, getNode(id))
+		if isBestLearner(p.StoppedReports[getNode(id)], id) {
+			summary.Stopped = append(summary.Stopped, getNode(id))
 		}
 	}
 	return summary
@@ -104,10 +102,10 @@ func (p poll) summarizeOverride() coldStart {
 // fenced nodes hold are lost. It returns ErrHasLeader or an *AbsentVotersError if it is refused.
 func (h *Host) ForceRecovery(ctx context.Context, group GroupID, nodes []clustermap.NodeID, fenced ...clustermap.NodeID) error {
 	p := h.pollMembers(ctx, group, nodes)
-	if err := p.checkOverride(fenced); err != nil {
+	if err := checkOverride(p, fenced); err != nil {
 		return err
 	}
-	nodes = slices.Concat(nodes, p.getMembership().listNodes())
+	nodes = slices.Concat(nodes, p.GetMembership().ListNodes())
 	if h.sendOverride(ctx, group, nodes, p) == 0 {
 		return fmt.Errorf("no replica of group %d answered on nodes %v", group, nodes)
 	}
@@ -122,32 +120,32 @@ func (h *Host) ForceRecovery(ctx context.Context, group GroupID, nodes []cluster
 func (h *Host) sendOverride(ctx context.Context, group GroupID, nodes []clustermap.NodeID, p poll) int {
 	var current, outdated []clustermap.NodeID
 	for _, node := range nodes {
-		if r, hasAnswered := p.reports[node]; hasAnswered && !r.MayRecoverAsLearner {
+		if r, hasAnswered := p.Reports[node]; hasAnswered && !r.MayRecoverAsLearner {
 			outdated = append(outdated, node)
 		} else {
 			current = append(current, node)
 		}
 	}
-	return len(h.pollNodes(ctx, group, outdated, pollRequest{Override: true}).reports) +
-		len(h.pollNodes(ctx, group, current, pollRequest{Override: true, AreReleasesChecked: true}).reports)
+	return len(h.pollNodes(ctx, group, outdated, pollRequest{Override: true}).Reports) +
+		len(h.pollNodes(ctx, group, current, pollRequest{Override: true, AreReleasesChecked: true}).Reports)
 }
 
 // recoverByOverride continues with the voters that run. If they are no quorum, or lack committed entries or a
 // learner's, the replica with the best log becomes the only voter of a new generation, and the others rejoin it.
 func (s *supervisor) recoverByOverride(p poll) {
-	summary := p.summarizeOverride()
-	summary.addWitness(s.witnessed, 1)
+	summary := summarizeOverride(p)
+	summary.AddWitness(s.witnessed, 1)
 	switch {
-	case summary.checkFenced(p.self.fenced) != nil: // a voter has fallen silent since the operator's command
-	case summary.runningCount >= summary.quorum && !summary.isRolledBack() &&
-		!slices.Contains(p.getMembership().Learners, summary.bestID):
-		s.setFloor(p.self, summary.floor)
-	case summary.bestID == p.self.ID:
+	case checkFenced(summary, p.Self.Fenced) != nil: // a voter has fallen silent since the operator's command
+	case summary.RunningCount >= summary.Quorum && !summary.IsRolledBack() &&
+		!slices.Contains(p.GetMembership().Learners, summary.BestID):
+		s.setFloor(p.Self, summary.Floor)
+	case summary.BestID == p.Self.ID:
 		s.group.logger.Warn("operator override: this replica becomes the only voter",
-			"lastIndex", summary.floor.last.Index, "fenced", p.self.fenced, "lost", summary.lost)
-		s.update(p.self, func(l *raftLoop) {
-			l.raiseTerm(summary.floor.term)
-			l.becomeOnlyVoter(summary.commit.Generation)
+			"lastIndex", summary.Floor.Last.Index, "fenced", p.Self.Fenced, "lost", summary.Lost)
+		s.update(p.Self, func(l *raftLoop) {
+			l.raiseTerm(summary.Floor.Term)
+			l.becomeOnlyVoter(summary.Commit.Generation)
 		})
 	}
 }

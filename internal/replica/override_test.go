@@ -165,7 +165,7 @@ func TestReplicaThatRecordsOverridesRefusesOneFromAnEarlierRelease(t *testing.T)
 		synctest.Wait()
 		survivor.config.RecordOverride = func() error { isRecorded.Store(true); return nil }
 
-		require.Empty(t, survivor.host.pollNodes(t.Context(), 7, c.getNodes(), pollRequest{Override: true}).reports)
+		require.Empty(t, survivor.host.pollNodes(t.Context(), 7, c.getNodes(), pollRequest{Override: true}).Reports)
 		survivor.host.pollNodes(t.Context(), 7, c.getNodes(), pollRequest{Fenced: []nodeID{2, 3}})
 		time.Sleep(time.Minute)
 		require.False(t, isRecorded.Load())

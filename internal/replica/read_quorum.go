@@ -30,8 +30,8 @@ func (q *readQuorum) admitHeartbeat(m *raftpb.Message) bool {
 }
 
 func (q *readQuorum) recordResponse(m *raftpb.Message, members membership) {
-	if len(m.Context) > 0 && bytes.Equal(m.Context, q.context) && len(q.responders)+1 < members.getQuorum() &&
-		members.isVoter(m.GetFrom()) && !slices.Contains(q.responders, m.GetFrom()) {
+	if len(m.Context) > 0 && bytes.Equal(m.Context, q.context) && len(q.responders)+1 < members.GetQuorum() &&
+		members.IsVoter(m.GetFrom()) && !slices.Contains(q.responders, m.GetFrom()) {
 		q.responders = append(q.responders, m.GetFrom())
 	}
 }
@@ -44,7 +44,7 @@ func (l *raftLoop) requestReadIndex(requestContext []byte) {
 	q := &l.leadership.readQuorum
 	q.targets, q.responders, q.hedgeTime = q.responders, q.targets[:0], l.now.Add(max(minReadHedgeDelay,
 		l.pacing.reads.GetHedgeDelay()))
-	if len(q.targets)+1 < l.state.membership.getQuorum() {
+	if len(q.targets)+1 < l.state.membership.GetQuorum() {
 		q.targets, q.hedgeTime = q.targets[:0], time.Time{}
 	}
 	q.isRestricted = true

@@ -40,12 +40,12 @@ func (s *supervisor) reconcileMembership(self report) {
 	})
 	if len(unresponsive) > 0 {
 		p := s.pollPeers(self, unresponsive, 0)
-		for node, r := range p.reports {
+		for node, r := range p.Reports {
 			if s.mayJoin(self, node, r) {
 				target.currentIDs[node] = r.ID
 			}
 		}
-		target.corruptNodes = p.corruptNodes
+		target.corruptNodes = p.CorruptNodes
 	}
 	if nodes[0] == g.config.Node && len(unresponsive) == 0 && len(self.Membership.Learners) == 0 &&
 		len(self.Membership.Voters) == len(nodes) {
@@ -66,7 +66,7 @@ func (s *supervisor) reconcileMembership(self report) {
 // the log has its first entry. That replica can skip the snapshot, and apply this log on top of the one that it has discarded.
 func (s *supervisor) mayJoin(self report, node clustermap.NodeID, joining report) bool {
 	generation, isCurrentRelease := self.Membership.Generation, joining.MayRecoverAsLearner
-	if isCurrentRelease || generation < minClockGeneration || self.Membership.contains(joining.ID) {
+	if isCurrentRelease || generation < minClockGeneration || self.Membership.Contains(joining.ID) {
 		return true
 	}
 	isTruncated, _ := queryLoop(s.group.ctx, s.group, func(l *raftLoop, reply func(bool)) { reply(l.storage.base.Index > bootstrapIndex) })
@@ -103,7 +103,7 @@ func (t membershipTarget) planChange(
 		return raftpb.ConfChangeRemoveNode, members.Learners[i]
 	}
 	for _, node := range t.nodes {
-		if id := t.currentIDs[node]; id != 0 && !members.contains(id) {
+		if id := t.currentIDs[node]; id != 0 && !members.Contains(id) {
 			return raftpb.ConfChangeAddLearnerNode, id
 		}
 	}
@@ -139,7 +139,7 @@ func (t membershipTarget) findCorruptVoter(members membership, healthy []uint64)
 			found = id
 		}
 	}
-	if healthyCount < members.getQuorum() || len(members.Voters) < len(t.nodes) {
+	if healthyCount < members.GetQuorum() || len(members.Voters) < len(t.nodes) {
 		return 0
 	}
 	return found
@@ -182,7 +182,7 @@ func (l *raftLoop) changeMembership(target membershipTarget) bool {
 	case l.state.id:
 		return l.startOptionalTransfer(target.currentIDs[target.nodes[0]]) || l.transferToBestVoter()
 	}
-	if l.proposeMembership(kind, id, l.state.membership.applyChange(kind, id)) {
+	if l.proposeMembership(kind, id, applyMembershipChange(l.state.membership, kind, id)) {
 		l.group.logger.Info("changing the membership", "change", kind.String(), "node", getNode(id))
 	}
 	return true
@@ -213,7 +213,7 @@ func decodeMembershipEntry(entry *raftpb.Entry) membership {
 // applyMembershipEntry switches to the membership in a committed entry, unless it is an old one.
 func (l *raftLoop) applyMembershipEntry(entry *raftpb.Entry) {
 	previous, next := l.state.membership, decodeMembershipEntry(entry)
-	if !next.isNewerThan(previous) {
+	if !next.IsNewerThan(previous) {
 		return
 	}
 	applyDifference := func(kind raftpb.ConfChangeType, ids, excluded []uint64) {

@@ -9,7 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/replica/recovery"
 )
 
 // bootstrapIndex is the index, and the term, at which a new group's log starts.
@@ -18,12 +18,12 @@ const bootstrapIndex = 1
 // overrideDuration is how long an operator's override stays in effect.
 const overrideDuration = 15 * time.Second
 
-// recovery is the Raft loop's part of the recovery protocol, which
-// recovery_rules.go explains.
-type recovery struct {
+// recoveryState is the Raft loop's part of the recovery protocol, which
+// package recovery explains.
+type recoveryState struct {
 	// polling is set from a restart until the floor is known. All Raft messages are dropped.
 	polling          bool
-	floor            recoveryFloor
+	floor            recovery.Floor
 	waitReason       string
 	overrideDeadline time.Time
 	fenced           []clustermap.NodeID // the nodes whose voters the last override gives up
@@ -34,7 +34,7 @@ type recovery struct {
 
 // isRecovered reports whether the log holds all that the replica may ever have acknowledged.
 func (l *raftLoop) isRecovered() bool {
-	return !l.recovery.polling && !l.storage.getLast().isBehind(l.recovery.floor.last)
+	return !l.recovery.polling && !l.storage.getLast().IsBehind(l.recovery.floor.Last)
 }
 
 // reconcileWithStateMachine decides at start-up whether the log continues the state machine.
@@ -61,7 +61,7 @@ func (l *raftLoop) reconcileWithStateMachine() {
 	default:
 		state.commit = max(min(state.commit, storage.getLast().Index), applied)
 		storage.appliedIndex, l.dispatchedIndex = applied, applied
-		l.recovery = recovery{polling: true, isIdentitySaved: true, waitReason: "polling the other voters"}
+		l.recovery = recoveryState{polling: true, isIdentitySaved: true, waitReason: "polling the other voters"}
 	}
 }
 
@@ -81,7 +81,7 @@ func (l *raftLoop) replaceIdentity(reason string) {
 	l.group.logger.Warn("replica takes a new ID", "reason", reason)
 	l.group.host.metrics.rejoins.Inc()
 	l.state.id, l.state.vote = newReplicaID(l.group.config.Node), 0
-	l.recovery = recovery{}
+	l.recovery = recoveryState{}
 }
 
 func (l *raftLoop) rejoin(reason string, keepLog bool) {
@@ -97,7 +97,7 @@ func (l *raftLoop) rejoin(reason string, keepLog bool) {
 // its commit index, and never again sends an entry that it has seen acknowledged.
 // A follower that has lost such an entry can only continue under a new ID.
 func (l *raftLoop) checkAcknowledgedEntry(heartbeat *raftpb.Message) bool {
-	match := position{heartbeat.GetLogTerm(), heartbeat.GetIndex()}
+	match := position{Term: heartbeat.GetLogTerm(), Index: heartbeat.GetIndex()}
 	local := l.storage.getPosition(match.Index)
 	if match.Index > l.storage.getLast().Index || match.Term != 0 && local.Term != 0 && local != match {
 		l.rejoin("the log has lost acknowledged entries", match.Index > l.state.commit)
@@ -117,12 +117,12 @@ func (l *raftLoop) raiseTerm(term uint64) {
 	}
 }
 
-func (l *raftLoop) setRecoveryFloor(floor recoveryFloor) {
+func (l *raftLoop) setRecoveryFloor(floor recovery.Floor) {
 	if l.recovery.polling {
 		l.resetElectionTimer(electionRetryTimeout / 2)
 	}
-	l.raiseTerm(floor.term)
-	floor.term = max(floor.term, l.recovery.floor.term)
+	l.raiseTerm(floor.Term)
+	floor.Term = max(floor.Term, l.recovery.floor.Term)
 	l.recovery.polling, l.recovery.floor, l.recovery.waitReason = false, floor, ""
 }
 
@@ -136,34 +136,6 @@ type pollRequest struct {
 	AreReleasesChecked bool `json:"AreReleasesChecked,omitempty"`
 }
 
-// report is a replica's answer to a poll.
-type report struct {
-	ID           uint64     `json:"ID"`
-	Term         uint64     `json:"Term"`
-	Last         position   `json:"Last"`
-	Commit       uint64     `json:"Commit"` // the highest index that the replica knows to be committed
-	Membership   membership `json:"Membership"`
-	IsRecovered  bool       `json:"IsRecovered"`
-	IsLeader     bool       `json:"IsLeader"`
-	IsOverridden bool       `json:"IsOverridden"`
-	// IsRestoring means that Membership comes from a snapshot which the replica has not stored yet.
-	IsRestoring bool `json:"IsRestoring,omitempty"`
-	// IsStopped means that the replica does not run. The report is from its log, and its term was not raised.
-	IsStopped bool `json:"IsStopped,omitempty"`
-	// MayRecoverAsLearner is unset in releases whose learners never become the only voter of an override.
-	MayRecoverAsLearner bool `json:"MayRecoverAsLearner,omitempty"`
-	// StoredCommit is from GroupConfig.GetStoredCommit.
-	StoredCommit clustermap.CommitMark `json:"StoredCommit,omitzero"`
-	// IsDriveRestored is from GroupConfig.IsDriveRestored.
-	IsDriveRestored bool `json:"IsDriveRestored,omitempty"`
-	// IsLogUnconfirmed means that WaitUntilLogConfirmed would wait.
-	IsLogUnconfirmed bool `json:"IsLogUnconfirmed,omitempty"`
-	// Superseded has the processes of voters that the replica refuses.
-	Superseded []rpc.Process `json:"Superseded,omitempty"`
-
-	fenced []clustermap.NodeID // only in the local replica's report
-}
-
 func (l *raftLoop) getReport() report {
 	var stored clustermap.CommitMark
 	if getStored := l.group.config.GetStoredCommit; getStored != nil {
@@ -174,7 +146,7 @@ func (l *raftLoop) getReport() report {
 		Commit:      max(l.state.commit, l.group.appliedIndex.Load()),
 		Membership:  l.state.membership,
 		IsRecovered: l.isRecovered(), IsLeader: l.getRole() == RoleLeader,
-		IsOverridden: l.now.Before(l.recovery.overrideDeadline), fenced: l.recovery.fenced,
+		IsOverridden: l.now.Before(l.recovery.overrideDeadline), Fenced: l.recovery.fenced,
 		IsRestoring: l.state.restoring.Index != 0, StoredCommit: stored, MayRecoverAsLearner: true,
 		IsDriveRestored:  l.group.config.IsDriveRestored != nil && l.group.config.IsDriveRestored(),
 		IsLogUnconfirmed: !l.group.IsLogConfirmed(),

@@ -16,7 +16,7 @@ import (
 // receiveSnapshotOffer handles MsgSnap, which a leader repeats after every
 // heartbeat until the follower has the entry at which the leader's log starts.
 func (l *raftLoop) receiveSnapshotOffer(m *raftpb.Message) {
-	g, base := l.group, position{m.GetLogTerm(), m.GetIndex()}
+	g, base := l.group, position{Term: m.GetLogTerm(), Index: m.GetIndex()}
 	if l.restoring {
 		return
 	}
@@ -63,7 +63,7 @@ func (l *raftLoop) installSnapshot(header snapshotHeader) {
 
 // adoptMembership may be called only within restartRaft.
 func (l *raftLoop) adoptMembership(members membership) {
-	if members.isNewerThan(l.state.membership) {
+	if members.IsNewerThan(l.state.membership) {
 		l.state.membership = members
 	}
 }

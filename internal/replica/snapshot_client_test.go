@@ -132,7 +132,7 @@ func TestSnapshotOfALaterGenerationDiscardsTheLog(t *testing.T) {
 		c.commitCommands(20)
 		c.isolate(3)
 		before := c.queryReport(3)
-		header := snapshotHeader{Position: position{before.Term + 1, before.Last.Index + 1000}, Membership: before.Membership}
+		header := snapshotHeader{Position: position{Term: before.Term + 1, Index: before.Last.Index + 1000}, Membership: before.Membership}
 		header.Membership.Generation++
 		_, err := queryLoop(t.Context(), c.getReplica(3).Group, func(l *raftLoop, reply func(bool)) { reply(l.prepareRestore(header)) })
 		require.NoError(t, err)

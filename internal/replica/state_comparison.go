@@ -65,7 +65,7 @@ func (g *Group) identifySharedLog(ctx context.Context, node clustermap.NodeID) (
 		return sharedLog{}, err
 	}
 	isCurrent := func(r report) bool {
-		return r.IsRecovered && !r.IsRestoring && self.Membership.isVoter(r.ID) &&
+		return r.IsRecovered && !r.IsRestoring && self.Membership.IsVoter(r.ID) &&
 			r.Membership.Generation == self.Membership.Generation && r.Term == self.Term && r.Last.Term == self.Term
 	}
 	if !isCurrent(self) || !isCurrent(voter) {

@@ -8,7 +8,7 @@ import (
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
-// The replies to a poll for a replica that does not run. recovery_rules.go says how each one counts.
+// The replies to a poll for a replica that does not run. package recovery says how each one counts.
 var (
 	errNotRunning = rpc.NewError("replica.not_running", "the node's replica of the group is not running")
 	errCorrupt    = rpc.NewError("replica.corrupt", "the node's replica of the group is corrupt")

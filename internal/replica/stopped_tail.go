@@ -73,26 +73,26 @@ func (s *logStorage) readTail(request tailRequest) ([]*raftpb.Entry, error) {
 }
 
 // findTailHolder returns the node of a stopped voter with the best log, if the cold start waits for nothing else.
-func (p poll) findTailHolder(isGracePeriodOver bool) (node clustermap.NodeID, isFound bool) {
-	summary := p.summarizeColdStart()
-	index := slices.IndexFunc(summary.stopped, func(node clustermap.NodeID) bool { return p.stoppedReports[node].Last == summary.floor.last })
-	if index < 0 || summary.bestID != 0 || !p.getMembership().isVoter(p.self.ID) {
+func findTailHolder(p poll, isGracePeriodOver bool) (node clustermap.NodeID, isFound bool) {
+	summary := p.SummarizeColdStart()
+	index := slices.IndexFunc(summary.Stopped, func(node clustermap.NodeID) bool { return p.StoppedReports[node].Last == summary.Floor.Last })
+	if index < 0 || summary.BestID != 0 || !p.GetMembership().IsVoter(p.Self.ID) {
 		return 0, false
 	}
-	summary.bestID = p.self.ID
-	return summary.stopped[index], summary.getWaitReason(isGracePeriodOver) == ""
+	summary.BestID = p.Self.ID
+	return summary.Stopped[index], summary.GetWaitReason(isGracePeriodOver) == ""
 }
 
 // copyStoppedTail brings the local log closer to a stopped voter's. The next poll shows the result.
 func (s *supervisor) copyStoppedTail(p poll) {
 	g := s.group
-	node, isFound := p.findTailHolder(time.Since(s.startTime) >= coldStartGracePeriod)
+	node, isFound := findTailHolder(p, time.Since(s.startTime) >= coldStartGracePeriod)
 	if !isFound {
 		return
 	}
 	ctx, cancel := context.WithTimeout(g.ctx, tailTimeout)
 	defer cancel()
-	request := tailRequest{p.self.Membership.Generation, p.self.Last}
+	request := tailRequest{p.Self.Membership.Generation, p.Self.Last}
 	var tail *raftpb.Message
 	data, err := peer{g.host.transport, g.config.ID, node}.call(ctx, rpc.ClassBulk, methodReadTail, request)
 	if err == nil {
@@ -102,7 +102,7 @@ func (s *supervisor) copyStoppedTail(p poll) {
 		g.logger.Debug("cannot copy the log of a stopped voter", "from", node, "error", err)
 		return
 	}
-	s.update(p.self, func(l *raftLoop) { l.appendTail(request, tail.Entries) })
+	s.update(p.Self, func(l *raftLoop) { l.appendTail(request, tail.Entries) })
 }
 
 // appendTail does nothing if the log has changed since request, or if Raft may change it.

@@ -51,24 +51,24 @@ func TestColdStartKeepsAcknowledgedEntriesThatOnlyAStoppedReplicaHas(t *testing.
 
 func TestStoppedReplicaServesOnlyATailThatContinuesTheCallersLog(t *testing.T) {
 	storage := &logStorage{state: durableState{membership: membership{Generation: 1}}}
-	storage.appendEntries(position{2, 10}, []*raftpb.Entry{
+	storage.appendEntries(position{Term: 2, Index: 10}, []*raftpb.Entry{
 		{Term: new(uint64(2)), Index: new(uint64(11)), Type: new(raftpb.EntryConfChange)},
 		{Term: new(uint64(3)), Index: new(uint64(12))},
 		{Term: new(uint64(3)), Index: new(uint64(13))},
 	})
 	for name, request := range map[string]tailRequest{
-		"truncated": {1, position{2, 9}}, "before a membership entry": {1, position{2, 10}}, "diverged": {1, position{2, 12}},
-		"empty": {1, position{}}, "as long": {1, position{3, 13}}, "of another generation": {2, position{2, 11}},
+		"truncated": {1, position{Term: 2, Index: 9}}, "before a membership entry": {1, position{Term: 2, Index: 10}}, "diverged": {1, position{Term: 2, Index: 12}},
+		"empty": {1, position{}}, "as long": {1, position{Term: 3, Index: 13}}, "of another generation": {2, position{Term: 2, Index: 11}},
 	} {
 		_, err := storage.readTail(request)
 		require.Error(t, err, name)
 	}
-	prefix := tailRequest{1, position{2, 11}}
+	prefix := tailRequest{1, position{Term: 2, Index: 11}}
 	entries, err := storage.readTail(prefix)
 	require.NoError(t, err)
 	require.Len(t, entries, 2)
 
-	storage.state.restoring = position{4, 20}
+	storage.state.restoring = position{Term: 4, Index: 20}
 	_, err = storage.readTail(prefix)
 	require.Error(t, err)
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/replica/recovery"
 	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/wait"
 )
@@ -112,7 +113,7 @@ func (h *Host) pollNodes(ctx context.Context, group GroupID, nodes []clustermap.
 	defer cancel()
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
-	p := poll{reports: map[clustermap.NodeID]report{}, stoppedReports: map[clustermap.NodeID]report{}}
+	p := poll{Reports: map[clustermap.NodeID]report{}, StoppedReports: map[clustermap.NodeID]report{}}
 	for _, node := range slices.Compact(slices.Sorted(slices.Values(nodes))) {
 		calls.Go(func() {
 			var r report
@@ -122,13 +123,13 @@ func (h *Host) pollNodes(ctx context.Context, group GroupID, nodes []clustermap.
 			defer mutex.Unlock()
 			switch isValid := err == nil && getNode(r.ID) == node; {
 			case isValid && r.IsStopped:
-				p.stoppedReports[node] = r
+				p.StoppedReports[node] = r
 			case isValid:
-				p.reports[node] = r
+				p.Reports[node] = r
 			case errors.Is(err, errCorrupt):
-				p.corruptNodes = append(p.corruptNodes, node)
+				p.CorruptNodes = append(p.CorruptNodes, node)
 			case errors.Is(err, errDriveLost) || errors.Is(err, rpc.ErrWrongNode) || errors.Is(err, rpc.ErrPeerEvicted):
-				p.nodesWithoutDrive = append(p.nodesWithoutDrive, node)
+				p.NodesWithoutDrive = append(p.NodesWithoutDrive, node)
 			}
 		})
 	}
@@ -142,11 +143,11 @@ func (s *supervisor) pollPeers(self report, nodes []clustermap.NodeID, minimumTe
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node clustermap.NodeID) bool { return node == g.config.Node })
 	request := pollRequest{Generation: self.Membership.Generation, MinimumTerm: minimumTerm}
 	p := g.host.pollNodes(g.ctx, g.config.ID, nodes, request)
-	p.self, p.reports[g.config.Node] = self, self
+	p.Self, p.Reports[g.config.Node] = self, self
 	if time.Since(s.startTime) < coldStartGracePeriod {
-		p.nodesWithoutDrive = nil // they may still be opening theirs
+		p.NodesWithoutDrive = nil // they may still be opening theirs
 	}
-	if generation := p.getMembership().Generation; generation > self.Membership.Generation {
+	if generation := p.GetMembership().Generation; generation > self.Membership.Generation {
 		s.update(self, func(l *raftLoop) { l.observeGeneration(generation, p) })
 	}
 	return p
@@ -159,12 +160,12 @@ func (s *supervisor) tryBootstrap(self report) bool {
 		return false
 	}
 	p := s.pollPeers(self, nodes, 0)
-	if p.getMembership().Generation > 0 {
+	if p.GetMembership().Generation > 0 {
 		return false
 	}
 	var voters []uint64
 	for _, node := range nodes {
-		r, answered := p.reports[node]
+		r, answered := p.Reports[node]
 		if !answered || !isEmpty(r) {
 			return false
 		}
@@ -174,7 +175,7 @@ func (s *supervisor) tryBootstrap(self report) bool {
 	if s.fetchWitnessedCommit() != nil {
 		return false
 	}
-	marked := p.summarizeColdStart().commit
+	marked := p.SummarizeColdStart().Commit
 	if marked.Advance(s.witnessed); marked.Index > 0 && !self.IsOverridden {
 		return false
 	}
@@ -196,7 +197,7 @@ func (s *supervisor) pollVoters(self report, minimumTerm uint64) poll {
 		nodes = append(nodes, getNodes(self.Membership.Learners)...)
 	}
 	p := s.pollPeers(self, nodes, minimumTerm)
-	s.knownVoters, p.possibleVoters = p.getMembership().Voters, s.group.config.GetVoters()
+	s.knownVoters, p.PossibleVoters = p.GetMembership().Voters, s.group.config.GetVoters()
 	return p
 }
 
@@ -207,23 +208,23 @@ func (s *supervisor) recover(self report) {
 		_ = s.fetchWitnessedCommit()
 	}
 	p := s.pollVoters(self, 0)
-	members := p.getMembership()
-	leader, hasLeader := p.findConfirmedLeader()
+	members := p.GetMembership()
+	leader, hasLeader := p.FindConfirmedLeader()
 	switch {
 	case members.Generation > self.Membership.Generation: // self is outdated
-	case hasLeader && s.compareWithWitness(leader).isRolledBack():
-		s.setWaitReason(self, s.compareWithWitness(leader).describeRollback())
-	case hasLeader && !members.contains(self.ID):
+	case hasLeader && s.compareWithWitness(leader).IsRolledBack():
+		s.setWaitReason(self, s.compareWithWitness(leader).DescribeRollback())
+	case hasLeader && !members.Contains(self.ID):
 		s.update(self, func(l *raftLoop) { l.rejoin("it is not a member", true) })
 	case hasLeader:
-		s.setFloor(self, recoveryFloor{leader.Term, leader.Last})
+		s.setFloor(self, recovery.Floor{Term: leader.Term, Last: leader.Last})
 	case len(members.Voters) == 0:
 		s.setWaitReason(self, "waiting for a replica that has the group's state")
 	case self.IsOverridden:
 		s.recoverByOverride(p)
 	case self.IsRecovered:
-		s.setWaitReason(self, p.summarizeColdStart().getLostQuorumReason())
-	case len(p.getRecoveredVoters()) >= members.getQuorum() && time.Since(s.startTime) < coldStartGracePeriod:
+		s.setWaitReason(self, p.SummarizeColdStart().GetLostQuorumReason())
+	case len(p.GetRecoveredVoters()) >= members.GetQuorum() && time.Since(s.startTime) < coldStartGracePeriod:
 		s.setWaitReason(self, "waiting for the other voters to elect a leader")
 	default:
 		s.copyStoppedTail(p)
@@ -233,9 +234,9 @@ func (s *supervisor) recover(self report) {
 
 // setFloor replaces an earlier floor only by a lower one. Each is sufficient by
 // itself, and the log of an earlier one may have been lost with its only holder.
-func (s *supervisor) setFloor(self report, floor recoveryFloor) {
+func (s *supervisor) setFloor(self report, floor recovery.Floor) {
 	s.update(self, func(l *raftLoop) {
-		if l.recovery.polling || !l.isRecovered() && floor.last.isBehind(l.recovery.floor.last) {
+		if l.recovery.polling || !l.isRecovered() && floor.Last.IsBehind(l.recovery.floor.Last) {
 			l.setRecoveryFloor(floor)
 		}
 	})
@@ -253,34 +254,34 @@ func (s *supervisor) setWaitReason(self report, reason string) {
 // recoverCold applies the cold rule and returns why it must wait, if it must.
 func (s *supervisor) recoverCold(p poll) (waitReason string) {
 	isGracePeriodOver := time.Since(s.startTime) >= coldStartGracePeriod
-	summary := p.summarizeColdStart()
+	summary := p.SummarizeColdStart()
 	// A witness without a generation may be from before an override. It then outweighs only an incomplete poll.
-	isComplete, assumedGeneration := summary.runningCount == len(p.getMembership().Voters), summary.generation
+	isComplete, assumedGeneration := summary.RunningCount == len(p.GetMembership().Voters), summary.Generation
 	if isComplete {
 		assumedGeneration = 1
 	}
-	isWitnessSilent := summary.getWaitReason(isGracePeriodOver) == "" && s.fetchWitnessedCommit() != nil
+	isWitnessSilent := summary.GetWaitReason(isGracePeriodOver) == "" && s.fetchWitnessedCommit() != nil
 	if isWitnessSilent && !isComplete {
 		return "waiting for the control group to confirm the commit index"
 	}
-	summary.addWitness(s.witnessed, assumedGeneration)
-	if reason := summary.getWaitReason(isGracePeriodOver); reason != "" {
+	summary.AddWitness(s.witnessed, assumedGeneration)
+	if reason := summary.GetWaitReason(isGracePeriodOver); reason != "" {
 		return reason
 	}
 	if s.fenceTerm == 0 {
-		s.fenceTerm = summary.floor.term + 1
+		s.fenceTerm = summary.Floor.Term + 1
 	}
-	summary = s.pollFencedVoters(p.self).summarizeColdStart()
-	summary.addWitness(s.witnessed, assumedGeneration)
-	summary.floor.term = max(summary.floor.term, s.fenceTerm)
-	waitReason = summary.getWaitReason(isGracePeriodOver)
+	summary = s.pollFencedVoters(p.Self).SummarizeColdStart()
+	summary.AddWitness(s.witnessed, assumedGeneration)
+	summary.Floor.Term = max(summary.Floor.Term, s.fenceTerm)
+	waitReason = summary.GetWaitReason(isGracePeriodOver)
 	if waitReason == "" {
-		s.group.hasRestoredDrives.CompareAndSwap(false, summary.restoredDriveCount >= summary.quorum)
-		s.group.coldStartIndex.CompareAndSwap(0, max(summary.floor.last.Index, bootstrapIndex))
-		if s.group.config.ContradictsMark != nil && s.witnessed.Generation == summary.generation {
+		s.group.hasRestoredDrives.CompareAndSwap(false, summary.RestoredDriveCount >= summary.Quorum)
+		s.group.coldStartIndex.CompareAndSwap(0, max(summary.Floor.Last.Index, bootstrapIndex))
+		if s.group.config.ContradictsMark != nil && s.witnessed.Generation == summary.Generation {
 			s.group.coldStartMark.Store(new(s.witnessed))
 		}
-		s.setFloor(p.self, summary.floor)
+		s.setFloor(p.Self, summary.Floor)
 	}
 	return waitReason
 }
@@ -290,6 +291,6 @@ func (s *supervisor) recoverCold(p poll) (waitReason string) {
 // the others, from whom any later restart learns the term.
 func (s *supervisor) pollFencedVoters(self report) poll {
 	p := s.pollVoters(self, s.fenceTerm)
-	p.stoppedReports = s.pollPeers(self, slices.Collect(maps.Keys(p.stoppedReports)), s.fenceTerm).stoppedReports
+	p.StoppedReports = s.pollPeers(self, slices.Collect(maps.Keys(p.StoppedReports)), s.fenceTerm).StoppedReports
 	return p
 }

@@ -70,7 +70,7 @@ func listGuardGroups() []guardGroup {
 		{"replica", "MajorityRead", [][2]string{
 			{"missingCount > 0; pendingCount--", "missingCount > 1; pendingCount--"},
 			{"entry.GetType() != raftpb.EntryNormal || g.config.HasConflict == nil {\n\t\treturn true", "entry.GetType() != raftpb.EntryNormal {\nreturn false"},
-			{"return l.isRecovered() && l.state.membership.isVoter(l.state.id) && ", "return "},
+			{"return l.isRecovered() && l.state.membership.IsVoter(l.state.id) && ", "return "},
 			{"request.Index < max(storage.evictedIndex, storage.base.Index) {", "request.Index = max(request.Index, storage.evictedIndex); false {"},
 		}},
 		{"catalog/statemachine", "Guards", [][2]string{
@@ -158,24 +158,26 @@ func listGuardGroups() []guardGroup {
 			{"codec.DecodeJSON(body, value)", "func(any) error { return json.Unmarshal(body, value) }(codec.DecodeJSON)"},
 		}},
 		{"replica", "StoppedReplica|CorruptReplica|AbsentVoters", [][2]string{
-			{"p.findConfirmedLeader(); !hasLeader", "p.findConfirmedLeader(); false && !hasLeader"},
-			{"getNode(id) == s.Node && id != p.reports[s.Node].ID", "false"},
+			{"p.FindConfirmedLeader(); !hasLeader", "p.FindConfirmedLeader(); false && !hasLeader"},
+			{"getNode(id) == s.Node && id != p.Reports[s.Node].ID", "false"},
 			{"storedCount < copyCount", "false"},
 			{"len(members.Voters) > len(t.nodes)", "true"},
-			{"summary.floor.last.isBehind(bestStopped)", "false"},
-			{"len(c.stopped)+len(unfenced) > 0", "len(unfenced) > 0"},
-			{"len(c.stopped)+len(unfenced) > 0", "len(c.stopped) > 0"},
-			{"summary.checkFenced(p.self.fenced) != nil", "false"},
+			{"len(c.Stopped)+len(unfenced) > 0", "len(unfenced) > 0"},
+			{"len(c.Stopped)+len(unfenced) > 0", "len(c.Stopped) > 0"},
+			{"checkFenced(summary, p.Self.Fenced) != nil", "false"},
 			{"limit && storage.getLast().Index > 0", "limit"},
-			{"p.stoppedReports = s.pollPeers", "_ = s.pollPeers"},
+			{"p.StoppedReports = s.pollPeers", "_ = s.pollPeers"},
 		}},
 		{"replica", "NoSurvivingLog", [][2]string{
-			{"c.absent, c.failed, c.unknown", "c.absent, c.failed"},
-			{"len(c.unknown) > 0", "false"},
+			{"c.Absent, c.Failed, c.Unknown", "c.Absent, c.Failed"},
 		}},
-		{"replica", "BehindAWitness|AboveEveryMark", [][2]string{
-			{"summary.commit.Advance(r.StoredCommit)", ""},
-			{"c.commit.Advance(witnessed)", ""},
+		{"replica/recovery", "replica StoppedReplica|NoSurvivingLog|BehindAWitness", [][2]string{
+			{"summary.Floor.Last.IsBehind(bestStopped)", "false"},
+			{"len(c.Unknown) > 0", "false"},
+			{"summary.Commit.Advance(r.StoredCommit)", ""},
+			{"c.Commit.Advance(witnessed)", ""},
+		}},
+		{"replica", "AboveEveryMark", [][2]string{
 			{"max(l.state.membership.Generation, markedGeneration)", "l.state.membership.Generation"},
 		}},
 		{"control", "node CannotReadItsMap|LegacyDrive", [][2]string{

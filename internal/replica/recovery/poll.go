@@ -1,0 +1,94 @@
+package recovery
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+// Report is a replica's answer to a poll.
+type Report struct {
+	ID           uint64     `json:"ID"`
+	Term         uint64     `json:"Term"`
+	Last         Position   `json:"Last"`
+	Commit       uint64     `json:"Commit"` // the highest index that the replica knows to be committed
+	Membership   Membership `json:"Membership"`
+	IsRecovered  bool       `json:"IsRecovered"`
+	IsLeader     bool       `json:"IsLeader"`
+	IsOverridden bool       `json:"IsOverridden"`
+	// IsRestoring means that Membership comes from a snapshot which the replica has not stored yet.
+	IsRestoring bool `json:"IsRestoring,omitempty"`
+	// IsStopped means that the replica does not run. The report is from its log, and its term was not raised.
+	IsStopped bool `json:"IsStopped,omitempty"`
+	// MayRecoverAsLearner is unset in releases whose learners never become the only voter of an override.
+	MayRecoverAsLearner bool `json:"MayRecoverAsLearner,omitempty"`
+	// StoredCommit is from GroupConfig.GetStoredCommit.
+	StoredCommit clustermap.CommitMark `json:"StoredCommit,omitzero"`
+	// IsDriveRestored is from GroupConfig.IsDriveRestored.
+	IsDriveRestored bool `json:"IsDriveRestored,omitempty"`
+	// IsLogUnconfirmed means that WaitUntilLogConfirmed would wait.
+	IsLogUnconfirmed bool `json:"IsLogUnconfirmed,omitempty"`
+	// Superseded has the processes of voters that the replica refuses.
+	Superseded []rpc.Process `json:"Superseded,omitempty"`
+
+	Fenced []clustermap.NodeID `json:"-"` // only in the local replica's report
+}
+
+// Floor bounds what a replica may have promised before its restart. It
+// votes only in terms above Term, and only for logs that are not behind Last.
+type Floor struct {
+	Term uint64
+	Last Position
+}
+
+// Poll holds the reports that were collected in one round, the local one included.
+type Poll struct {
+	Self           Report
+	Reports        map[clustermap.NodeID]Report // of the replicas that run
+	StoppedReports map[clustermap.NodeID]Report
+	CorruptNodes   []clustermap.NodeID
+	// NodesWithoutDrive have answered, but their replica's drive has failed or is gone with the node's identity.
+	// Evicted and removed nodes are among them.
+	NodesWithoutDrive []clustermap.NodeID
+	// PossibleVoters may have been given a vote that no reported membership shows.
+	PossibleVoters []clustermap.NodeID
+}
+
+func (p Poll) listAllReports() []Report {
+	return slices.AppendSeq(slices.Collect(maps.Values(p.Reports)), maps.Values(p.StoppedReports))
+}
+
+// GetMembership returns the newest membership that any replica has reported.
+func (p Poll) GetMembership() Membership {
+	newest := p.Self.Membership
+	for _, r := range p.listAllReports() {
+		if r.Membership.IsNewerThan(newest) {
+			newest = r.Membership
+		}
+	}
+	return newest
+}
+
+// GetRecoveredVoters returns the reports of the recovered voters other than the local replica.
+func (p Poll) GetRecoveredVoters() []Report {
+	var recovered []Report
+	for _, id := range p.GetMembership().Voters {
+		if r := p.Reports[GetNode(id)]; r.ID == id && r.IsRecovered && id != p.Self.ID {
+			recovered = append(recovered, r)
+		}
+	}
+	return recovered
+}
+
+// FindConfirmedLeader applies the warm rule.
+func (p Poll) FindConfirmedLeader() (leader Report, found bool) {
+	recovered := p.GetRecoveredVoters()
+	for _, r := range recovered {
+		if r.Term > leader.Term || r.Term == leader.Term && r.IsLeader {
+			leader = r
+		}
+	}
+	return leader, leader.IsLeader && len(recovered) >= p.GetMembership().GetQuorum()
+}

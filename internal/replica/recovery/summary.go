@@ -1,0 +1,138 @@
+package recovery
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+// OverrideSuffix ends the wait reasons that no voter's return can resolve.
+const OverrideSuffix = "an override is required"
+
+// DivergedIndex replaces the index of a witnessed mark that the log contradicts. No log of that generation reaches it.
+const DivergedIndex = math.MaxUint64
+
+// Summary summarizes the voters' reports for the cold rule.
+type Summary struct {
+	Floor              Floor
+	BestID             uint64                // a running voter whose log is floor.Last, or zero
+	Generation         uint64                // of that log
+	Commit             clustermap.CommitMark // the latest that any replica or witness has seen
+	Quorum             int
+	RunningCount       int // voters that run and answered with their ID, the local one included
+	RestoredDriveCount int // those of them with IsDriveRestored
+	// The nodes of the other voters:
+	Stopped []clustermap.NodeID // answered from the log, and cannot run
+	Absent  []clustermap.NodeID // did not answer
+	Failed  []clustermap.NodeID // answered that the drive has failed or is missing
+	Lost    []clustermap.NodeID // answered with another ID, or that the replica is corrupt
+	// Unknown has the poll's other possibleVoters that reported no log. Theirs may be the newest.
+	Unknown []clustermap.NodeID
+}
+
+// SummarizeColdStart classifies the voters of the newest membership, and finds their best log.
+func (p Poll) SummarizeColdStart() Summary {
+	members := p.GetMembership()
+	summary := Summary{Quorum: members.GetQuorum(), Generation: members.Generation}
+	for _, r := range p.listAllReports() {
+		summary.Floor.Term = max(summary.Floor.Term, r.Term)
+		// After an override, a replica without a log may hold the state of an earlier generation.
+		if r.Membership.Generation == members.Generation && (r.Last.Index > 0 || members.Generation == 1) {
+			summary.Commit.Advance(clustermap.CommitMark{Generation: members.Generation, Index: r.Commit})
+		}
+		summary.Commit.Advance(r.StoredCommit)
+	}
+	var bestStopped Position
+	for _, id := range members.Voters {
+		node := GetNode(id)
+		switch r, isRunning := p.Reports[node]; {
+		case r.ID == id:
+			summary.RunningCount++
+			if r.IsDriveRestored {
+				summary.RestoredDriveCount++
+			}
+			if summary.Floor.Last.IsBehind(r.Last) {
+				summary.Floor.Last, summary.BestID = r.Last, id
+			}
+		case p.StoppedReports[node].ID == id:
+			summary.Stopped = append(summary.Stopped, node)
+			if last := p.StoppedReports[node].Last; bestStopped.IsBehind(last) {
+				bestStopped = last
+			}
+		case isRunning || p.StoppedReports[node].IsStopped || slices.Contains(p.CorruptNodes, node):
+			summary.Lost = append(summary.Lost, node)
+		case slices.Contains(p.NodesWithoutDrive, node):
+			summary.Failed = append(summary.Failed, node)
+		default:
+			summary.Absent = append(summary.Absent, node)
+		}
+	}
+	if summary.Floor.Last.IsBehind(bestStopped) {
+		summary.Floor.Last, summary.BestID = bestStopped, 0
+	}
+	summary.Unknown = slices.DeleteFunc(slices.Clone(p.PossibleVoters), func(node clustermap.NodeID) bool {
+		return slices.Contains(GetNodes(members.Voters), node) || slices.Contains(p.CorruptNodes, node) ||
+			p.Reports[node].ID != 0 || p.StoppedReports[node].IsStopped
+	})
+	return summary
+}
+
+// GetLostQuorumReason is GetWaitReason for a recovered replica, which waits only if Raft itself has no quorum.
+func (c Summary) GetLostQuorumReason() string {
+	if c.RunningCount >= c.Quorum {
+		return ""
+	}
+	return c.GetWaitReason(true)
+}
+
+// GetWaitReason returns why the cold rule is not satisfied, or the empty string.
+func (c Summary) GetWaitReason(isGracePeriodOver bool) string {
+	var awaited string
+	switch {
+	case len(c.Absent) > 0:
+		awaited = fmt.Sprintf("waiting for the voters on nodes %v", c.Absent)
+	case len(c.Stopped) > 0:
+		awaited = fmt.Sprintf("waiting for the voters on nodes %v, which are intact but cannot run", c.Stopped)
+	case len(c.Failed) > 0:
+		awaited = fmt.Sprintf("waiting for the voters on nodes %v, whose drives have failed or are missing", c.Failed)
+	case len(c.Unknown) > 0:
+		awaited = fmt.Sprintf("waiting for the replicas on nodes %v, which may have become voters", c.Unknown)
+	}
+	switch {
+	case c.IsRolledBack():
+		return c.DescribeRollback() + "; " + cmp.Or(awaited, OverrideSuffix)
+	case c.RunningCount < c.Quorum || c.BestID == 0 && len(c.Stopped) > 0:
+		return cmp.Or(awaited, fmt.Sprintf("the voters on nodes %v have lost their state; %s", c.Lost, OverrideSuffix))
+	case len(c.Absent) > 0 && (!isGracePeriodOver || c.RunningCount+len(c.Stopped) <= c.Quorum):
+		return awaited
+	}
+	return ""
+}
+
+// AddWitness takes a mark that has no generation, as at format version 2, for one of assumedGeneration.
+func (c *Summary) AddWitness(witnessed clustermap.CommitMark, assumedGeneration uint64) {
+	if witnessed.Generation == 0 {
+		witnessed.Generation = assumedGeneration
+	}
+	c.Commit.Advance(witnessed)
+}
+
+// IsRolledBack reports whether the best log is behind Commit.
+func (c Summary) IsRolledBack() bool {
+	return clustermap.CommitMark{Generation: c.Generation, Index: c.Floor.Last.Index}.IsBehind(c.Commit)
+}
+
+// DescribeRollback explains IsRolledBack to an operator.
+func (c Summary) DescribeRollback() string {
+	if c.Generation < c.Commit.Generation {
+		return fmt.Sprintf("the best log ends at index %d of generation %d, but an override has started generation %d",
+			c.Floor.Last.Index, c.Generation, c.Commit.Generation)
+	}
+	if c.Commit.Index == DivergedIndex {
+		return "the best log continues an earlier copy, and lacks entries that were committed"
+	}
+	return fmt.Sprintf("the best log ends at index %d, but index %d was committed", c.Floor.Last.Index, c.Commit.Index)
+}
