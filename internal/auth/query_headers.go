@@ -8,11 +8,21 @@ import (
 	"strings"
 )
 
-// IsHeaderParameter reports whether a query parameter stands for the header of the same name.
+// IsHeaderParameter reports whether a query parameter stands for the header of the same name, in any letter case.
 func IsHeaderParameter(name string) bool {
 	const prefix = "x-amz-"
 	return len(name) >= len(prefix) && strings.EqualFold(name[:len(prefix)], prefix) ||
-		strings.EqualFold(name, "content-type") || strings.EqualFold(name, "content-md5")
+		strings.EqualFold(name, "content-md5") || isContentHeader(name) || isConditionHeader(name)
+}
+
+func isContentHeader(name string) bool {
+	return containsFold(name, "content-type", "cache-control", "content-disposition", "content-encoding", "content-language")
+}
+
+func isConditionHeader(name string) bool { return containsFold(name, "if-match", "if-none-match") }
+
+func containsFold(name string, names ...string) bool {
+	return slices.ContainsFunc(names, func(other string) bool { return len(name) == len(other) && strings.EqualFold(name, other) })
 }
 
 // HasQueryHeaders reports whether MergeQueryHeaders would add a header.
@@ -25,10 +35,11 @@ func HasQueryHeaders(query url.Values) bool {
 	return false
 }
 
-// MergeQueryHeaders returns a copy of header with the headers that a URL carries as query parameters.
-// Every form of signature covers them. A parameter that differs from its header becomes a further value,
-// except for Content-Type, which many HTTP clients set by themselves. Metadata values are trimmed, as in a header.
-func MergeQueryHeaders(header http.Header, query url.Values) http.Header {
+// MergeQueryHeaders returns a copy of the request's headers with those that its URL carries as query parameters.
+// SigV4 covers them all, and SigV2 those that it would cover as headers. A parameter that differs from its header
+// becomes a further value, except that a header such as Content-Type overrides its parameter. As on AWS, a read
+// ignores conditions in its URL. Metadata values are trimmed, as in a header.
+func MergeQueryHeaders(request *http.Request, query url.Values) http.Header {
 	trimmed := make(url.Values, len(query))
 	for name, values := range query {
 		for _, value := range values {
@@ -38,16 +49,27 @@ func MergeQueryHeaders(header http.Header, query url.Values) http.Header {
 			trimmed.Add(name, value)
 		}
 	}
-	return mergeUntrimmedHeaders(header, trimmed)
+	return mergeUntrimmedHeaders(request, trimmed)
 }
 
-func mergeUntrimmedHeaders(header http.Header, query url.Values) http.Header {
-	merged := header.Clone()
+func mergeUntrimmedHeaders(request *http.Request, query url.Values) http.Header {
+	merged := request.Header.Clone()
+	isRead := request.Method == http.MethodGet || request.Method == http.MethodHead
 	for _, parameter := range slices.Sorted(maps.Keys(query)) {
 		name := http.CanonicalHeaderKey(parameter)
-		if IsHeaderParameter(name) && !slices.Equal(merged[name], query[parameter]) && (name != "Content-Type" || header[name] == nil) {
+		isIgnored := isContentHeader(name) && request.Header[name] != nil || isConditionHeader(name) && isRead
+		if IsHeaderParameter(name) && !isIgnored && !slices.Equal(merged[name], query[parameter]) {
 			merged[name] = append(merged[name], query[parameter]...)
 		}
 	}
 	return merged
+}
+
+// fillSignedHeaders returns a copy of a presigned SigV4 request in which parameters stand in for absent headers.
+// aws-sdk-js v2 signs a header that it moves into the URL, so that the URL's holder need not send it.
+func fillSignedHeaders(request *http.Request, query url.Values) *http.Request {
+	filled := *request
+	filled.Header = mergeUntrimmedHeaders(request, query)
+	maps.Copy(filled.Header, request.Header)
+	return &filled
 }

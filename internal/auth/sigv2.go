@@ -6,6 +6,7 @@ import (
 	"crypto/sha1"
 	"encoding/base64"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -27,6 +28,8 @@ var subresourcesV2 = [...]string{
 	"select", "select-type", "tagging", "torrent", "uploadId", "uploads", "versionId", "versioning",
 	"versions", "website",
 }
+
+const objectAttributesParameter = "x-amz-object-attributes"
 
 func (v *Verifier) verifyHeaderV2(request *http.Request, query url.Values, hostBucket, parameters string) (Identity, error) {
 	keyID, signature, found := strings.Cut(parameters, ":")
@@ -60,6 +63,10 @@ func (v *Verifier) verifyQueryV2(request *http.Request, query url.Values, hostBu
 	}
 	if err := checkQueryV2(query); err != nil {
 		return Identity{}, err
+	}
+	// Otherwise the holder of botocore's URL could remove the unsigned subresource, and download the object.
+	if !query.Has("attributes") && MergeQueryHeaders(request, query).Values(objectAttributesParameter) != nil {
+		return Identity{}, fmt.Errorf("%w: %s requires the subresource attributes", ErrInvalidArgument, objectAttributesParameter)
 	}
 	candidates := formatStringsToSignV2(request, query, hostBucket, query.Get("Expires"))
 	identity, err := v.verifySignatureV2(query.Get("AWSAccessKeyId"), query.Get("Signature"), candidates...)
@@ -111,10 +118,16 @@ func (v *Verifier) verifySignatureV2(keyID, signature string, stringsToSign ...s
 // formatStringsToSignV2 returns the equivalent strings to sign. botocore trims a metadata
 // value that it signs, but not the copy in the query. Other clients trim neither.
 func formatStringsToSignV2(request *http.Request, query url.Values, hostBucket, date string) []string {
-	candidates := formatPathVariantsV2(request, MergeQueryHeaders(request.Header, query), query, hostBucket, date)
+	candidates := formatPathVariantsV2(request, MergeQueryHeaders(request, query), query, hostBucket, date)
 	if HasQueryHeaders(query) {
-		header := mergeUntrimmedHeaders(request.Header, query)
+		header := mergeUntrimmedHeaders(request, query)
 		candidates = append(candidates, formatPathVariantsV2(request, header, query, hostBucket, date)...)
+	}
+	// botocore does not sign the subresource attributes. The operation requires a header, which is signed in its place.
+	if query.Has("attributes") && query.Has(objectAttributesParameter) {
+		query = maps.Clone(query)
+		delete(query, "attributes")
+		candidates = append(candidates, formatStringsToSignV2(request, query, hostBucket, date)...)
 	}
 	return candidates
 }

@@ -25,10 +25,11 @@ type claimV4 struct {
 	signature     string
 	timestamp     string
 	payloadHash   string
+	request       *http.Request // has the values of signedHeaders
 }
 
 func (v *Verifier) verifyHeaderV4(request *http.Request, query url.Values, parameters string) (Identity, error) {
-	claim := claimV4{payloadHash: getHeader(request.Header, "X-Amz-Content-Sha256")}
+	claim := claimV4{request: request, payloadHash: getHeader(request.Header, "X-Amz-Content-Sha256")}
 	for parameter := range strings.SplitSeq(parameters, ",") {
 		switch name, value, _ := strings.Cut(strings.TrimSpace(parameter), "="); name {
 		case "Credential":
@@ -77,14 +78,18 @@ func (v *Verifier) verifyQueryV4(request *http.Request, query url.Values) (Ident
 		return Identity{}, fmt.Errorf("%w: X-Amz-Algorithm must be %s", ErrMalformedQuery, algorithmV4)
 	}
 	claim := claimV4{
+		request:       request,
 		credential:    query.Get("X-Amz-Credential"),
 		signedHeaders: query.Get("X-Amz-SignedHeaders"),
 		signature:     query.Get("X-Amz-Signature"),
 		timestamp:     query.Get("X-Amz-Date"),
 		payloadHash:   cmp.Or(query.Get("X-Amz-Content-Sha256"), UnsignedPayload),
 	}
+	if claim.signedHeaders != "host" {
+		claim.request = fillSignedHeaders(request, query)
+	}
 	if containsHeaderName(claim.signedHeaders, "x-amz-content-sha256") {
-		claim.payloadHash = getHeader(request.Header, "X-Amz-Content-Sha256")
+		claim.payloadHash = getHeader(claim.request.Header, "X-Amz-Content-Sha256")
 	}
 	requestTime, err := time.Parse(timestampLayout, claim.timestamp)
 	if err != nil {
@@ -122,7 +127,7 @@ func (v *Verifier) verifyClaimV4(request *http.Request, query url.Values, claim 
 	}
 	identity.payloadHash = claim.payloadHash
 	identity.signature = identity.signingKey.signRequest(claim.timestamp, func(buffer []byte) []byte {
-		return appendCanonicalRequest(buffer, request, query, claim.signedHeaders, claim.payloadHash)
+		return appendCanonicalRequest(buffer, claim.request, query, claim.signedHeaders, claim.payloadHash)
 	})
 	if !identity.signature.equals(claim.signature) {
 		return Identity{}, ErrSignatureMismatch

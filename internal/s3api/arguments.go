@@ -1,6 +1,8 @@
 package s3api
 
 import (
+	"encoding/base64"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -8,6 +10,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/checksum"
+	"github.com/poolstore/poolstore/internal/record"
 )
 
 // valueSyntax says which values a header may have.
@@ -32,27 +35,32 @@ type headerRule struct {
 
 // headerRules has the headers of the S3 reference and of RFC 9110 that change what a write does. The first match
 // applies. Other headers, such as x-amz-request-payer, have no meaning here, or refuseUnsupportedProtections checks them.
+//
+// A write is refused only if an argument asks for an effect, a restriction or a check that the write would not have.
+// So an operation accepts a header if it honors it, if the header describes something that the operation
+// does not involve, or if isNeutralValue holds. A refusal can cost data too: s3fs truncates an object before it uploads it.
 var headerRules = func() []headerRule {
-	const put, form, copyObject, complete = "PutObject", operationPostObject, "CopyObject", operationCompleteUpload
-	const create, part, copyPart, abort = "CreateMultipartUpload", "UploadPart", "UploadPartCopy", "AbortMultipartUpload"
+	const put, form, copyObject, complete = operationPutObject, operationPostObject, "CopyObject", operationCompleteUpload
+	const create, part, copyPart, abort = "CreateMultipartUpload", operationUploadPart, "UploadPartCopy", "AbortMultipartUpload"
 	const deleteObject, deleteObjects = "DeleteObject", "DeleteObjects"
 	conditional := []string{put, form, copyObject, complete, deleteObject}
 	copies := []string{copyObject, copyPart}
 	// Some clients send the same attributes with each request of an upload, where checkUploadAttributes compares them.
 	// A delete creates nothing that could have them.
-	withAttributes := []string{put, form, copyObject, create, part, copyPart, complete, abort, deleteObject, deleteObjects}
-	// A multipart copy has the directives of the single copy that it replaces.
-	withDirectives := []string{copyObject, create, copyPart, complete}
-	withVerifiedBody := []string{put, part, deleteObjects, "PutObjectTagging", "PutObjectRetention", "PutObjectLegalHold",
-		"PutObjectAcl", "RestoreObject", operationCreateBucket, "PutBucketVersioning", "PutBucketTagging", "PutBucketCors",
+	withAttributes := []string{put, form, copyObject, create, part, copyPart, complete, abort, deleteObject, deleteObjects, "DeleteBucket"}
+	bucketPuts := []string{operationCreateBucket, "PutBucketVersioning", "PutBucketTagging", "PutBucketCors",
 		"PutBucketLifecycleConfiguration", "PutObjectLockConfiguration", "PutBucketAcl"}
+	// A bucket has tags and a lock configuration, but no metadata.
+	withMetadata := slices.Concat(withAttributes, bucketPuts, []string{"DeleteBucketTagging", "DeleteBucketCors", "DeleteBucketLifecycle"})
+	withVerifiedBody := slices.Concat(bucketPuts, []string{put, part, deleteObjects, "PutObjectTagging", "PutObjectRetention",
+		"PutObjectLegalHold", "PutObjectAcl", "RestoreObject"})
 	withBody := slices.Concat(withVerifiedBody, []string{form, complete})
-	every := slices.Concat(withBody, withAttributes, []string{"DeleteObjectTagging", "DeleteBucket", "DeleteBucketTagging",
-		"DeleteBucketCors", "DeleteBucketLifecycle"})
+	every := slices.Concat(withBody, withMetadata, []string{"DeleteObjectTagging"})
 
 	rules := []headerRule{
 		{"If-Match", entityTagList, conditional},
 		{"If-None-Match", entityTagList, conditional},
+		{"If-Range", anyValues, every}, // it qualifies only Range
 		{name: "If-"},
 		{"X-Amz-If-Match-Size", requiredValue, []string{deleteObject}},
 		{"X-Amz-If-Match-Last-Modified-Time", dateValue, []string{deleteObject}},
@@ -70,17 +78,18 @@ var headerRules = func() []headerRule {
 		{"X-Amz-Copy-Source-If-Unmodified-Since", dateValue, copies},
 		{"X-Amz-Copy-Source-Range", requiredValue, []string{copyPart}},
 		{name: "X-Amz-Copy-Source-"},
-		{"X-Amz-Metadata-Directive", singleValue, withDirectives},
-		{"X-Amz-Tagging-Directive", singleValue, withDirectives},
+		// A directive chooses between a source's attributes and the request's. Without a source there is no choice.
+		{"X-Amz-Metadata-Directive", singleValue, every},
+		{"X-Amz-Tagging-Directive", singleValue, every},
 
-		{"X-Amz-Meta-", anyValues, withAttributes},
+		{"X-Amz-Meta-", anyValues, withMetadata},
 		{"X-Amz-Tagging", singleValue, withAttributes},
 		{"X-Amz-Object-Lock-", singleValue, withAttributes},
-		{"X-Amz-Website-Redirect-Location", singleValue, withAttributes},
-		{"X-Amz-Storage-Class", singleValue, append([]string{operationCreateBucket}, withAttributes...)},
+		{"X-Amz-Website-Redirect-Location", singleValue, withMetadata},
+		{"X-Amz-Storage-Class", singleValue, withMetadata},
 		{"X-Amz-Bypass-Governance-Retention", singleValue, every},
 		{"X-Amz-Bucket-Object-Lock-Enabled", singleValue, []string{operationCreateBucket}},
-		{minTransitionSizeHeader, singleValue, []string{"PutBucketLifecycleConfiguration"}},
+		{minTransitionSizeHeader, singleValue, every},
 
 		{"Content-Md5", singleValue, every},
 		{"X-Amz-Decoded-Content-Length", singleValue, every},
@@ -108,6 +117,37 @@ func findHeaderRule(canonicalName string) *headerRule {
 	return nil
 }
 
+// isNeutralValue reports whether a header with value asks only for what r does without that header.
+func (r *request) isNeutralValue(canonicalName, value string) bool {
+	switch canonicalName {
+	case "X-Amz-Storage-Class":
+		return value == "" || value == standardStorageClass
+	case "X-Amz-Bucket-Object-Lock-Enabled":
+		return value == "" || strings.EqualFold(value, "false")
+	case "Content-Encoding":
+		return value == "" || strings.EqualFold(value, "identity")
+	case "Content-Range":
+		return r.route.operation == operationPutObject && value == fmt.Sprintf("bytes 0-%d/%d", r.ContentLength-1, r.ContentLength)
+	}
+	for algorithm := range checksum.All() {
+		if canonicalName == checksum.GetHeader(algorithm) {
+			return r.ContentLength == 0 && value == base64.StdEncoding.EncodeToString(checksum.New(algorithm).Sum(nil))
+		}
+	}
+	// An empty condition, or other restriction, is probably an unset variable.
+	rule := findHeaderRule(canonicalName)
+	return value == "" && (rule == nil || rule.operations != nil && rule.syntax == singleValue)
+}
+
+func (r *request) hasOnlyNeutralValues(canonicalName string, values []string) bool {
+	return !slices.ContainsFunc(values, func(value string) bool { return !r.isNeutralValue(canonicalName, value) })
+}
+
+// isWriteArgument reports whether a header, trailer or form field with this name can change what a write does.
+func isWriteArgument(canonicalName string) bool {
+	return strings.HasPrefix(canonicalName, "X-Amz-") || record.IsStoredHeader(canonicalName) || findHeaderRule(canonicalName) != nil
+}
+
 // checkArguments fails an authenticated request with a header or parameter that its operation cannot honor.
 func (r *request) checkArguments() error {
 	if err := refuseUnsupportedProtections(r.Header); err != nil {
@@ -125,7 +165,7 @@ func (r *request) checkArguments() error {
 		if rule == nil {
 			continue
 		}
-		if !slices.Contains(rule.operations, r.route.operation) {
+		if !slices.Contains(rule.operations, r.route.operation) && !r.hasOnlyNeutralValues(name, values) {
 			return errNotImplemented.withMessage("%s with the header %s is not implemented.", r.route.operation, strings.ToLower(name))
 		}
 		if err := rule.syntax.checkValues(name, values); err != nil {
@@ -173,6 +213,10 @@ func (r *request) acceptsWriteParameter(name string) bool {
 	switch name {
 	case r.route.selector, "x-id":
 		return true
+	case "max-keys", "max-uploads", "max-parts", "max-buckets", "fetch-owner": // they only shape a listing
+		return true
+	case "prefix", "delimiter", "marker", "start-after", "key-marker", "encoding-type":
+		return r.query.Get(name) == ""
 	case "AWSAccessKeyId", "Signature", "Expires":
 		return r.query.Has("AWSAccessKeyId")
 	case "partNumber":

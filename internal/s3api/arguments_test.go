@@ -52,6 +52,7 @@ func TestWritesRefuseParametersOfOtherOperations(t *testing.T) {
 		for _, test := range []struct{ method, target, body string }{
 			{"DELETE", "/videos/key?partNumber=2", ""},
 			{"DELETE", "/videos/key?versionId=null&versionId=other", ""},
+			{"DELETE", "/videos/key?partNumber=", ""},
 			{"DELETE", "/videos/key?prefix=a", ""},
 			{"DELETE", "/videos/key?tagging&partNumber=1", ""},
 			{"DELETE", "/other/?versionId=null", ""},
@@ -100,10 +101,13 @@ func TestWritesRefuseHeadersThatTheyCannotHonor(t *testing.T) {
 			{"PUT", copyTarget, "", "X-Amz-Copy-Source-If-Unmodified-Since", "2000-01-01", "InvalidArgument"},
 			{"PUT", copyTarget, "", "X-Amz-Copy-Source-Range", "bytes=0-1", "NotImplemented"},
 			{"PUT", copyTarget, "", "X-Amz-Copy-Source-Version-Id", "other", "NotImplemented"},
-			{"PUT", copyTarget, "", "X-Amz-Checksum-Crc32", "AAAAAA==", "NotImplemented"},
+			{"PUT", copyTarget, "", "X-Amz-Checksum-Crc32", "AAAAAQ==", "NotImplemented"},
 			{"PUT", copyTarget, "body", "Content-Type", "text/plain", "InvalidRequest"},
 			{"PUT", "/videos/key", "", "X-Amz-Copy-Source-Range", "bytes=0-1", "NotImplemented"},
-			{"PUT", "/videos/key", "", "X-Amz-Metadata-Directive", "REPLACE", "NotImplemented"},
+			{"PUT", "/videos/key", "xyz", "Content-Range", "bytes 0-2/9", "NotImplemented"},
+			{"PUT", "/videos/key?tagging", emptyTagging, "X-Amz-Storage-Class", "COLD", "NotImplemented"},
+			{"PUT", "/videos/key?tagging", emptyTagging, "X-Amz-Meta-Late", "1", "NotImplemented"},
+			{"PUT", "/created", "", lockModeHeader, "COMPLIANCE", "NotImplemented"},
 			{"PUT", "/videos/key", "", "X-Amz-Rename-Source", "videos/source", "NotImplemented"},
 			{"PUT", "/videos/key", "xyz", "X-Amz-Checksum-Crc16", "AAA=", "NotImplemented"},
 			{"DELETE", "/videos/key", "", "X-Amz-Version-Id", "other", "NotImplemented"},
@@ -111,7 +115,7 @@ func TestWritesRefuseHeadersThatTheyCannotHonor(t *testing.T) {
 			{"PUT", "/videos/key?tagging", emptyTagging, legalHoldHeader, "ON", "NotImplemented"},
 			{"PUT", "/videos?tagging", emptyTagging, "X-Amz-Bucket-Object-Lock-Enabled", "true", "NotImplemented"},
 			{"PUT", "/created", "", "X-Amz-Bucket-Namespace", "account-regional", "NotImplemented"},
-			{"POST", "/videos/key?uploads", "", "X-Amz-Checksum-Crc32", "AAAAAA==", "NotImplemented"},
+			{"POST", "/videos/key?uploads", "", "X-Amz-Checksum-Crc32", "AAAAAQ==", "NotImplemented"},
 			{"POST", fixture.upload, fixture.completeDocument, "X-Amz-Trailer", "x-amz-checksum-crc32", "NotImplemented"},
 			{"POST", fixture.upload, fixture.completeDocument, "X-Amz-Checksum-Type", "COMPOSITE", "BadDigest"},
 			{"POST", fixture.upload, fixture.completeDocument, "X-Amz-Meta-Late", "1", "InvalidArgument"},
@@ -168,7 +172,7 @@ func TestUploadRequestsMayRepeatTheUploadsAttributes(t *testing.T) {
 		upload, document := "/videos/key?uploadId="+uploadID, formatCompleteDocument(map[int]string{1: "part"}, 1)
 		gateway.requireSuccess(t, http.MethodPut, upload+"&partNumber=1", "part", headers...)
 		require.Equal(t, "InvalidArgument", getErrorCode(t, gateway.sendAsAdmin(http.MethodPost, upload, document,
-			lockModeHeader, "COMPLIANCE", retainUntilHeader, "2100-01-01T00:00:00Z")))
+			lockModeHeader, "COMPLIANCE", retainUntilHeader, "2050-01-01T00:00:00Z")))
 		for range 2 {
 			gateway.requireSuccess(t, http.MethodPost, upload, document, headers...)
 		}

@@ -154,7 +154,8 @@ func (b *requestBody) verifyChecksum(expected string) error {
 	return nil
 }
 
-// verifyTrailers checks those of aws-chunked and of HTTP's chunked encoding. Only the body's checksum may be among them.
+// verifyTrailers checks those of aws-chunked and of HTTP's chunked encoding. Of the arguments of a write, only
+// the body's checksum may be among them.
 func (b *requestBody) verifyTrailers() error {
 	var trailerSets [2]http.Header
 	if b.signedBody != nil {
@@ -166,6 +167,9 @@ func (b *requestBody) verifyTrailers() error {
 	isMissing := b.isChecksumInTrailer
 	for _, trailers := range trailerSets {
 		for name, values := range trailers {
+			if !isWriteArgument(name) {
+				continue
+			}
 			for _, value := range values {
 				if b.checksumDigest == nil || name != checksum.GetHeader(b.checksum.Algorithm) {
 					return errInvalidRequest.withMessage("The body has the trailer %.64q, which x-amz-trailer does not declare.", name)

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/xml"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -28,6 +29,18 @@ func findChecksumHeader(header http.Header) (found record.ChecksumAlgorithm, tex
 		}
 	}
 	return found, text, nil
+}
+
+// removePlaceholderChecksum drops the CRC32 of an empty body, which aws-sdk-js v3 by default adds to a presigned upload
+// before the body exists. A checksum from the caller has another value or algorithm, or no x-amz-sdk-checksum-algorithm.
+// The exception, an empty file's CRC32 together with ChecksumAlgorithm, gives the same URL as the default.
+func (r *request) removePlaceholderChecksum() {
+	const algorithm, value = "x-amz-sdk-checksum-algorithm", "x-amz-checksum-crc32"
+	if r.identity.Presigned && (r.route.operation == operationPutObject || r.route.operation == operationUploadPart) &&
+		slices.Equal(r.query[algorithm], []string{"CRC32"}) && slices.Equal(r.query[value], []string{"AAAAAA=="}) {
+		delete(r.query, algorithm)
+		delete(r.query, value)
+	}
 }
 
 func parseAlgorithmHeader(header http.Header) (record.ChecksumAlgorithm, error) {

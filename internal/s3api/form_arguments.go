@@ -1,12 +1,12 @@
 package s3api
 
 import (
+	"io"
 	"mime/multipart"
 	"net/http"
 	"strings"
 
 	"github.com/poolstore/poolstore/internal/auth"
-	"github.com/poolstore/poolstore/internal/record"
 )
 
 // checkFormRequest refuses the headers and parameters that a form must carry as fields, where its policy covers them.
@@ -14,13 +14,13 @@ func checkFormRequest(r *request) error {
 	if err := refuseUnsupportedProtections(r.Header); err != nil {
 		return err
 	}
-	for name := range r.Header {
-		if findHeaderRule(name) != nil || name == "Content-Encoding" {
+	for name, values := range r.Header {
+		if (findHeaderRule(name) != nil || name == "Content-Encoding") && !r.hasOnlyNeutralValues(name, values) {
 			return errInvalidArgument.withMessage("A form must carry %s as a field, not as a header.", strings.ToLower(name))
 		}
 	}
 	if auth.HasQueryHeaders(r.query) {
-		return errInvalidArgument.withMessage("A form must carry x-amz-*, content-type and content-md5 as fields, not in its URL.")
+		return errInvalidArgument.withMessage("A form must carry x-amz-* and other headers as fields, not in its URL.")
 	}
 	return nil
 }
@@ -47,13 +47,20 @@ func checkFileEncoding(fields http.Header, file *multipart.Part) error {
 	}
 }
 
-// checkLateField refuses a field after the file that would have changed the upload before it.
-// Others, such as the submit button's, are ignored.
-func checkLateField(fieldName string) error {
-	name := http.CanonicalHeaderKey(fieldName)
-	if name == "File" || name == "Key" || name == "Acl" || name == "Tagging" || strings.HasPrefix(name, "X-Amz-") ||
-		record.IsStoredHeader(name) || findHeaderRule(name) != nil {
-		return errInvalidArgument.withMessage("The field %.64q follows the form's file, which must be its only file and its last field.", fieldName)
+// checkLateField refuses a field after the file that would have changed the upload before it. r.Header has the
+// fields before the file. Others, such as the submit button's, are ignored.
+func (r *request) checkLateField(field *multipart.Part) error {
+	name := http.CanonicalHeaderKey(field.FormName())
+	if name != "File" && name != "Key" && name != "Acl" && name != "Tagging" && !isWriteArgument(name) {
+		return nil
 	}
-	return nil
+	value, err := io.ReadAll(field)
+	if err != nil {
+		return err
+	}
+	if earlier := r.Header[name]; name != "File" && (earlier == nil && r.isNeutralValue(name, string(value)) ||
+		earlier != nil && earlier[0] == string(value)) {
+		return nil
+	}
+	return errInvalidArgument.withMessage("The field %.64q follows the form's file, which must be its only file and its last field.", field.FormName())
 }

@@ -193,8 +193,9 @@ func (h *Handler) authenticateRequest(r *request) error {
 		return err
 	})
 	if err == nil && auth.HasQueryHeaders(r.query) {
+		r.removePlaceholderChecksum()
 		r.Request = new(*r.Request) // the server reuses the original
-		r.Header = auth.MergeQueryHeaders(r.Header, r.query)
+		r.Header = auth.MergeQueryHeaders(r.Request, r.query)
 	}
 	return err
 }

@@ -93,7 +93,7 @@ func readFormFields(r *request) (http.Header, *formFile, error) {
 		}
 		if strings.EqualFold(part.FormName(), "file") {
 			limited.N = math.MaxInt64
-			return fields, &formFile{form, part, limited}, nil
+			return fields, &formFile{r, form, part, limited}, nil
 		}
 		var value []byte
 		if value, err = io.ReadAll(part); err != nil {
@@ -115,9 +115,10 @@ func (truncatedReader) Read([]byte) (int, error) { return 0, io.ErrUnexpectedEOF
 
 // formFile reads a form's file. It returns io.EOF only after the form's closing boundary.
 type formFile struct {
-	form *multipart.Reader
-	part *multipart.Part
-	body *io.LimitedReader
+	request *request
+	form    *multipart.Reader
+	part    *multipart.Part
+	body    *io.LimitedReader
 }
 
 func (f *formFile) Read(buffer []byte) (int, error) {
@@ -126,7 +127,7 @@ func (f *formFile) Read(buffer []byte) (int, error) {
 		for f.body.N, err = maxFormFieldBytes, nil; err == nil; {
 			var field *multipart.Part
 			if field, err = f.form.NextRawPart(); err == nil {
-				err = checkLateField(field.FormName())
+				err = f.request.checkLateField(field)
 			}
 		}
 	}

@@ -3,8 +3,10 @@ package s3api
 import (
 	"bytes"
 	"io"
+	"maps"
 	"mime/multipart"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -16,14 +18,23 @@ import (
 )
 
 // newFormRequest returns an upload form that the AWS SDK has signed, with one field set afterwards.
-func newFormRequest(t *testing.T, keyID, secret, field, value string) *http.Request {
+func newFormRequest(t *testing.T, keyID, secret, field, value string, signedFields ...string) *http.Request {
 	client := s3.New(s3.Options{
 		Region: defaultRegion, BaseEndpoint: new("http://127.0.0.1"),
 		Credentials: credentials.NewStaticCredentialsProvider(keyID, secret, ""),
 	})
+	fields := map[string]string{}
+	for pair := range slices.Chunk(signedFields, 2) {
+		fields[pair[0]] = pair[1]
+	}
 	form, err := s3.NewPresignClient(client).PresignPostObject(t.Context(),
-		&s3.PutObjectInput{Bucket: new("videos"), Key: new(routeObjectKey)})
+		&s3.PutObjectInput{Bucket: new("videos"), Key: new(routeObjectKey)}, func(options *s3.PresignPostOptions) {
+			for name, value := range fields {
+				options.Conditions = append(options.Conditions, map[string]string{name: value})
+			}
+		})
 	require.NoError(t, err)
+	maps.Copy(form.Values, fields)
 	form.Values[field] = value
 	var body bytes.Buffer
 	writer := multipart.NewWriter(&body)

@@ -72,9 +72,9 @@ func TestHeadReturnsALegalHoldOnceItWasSet(t *testing.T) {
 }
 
 // createUpload returns the target of a new multipart upload of path.
-func (g *testGateway) createUpload(t *testing.T, path string) string {
+func (g *testGateway) createUpload(t *testing.T, path string, headers ...string) string {
 	var created uploadNameXML
-	require.NoError(t, xml.Unmarshal(g.requireSuccess(t, http.MethodPost, path+"?uploads", "").Body.Bytes(), &created))
+	require.NoError(t, xml.Unmarshal(g.requireSuccess(t, http.MethodPost, path+"?uploads", "", headers...).Body.Bytes(), &created))
 	return path + "?uploadId=" + created.UploadID
 }
 

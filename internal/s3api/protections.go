@@ -23,7 +23,7 @@ func refuseUnsupportedProtections(header http.Header) error {
 				return err
 			}
 		case feature == "Mfa", feature == "Write-Offset-Bytes", feature == "Security-Token",
-			feature == "Bucket-Namespace" && value != "global",
+			feature == "Bucket-Namespace" && value != "global" && value != "",
 			feature == "Object-Ownership" && value != "BucketOwnerEnforced",
 			strings.HasPrefix(feature, "Object-Lock-") && name != lockModeHeader && name != retainUntilHeader && name != legalHoldHeader:
 			return errNotImplemented.withMessage("The header %s is not implemented.", strings.ToLower(name))

@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+
+	"github.com/poolstore/poolstore/internal/auth"
 )
 
 // targetKind says what a request's path names.
@@ -32,6 +34,8 @@ const (
 // The operations that shared code treats specially.
 const (
 	operationGetObject      = "GetObject"
+	operationPutObject      = "PutObject"
+	operationUploadPart     = "UploadPart"
 	operationListObjects    = "ListObjects"
 	operationCompleteUpload = "CompleteMultipartUpload"
 	operationPostObject     = "PostObject"
@@ -93,12 +97,12 @@ func newRouteTable() routeTable {
 	}
 	table.byTarget[targetObject] = []route{
 		{operationGetObject, get, "", readObject, checkedBySets, restartIfDeleted((*Handler).getObject)},
-		{"PutObject", put, "", appendObject, checkedBySets, (*Handler).putObject},
+		{operationPutObject, put, "", appendObject, checkedBySets, (*Handler).putObject},
 		{"HeadObject", head, "", readObject, checkedBySets, (*Handler).getObject},
 		{"DeleteObject", del, "", appendObject, checkedBySets, (*Handler).deleteObject},
 		{"CopyObject", methodCopy, "", appendObject, checkedBySets, restartIfDeleted((*Handler).copyObject)},
 		{"CreateMultipartUpload", post, "uploads", appendObject, checkedBySets, (*Handler).createMultipartUpload},
-		{"UploadPart", put, "uploadId", appendObject, checkedBySets, (*Handler).uploadPart},
+		{operationUploadPart, put, "uploadId", appendObject, checkedBySets, (*Handler).uploadPart},
 		{"UploadPartCopy", methodCopy, "uploadId", appendObject, checkedBySets,
 			restartIfDeleted((*Handler).uploadPartCopy)},
 		{"ListParts", get, "uploadId", readObject, checkedBySets, (*Handler).listParts},
@@ -182,10 +186,10 @@ func isArgument(name string) bool {
 	case "versionId", "partNumber", "x-id", "prefix", "delimiter", "encoding-type", "max-keys", "marker",
 		"continuation-token", "start-after", "fetch-owner", "key-marker", "version-id-marker",
 		"max-uploads", "upload-id-marker", "max-parts", "part-number-marker", "max-buckets", "bucket-region",
-		"AWSAccessKeyId", "Signature", "Expires", "content-type", "content-md5":
+		"AWSAccessKeyId", "Signature", "Expires":
 		return true
 	}
-	return strings.HasPrefix(name, "response-") || strings.HasPrefix(strings.ToLower(name), "x-amz-")
+	return strings.HasPrefix(name, "response-") || auth.IsHeaderParameter(name)
 }
 
 func (h *Handler) refuseOperation(r *request) error {
