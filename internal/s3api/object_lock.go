@@ -67,11 +67,17 @@ func (h *Handler) parseRetention(mode, date string, errSyntax apiError) (retenti
 	if !retainUntil.After(h.now()) {
 		return retention, errInvalidArgument.withMessage("The retain-until date %s is not in the future.", date)
 	}
-	if retainUntil.UnixMilli() > maxDateMilliseconds {
-		return retention, errInvalidArgument.withMessage("The retain-until date %s is after the year 9999 in UTC.", date)
-	}
 	retention.RetainUntil = retainUntil.UnixMilli()
 	return retention, nil
+}
+
+// checkRetentionLimit bounds the harm of a wrong date, which in compliance mode no key can correct.
+func (h *Handler) checkRetentionLimit(retention catalog.Retention) error {
+	if limit := h.now().UTC().AddDate(maxRetentionYears, 0, 0).UnixMilli(); retention.RetainUntil > limit {
+		return errInvalidRetentionPeriod.withMessage("The retain-until date %s is over %d years from now; the latest is %s.",
+			formatRetainUntil(retention.RetainUntil), maxRetentionYears, formatRetainUntil(limit))
+	}
+	return nil
 }
 
 func parseLegalHold(status string, errSyntax apiError) (bool, error) {
@@ -87,6 +93,10 @@ func formatRetainUntil(milliseconds int64) string {
 
 func (h *Handler) parseLockHeaders(r *request, mutable *record.Mutable) error {
 	retention, err := h.parseRetention(r.getHeader(lockModeHeader), r.getHeader(retainUntilHeader), errInvalidArgument)
+	// A part or a complete sets no lock. It can only repeat that of its upload.
+	if err == nil && !r.query.Has("uploadId") {
+		err = h.checkRetentionLimit(retention)
+	}
 	if err != nil {
 		return err
 	}
@@ -230,6 +240,17 @@ func (h *Handler) putObjectRetention(r *request) error {
 	bypass, err := parseGovernanceBypass(r)
 	if err != nil {
 		return err
+	}
+	if limitErr := h.checkRetentionLimit(retention); limitErr != nil {
+		// An imported or older version can have such a date. Repeating it writes nothing, so it cannot race.
+		version, err := h.findRequestedVersion(r)
+		if err != nil {
+			return err
+		}
+		if version.RetentionMode != retention.Mode || version.RetainUntil != retention.RetainUntil {
+			return limitErr
+		}
+		return r.writeStatus(http.StatusOK)
 	}
 	return h.updateVersion(r, http.StatusOK, &catalog.UpdateRequest{Retention: &retention, BypassGovernance: bypass})
 }
