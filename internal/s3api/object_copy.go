@@ -38,10 +38,11 @@ type copyResultXML struct {
 	VersionID    string `xml:"VersionId,omitempty"`
 }
 
-// parseCopySource parses "[/]BUCKET/KEY[?versionId=ID]", in which the path is percent-encoded.
+// parseCopySource parses "[/]BUCKET/KEY[?versionId=ID]", in which the path is form-encoded:
+// as on AWS, a plus sign stands for a space.
 func parseCopySource(text string) (source copySource, err error) {
 	escapedPath, versionID, hasVersionID := strings.Cut(text, "?versionId=")
-	path, err := url.PathUnescape(escapedPath)
+	path, err := url.QueryUnescape(escapedPath)
 	source.bucketName, source.key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || source.bucketName == "" || source.key == "" {
 		return source, errInvalidArgument.withMessage("x-amz-copy-source must be the URL-encoded BUCKET/KEY, not %q.", text)
@@ -70,12 +71,11 @@ func (h *Handler) findCopySource(r *request, source copySource) (*catalog.Versio
 		return nil, err
 	}
 	target := catalog.Target{Bucket: bucket.ID, Key: source.key, AccessKey: r.identity.Key.ID}
-	if err := h.refuseAmbiguousSource(r, target, selector); err != nil {
-		return nil, err
-	}
 	version, err := h.objects.GetVersion(r.Context(),
 		&catalog.GetRequest{Target: target, Version: selector, WithBody: true})
 	switch {
+	case errors.Is(err, catalog.ErrNoSuchKey) && strings.Contains(r.getHeader("X-Amz-Copy-Source"), "+"):
+		return nil, errNoSuchKey.withMessage("The source key %q does not exist. In x-amz-copy-source, + is a space and %%2B a plus sign.", source.key)
 	case err != nil:
 		return nil, err
 	case version.Marker && selector.IsLatest():
@@ -87,31 +87,6 @@ func (h *Handler) findCopySource(r *request, source copySource) (*catalog.Versio
 	}
 	r.setVersionIDHeader("X-Amz-Copy-Source-Version-Id", bucket, version)
 	return version, nil
-}
-
-// refuseAmbiguousSource fails a copy whose source names another existing version if it is form-encoded, with a plus
-// sign for a space. AWS reads it that way, and some clients rely on that, but others leave a plus sign unescaped.
-func (h *Handler) refuseAmbiguousSource(r *request, target catalog.Target, selector catalog.Selector) error {
-	text := r.getHeader("X-Amz-Copy-Source")
-	escapedPath, _, _ := strings.Cut(text, "?versionId=")
-	if !strings.Contains(escapedPath, "+") || strings.Contains(escapedPath, "%20") {
-		return nil
-	}
-	other, err := parseCopySource(strings.ReplaceAll(escapedPath, "+", "%20"))
-	if err != nil {
-		return err
-	}
-	if isAllowed := auth.AuthorizePrefix(r.identity.Key, other.bucketName, other.key, clustermap.PermissionRead) == nil; !isAllowed {
-		return nil
-	}
-	target.Key = other.key
-	switch version, err := h.objects.GetVersion(r.Context(), &catalog.GetRequest{Target: target, Version: selector}); {
-	case errors.Is(err, catalog.ErrNoSuchKey), errors.Is(err, catalog.ErrNoSuchVersion), err == nil && version.Marker:
-		return nil
-	case err != nil:
-		return err
-	}
-	return errInvalidArgument.withMessage("x-amz-copy-source %q is ambiguous; write %%20 for a space and %%2B for a plus sign.", text)
 }
 
 // parseDirective reports whether a directive header is REPLACE.

@@ -8,20 +8,20 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestPlusInACopySourceIsRefusedIfItIsAmbiguous(t *testing.T) {
+// s5cmd and Terraform form-encode the source.
+func TestPlusInACopySourceIsASpace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gateway, _ := newStorageGateway(t, Config{})
-		for _, key := range []string{"a%20b", "a%2Bb", "c%2Bd", "e%20f", "g%20h%2Bi", "g%20h%20i"} {
+		for _, key := range []string{"a%20b", "a%2Bb", "c%2Bd", "e%20f%2Bg"} {
 			gateway.requireSuccess(t, http.MethodPut, "/videos/"+key, key)
 		}
-		for source, expected := range map[string]string{"a%20b": "a%20b", "a%2Bb": "a%2Bb", "c+d": "c%2Bd", "g%20h+i": "g%20h%2Bi"} {
+		for source, expected := range map[string]string{"a%20b": "a%20b", "a+b": "a%20b", "a%2Bb": "a%2Bb", "e+f%2Bg": "e%20f%2Bg"} {
 			gateway.requireSuccess(t, http.MethodPut, "/videos/copy", "", "X-Amz-Copy-Source", "videos/"+source)
 			require.Equal(t, expected, gateway.readObject(t, "/videos/copy"), source)
 		}
-		for _, source := range []string{"videos/a+b", "videos/e+f"} {
-			response := gateway.sendAsAdmin(http.MethodPut, "/videos/copy", "", "X-Amz-Copy-Source", source)
-			require.Equal(t, "InvalidArgument", getErrorCode(t, response), source)
-		}
+		response := gateway.sendAsAdmin(http.MethodPut, "/videos/copy", "", "X-Amz-Copy-Source", "videos/c+d")
+		require.Equal(t, "NoSuchKey", getErrorCode(t, response))
+		require.Contains(t, response.Body.String(), "%2B")
 	})
 }
 

@@ -85,7 +85,7 @@ func (c goSDK) downloadTree(prefix, directory string) {
 
 func (c goSDK) copyObject(sourceKey, targetKey string) {
 	_, err := c.client.CopyObject(c.t.Context(), &s3.CopyObjectInput{
-		Bucket: c.bucket, Key: &targetKey, CopySource: new(url.PathEscape(*c.bucket + "/" + sourceKey)),
+		Bucket: c.bucket, Key: &targetKey, CopySource: new(url.QueryEscape(*c.bucket + "/" + sourceKey)),
 	})
 	require.NoError(c.t, err)
 }
