@@ -34,7 +34,7 @@ const (
 func (n *Node) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	services := n.services.Load()
 	switch {
-	case strings.HasPrefix(request.URL.Path, managementPrefix+"/") && !isS3Request(request, services):
+	case isManagementPath(request) && !isS3Request(request, services):
 		n.management.ServeHTTP(writer, request)
 	case services != nil:
 		services.s3.ServeHTTP(writer, request)
@@ -45,7 +45,12 @@ func (n *Node) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 }
 
-// isS3Request recognizes a virtual-hosted request for a key that starts with "_poolstore/".
+func isManagementPath(request *http.Request) bool {
+	return strings.HasPrefix(request.URL.Path, managementPrefix+"/") ||
+		strings.HasPrefix(request.URL.Path, minioProbePrefix) && request.Method != http.MethodOptions
+}
+
+// isS3Request recognizes a request for an object whose path is also a management path.
 func isS3Request(request *http.Request, services *Services) bool {
 	// The admin API is signed like S3, and a CORS preflight not at all.
 	if strings.HasPrefix(request.URL.Path, admin.PathPrefix) || request.Method == http.MethodOptions {
@@ -77,12 +82,17 @@ func (n *Node) newManagementHandler() http.Handler {
 		ListFailures: adminHandler.ListFailures, GetUsage: adminHandler.GetUsage, EndSession: n.agent.EndSession,
 		SampleLatency: sampler.TakeSample, AuditLog: n.auditLog, Now: n.config.Now,
 	}))
-	mux.HandleFunc("GET "+LivenessPath, func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "live\n") })
+	mux.HandleFunc("GET "+LivenessPath, serveLiveness)
 	mux.HandleFunc("GET "+ReadinessPath, n.serveReadiness)
 	mux.HandleFunc("GET "+ServingPath, n.serveReadiness)
+	n.addMinIOProbes(mux)
 	mux.Handle("GET "+MetricsPath, n.requirePermission(clustermap.PermissionMetrics, promhttp.HandlerFor(n.config.Registry, promhttp.HandlerOpts{})))
 	mux.Handle("GET "+ProfilePath, n.requirePermission(clustermap.PermissionAdmin, http.StripPrefix(managementPrefix, profiles)))
 	return mux
+}
+
+func serveLiveness(writer http.ResponseWriter, _ *http.Request) {
+	_, _ = io.WriteString(writer, "live\n")
 }
 
 // requirePermission checks an access key sent with HTTP basic authentication, which

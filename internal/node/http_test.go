@@ -22,7 +22,7 @@ func requireProbes(t *testing.T, s *nodetest.Server, expectedStatus int, expecte
 		return recorder
 	}
 	require.Equal(t, http.StatusOK, sendProbe(node.LivenessPath).Code)
-	for _, path := range []string{node.ReadinessPath, node.ServingPath} {
+	for _, path := range []string{node.ReadinessPath, node.ServingPath, "/minio/health/ready"} {
 		response := sendProbe(path)
 		require.Equal(t, expectedStatus, response.Code, path)
 		require.Contains(t, response.Body.String(), expectedText, path)
@@ -45,6 +45,27 @@ func TestProbesNameWhyANodeIsNotReady(t *testing.T) {
 
 		c.CrashServers(c.Servers[3], c.Servers[4])
 		requireProbes(t, c.Servers[5], http.StatusServiceUnavailable, "set 2 has no reachable quorum")
+	})
+}
+
+func TestMinIOClusterProbeNeedsEverySet(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		getStatus := func(path string, authorization ...string) int {
+			recorder, request := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/minio/health/"+path, nil)
+			request.Header["Authorization"] = authorization
+			c.Servers[0].ServeHTTP(recorder, request)
+			return recorder.Code
+		}
+		for _, path := range []string{"live", "cluster", "cluster/read"} {
+			require.Equal(t, http.StatusOK, getStatus(path), path)
+			require.Equal(t, http.StatusForbidden, getStatus(path, "AWS key:signature"), "a signed request names an object")
+		}
+		require.Equal(t, http.StatusNotImplemented, getStatus("cluster?maintenance=true"))
+
+		c.CrashServers(c.Servers[4], c.Servers[5])
+		requireProbes(t, c.Servers[0], http.StatusOK, "ready")
+		require.Equal(t, http.StatusServiceUnavailable, getStatus("cluster"))
+		require.Equal(t, http.StatusServiceUnavailable, getStatus("cluster/read"))
 	})
 }
 

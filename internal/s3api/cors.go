@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"strconv"
@@ -88,8 +89,10 @@ func (h *Handler) answerPreflight(r *request) error {
 	if r.getHeader("Origin") == "" || method == "" {
 		return errInvalidRequest.withMessage("A preflight request needs the Origin and Access-Control-Request-Method headers.")
 	}
-	if err := h.confirmSettings(r, ""); err != nil {
-		return errCORSUnconfirmed
+	if h.syncSettings(r, optionalSyncTimeout) != nil {
+		if err := h.confirmCORSRules(r); err != nil {
+			return err
+		}
 	}
 	if !setCORSHeaders(r, r.settings.Buckets[r.bucketName], method, splitList(r.Header["Access-Control-Request-Headers"]...)) {
 		return errCORSForbidden
@@ -99,8 +102,13 @@ func (h *Handler) answerPreflight(r *request) error {
 
 // confirmCORSRules updates r.settings from the control leader or any set. The sets do not store CORS rules,
 // and their errors and listings carry no settings revision, so the operation itself would not reveal stale rules.
+// It precedes authentication and admission, so all requests of a node share one confirmation at a time.
 func (h *Handler) confirmCORSRules(r *request) error {
-	if h.cluster.ConfirmKey(r.Context(), "", syncTimeout) != nil {
+	ctx, cancel := context.WithTimeout(r.Context(), syncTimeout)
+	defer cancel()
+	if _, err := h.corsConfirmation.Do(ctx, func() (struct{}, error) {
+		return struct{}{}, h.cluster.ConfirmKey(context.Background(), "", syncTimeout)
+	}); err != nil {
 		return errCORSUnconfirmed
 	}
 	r.settings = h.cluster.GetSettings()

@@ -149,6 +149,10 @@ func (h *Handler) reportError(r *request, err error) string {
 }
 
 func (r *request) writeError(response apiError) {
+	if response == errSTSNotImplemented {
+		_ = r.writeSTSError(response) // as below
+		return
+	}
 	if response.status == http.StatusServiceUnavailable {
 		r.setHeader("Retry-After", "1")
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/objects"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const defaultRegion = "us-east-1"
@@ -61,22 +62,23 @@ type Config struct {
 // Handler is the S3 endpoint of one node. It must not be placed behind an
 // http.ServeMux, which redirects paths that are legal object keys.
 type Handler struct {
-	faults         *fault.Registry
-	cluster        Cluster
-	objects        *objects.Service
-	region         string
-	hostSuffixes   []string
-	logger         *slog.Logger
-	auditLog       *audit.Log
-	warningLimiter *rate.Limiter // an outage fails thousands of requests a second
-	now            func() time.Time
-	verifier       *auth.Verifier
-	routes         routeTable
-	admission      *admission
-	metrics        *metrics
-	observeLatency func(time.Duration)
-	lastRequestID  atomic.Uint64
-	settingsFetch  settingsFetch
+	faults           *fault.Registry
+	cluster          Cluster
+	objects          *objects.Service
+	region           string
+	hostSuffixes     []string
+	logger           *slog.Logger
+	auditLog         *audit.Log
+	warningLimiter   *rate.Limiter // an outage fails thousands of requests a second
+	now              func() time.Time
+	verifier         *auth.Verifier
+	routes           routeTable
+	admission        *admission
+	metrics          *metrics
+	observeLatency   func(time.Duration)
+	lastRequestID    atomic.Uint64
+	settingsFetch    settingsFetch
+	corsConfirmation wait.SharedCall[struct{}]
 }
 
 // NewHandler returns a Handler.
@@ -133,6 +135,9 @@ func (h *Handler) serveRequest(r *request) error {
 	if err := h.parseTarget(r); err != nil {
 		return err
 	}
+	if err := refuseOtherAPI(r); err != nil {
+		return err
+	}
 	r.route = h.routes.findRoute(r)
 	defer h.admission.releaseRequest(r)
 	r.settings = h.cluster.GetSettings()
@@ -154,7 +159,7 @@ func (h *Handler) serveRequest(r *request) error {
 			return err
 		}
 		if err := h.authorizeRequest(r); err != nil {
-			return err
+			return explainMinIOAdminPath(r, err)
 		}
 	}
 	err := r.route.serve(h, r)
@@ -217,7 +222,7 @@ func (h *Handler) authorizeRequest(r *request) (err error) {
 		if r.route.consistency != currentIfAvailable {
 			err = h.syncSettings(r, syncTimeout)
 		} else {
-			err = h.confirmSettings(r, r.identity.Key.ID)
+			err = h.confirmSettings(r)
 		}
 		if err != nil {
 			return err
@@ -268,10 +273,9 @@ func (h *Handler) syncSettings(r *request, timeout time.Duration) error {
 }
 
 // confirmSettings also works while the control group is down: any set can confirm the key and the buckets.
-// keyID is empty for a request without credentials.
-func (h *Handler) confirmSettings(r *request, keyID string) (err error) {
+func (h *Handler) confirmSettings(r *request) (err error) {
 	if h.syncSettings(r, optionalSyncTimeout) != nil {
-		err = h.cluster.ConfirmKey(r.Context(), keyID, syncTimeout)
+		err = h.cluster.ConfirmKey(r.Context(), r.identity.Key.ID, syncTimeout)
 		r.settings = h.cluster.GetSettings()
 	}
 	return err

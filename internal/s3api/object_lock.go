@@ -130,7 +130,7 @@ func (h *Handler) isObjectLockEnabled(r *request) (bool, error) {
 	if r.bucket.ObjectLock.Enabled {
 		return true, nil
 	}
-	if err := h.confirmSettings(r, r.identity.Key.ID); err != nil {
+	if err := h.confirmSettings(r); err != nil {
 		return false, err
 	}
 	bucket, err := h.findBucket(r, r.bucketName)

@@ -3,9 +3,14 @@ package s3api
 import (
 	"context"
 	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -54,4 +59,35 @@ func TestCrossOriginRequestNeedsConfirmedRules(t *testing.T) {
 	response := gateway.sendRequest(newTestRequest(http.MethodGet, "/videos/key", "", "Origin", "https://app.example.com"))
 	require.Equal(t, http.StatusServiceUnavailable, response.Code)
 	require.Empty(t, response.Header().Get("Access-Control-Allow-Origin"))
+}
+
+// slowQuorum counts its confirmations, each of which takes a second.
+type slowQuorum struct {
+	clusterWithoutControlGroup
+	confirmationCount atomic.Int64
+}
+
+func (c *slowQuorum) ConfirmKey(context.Context, string, time.Duration) error {
+	c.confirmationCount.Add(1)
+	time.Sleep(time.Second)
+	return nil
+}
+
+func TestAnonymousCrossOriginRequestsShareTheirQuorumReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateway := newTestGateway(Config{})
+		gateway.sendAsAdmin(http.MethodPut, "/videos?cors", corsExample)
+		cluster := &slowQuorum{clusterWithoutControlGroup: clusterWithoutControlGroup{gateway}}
+		gateway.handler.cluster = cluster
+		var requests sync.WaitGroup
+		for _, method := range slices.Repeat([]string{http.MethodGet, http.MethodOptions}, 500) {
+			requests.Go(func() {
+				response := gateway.sendRequest(newTestRequest(method, "/videos/key", "",
+					"Origin", "https://app.example.com", "Access-Control-Request-Method", "GET"))
+				assert.NotEmpty(t, response.Header().Get("Access-Control-Allow-Origin"), method)
+			})
+		}
+		requests.Wait()
+		require.LessOrEqual(t, cluster.confirmationCount.Load(), int64(2))
+	})
 }
