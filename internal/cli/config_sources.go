@@ -1,7 +1,10 @@
 package cli
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"strings"
 
@@ -38,16 +41,29 @@ func applyConfigSources(flags *pflag.FlagSet) error {
 	return nil
 }
 
+// applyConfigFile reads all documents of content as one, so a field may appear in only one of them.
 func applyConfigFile(flags *pflag.FlagSet, content []byte) error {
-	var document yaml.Node
-	if err := yaml.Unmarshal(content, &document); err != nil || len(document.Content) == 0 {
-		return err
+	decoder, firstLines := yaml.NewDecoder(bytes.NewReader(content)), map[*pflag.Flag]int{}
+	for {
+		var document yaml.Node
+		if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if err := applyConfigDocument(flags, document.Content[0], firstLines); err != nil {
+			return err
+		}
 	}
-	mapping := document.Content[0]
+}
+
+func applyConfigDocument(flags *pflag.FlagSet, mapping *yaml.Node, firstLines map[*pflag.Flag]int) error {
+	if mapping.Kind == yaml.ScalarNode && mapping.ShortTag() == "!!null" {
+		return nil
+	}
 	if mapping.Kind != yaml.MappingNode {
 		return fmt.Errorf("line %d: expected lines of the form `field: value`", mapping.Line)
 	}
-	firstLines := map[*pflag.Flag]int{}
 	for index := 0; index < len(mapping.Content); index += 2 {
 		key, value := mapping.Content[index], mapping.Content[index+1]
 		flag := flags.Lookup(strings.ToLower(strings.ReplaceAll(key.Value, "_", "-")))
@@ -81,6 +97,28 @@ func applyConfigValue(flag *pflag.Flag, value *yaml.Node) error {
 		return err
 	}
 	return flag.Value.Set(strings.TrimSpace(text))
+}
+
+// multilineListFlag is a list whose items are separated by commas or line breaks. pflag alone reads only the first line.
+type multilineListFlag struct {
+	pflag.Value
+	pflag.SliceValue
+}
+
+func (f multilineListFlag) Set(text string) error {
+	return f.Value.Set(strings.Join(strings.FieldsFunc(text, func(char rune) bool { return char == '\n' || char == '\r' }), ","))
+}
+
+// splitListsAtLines makes each comma-separated flag a multilineListFlag.
+func splitListsAtLines(flags *pflag.FlagSet) {
+	flags.VisitAll(func(flag *pflag.Flag) {
+		if list, isList := flag.Value.(pflag.SliceValue); isList && flag.Value.Type() == "stringSlice" {
+			flag.Value = multilineListFlag{flag.Value, list}
+			if flag.DefValue == "[]" { // the help recognizes an empty default only by the value's type
+				flag.DefValue = ""
+			}
+		}
+	})
 }
 
 // byteSizeFlag is a pflag.Value such as "512MiB" or "2 gb".

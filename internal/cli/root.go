@@ -54,7 +54,15 @@ func newRootCommand() *cobra.Command {
 	}
 	addCommandGroup(root, "Run nodes:", newServerCommand(), newDevCommand(), newDemoCommand())
 	addCommandGroup(root, "Operate a cluster:", newOperatorCommands()...)
+	splitAllListsAtLines(root)
 	return root
+}
+
+func splitAllListsAtLines(command *cobra.Command) {
+	splitListsAtLines(command.Flags())
+	for _, subcommand := range command.Commands() {
+		splitAllListsAtLines(subcommand)
+	}
 }
 
 func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Command) {

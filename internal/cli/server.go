@@ -51,7 +51,7 @@ func newServerCommand() *cobra.Command {
 Each flag can also be set by an environment variable (--peer-listen is
 POOLSTORE_PEER_LISTEN) or in the --config file, in that order of precedence.`,
 		Example: "  poolstore server --drives /mnt/disk1,/mnt/disk2 --join node1,node2 --cluster-secret-file /etc/poolstore/secret",
-		Args:    cobra.NoArgs,
+		Args:    refuseServerArguments,
 		PreRunE: func(command *cobra.Command, _ []string) error {
 			if err := applyConfigSources(command.Flags()); err != nil {
 				return err

@@ -4,15 +4,20 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/poolstore/poolstore/internal/audit"
@@ -23,6 +28,14 @@ const (
 	defaultPeerPort = "9001"
 	// defaultAuditLogBytes holds about 15 million entries, and fits the system disk of most servers.
 	defaultAuditLogBytes = 4 << 30
+	// minCacheBytes catches a size without its unit.
+	minCacheBytes = 1 << 20
+)
+
+var (
+	hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9_.-]+$`)
+	// severalPathsPattern finds another separator than a list's, a range as in MinIO, or YAML syntax inside a string.
+	severalPathsPattern = regexp.MustCompile(`[ \t;,]/|\.\.\.|^-| #`)
 )
 
 // serverOptions holds the flags of `poolstore server`.
@@ -79,6 +92,13 @@ func (o *serverOptions) defineFlags(flags *pflag.FlagSet) {
 	flags.Lookup("lifecycle-day").Hidden = true
 }
 
+func refuseServerArguments(_ *cobra.Command, arguments []string) error {
+	if len(arguments) > 0 {
+		return fmt.Errorf("%q belongs to no flag; separate the items of a list with commas, and write a switch as --flag=false", arguments[0])
+	}
+	return nil
+}
+
 // resolveDefaults validates the options and fills those that depend on others.
 func (o *serverOptions) resolveDefaults() error {
 	hostname, err := os.Hostname()
@@ -87,7 +107,18 @@ func (o *serverOptions) resolveDefaults() error {
 	}
 	o.Name, o.Domains = cmp.Or(o.Name, hostname), trimItems(o.Domains)
 	if o.AuditLogBytes < audit.MinBytes {
-		return fmt.Errorf("audit-log-size: %s is below the minimum of %d KiB", &o.AuditLogBytes, audit.MinBytes>>10)
+		return fmt.Errorf("audit-log-size: %s is below the minimum of %d KiB; add a unit, as in 4GiB", &o.AuditLogBytes, audit.MinBytes>>10)
+	}
+	if o.CacheBytes < minCacheBytes {
+		return fmt.Errorf("cache-size: %s is below the minimum of %d MiB; add a unit, as in 512MiB", &o.CacheBytes, minCacheBytes>>20)
+	}
+	if strings.ContainsFunc(o.Region, unicode.IsSpace) {
+		return fmt.Errorf("region: %q must be one name, such as us-east-1", o.Region)
+	}
+	for _, domain := range o.Domains {
+		if !hostNamePattern.MatchString(domain) {
+			return fmt.Errorf("domains: %q must be a name such as s3.example.com, without a wildcard or port; separate several with commas", domain)
+		}
 	}
 	if o.AuditReads && o.AuditLog == "" {
 		return errors.New("audit-reads needs audit-log")
@@ -100,7 +131,22 @@ func (o *serverOptions) resolveDefaults() error {
 	if (o.TLSCertificate == "") != (o.TLSKey == "") {
 		return errors.New("tls-cert and tls-key must be set together")
 	}
-	return cmp.Or(clustermap.ValidateName("node", o.Name), o.resolveDrives(), o.resolveAddresses(hostname))
+	return cmp.Or(clustermap.ValidateName("node", o.Name), o.resolveDrives(), o.resolveAddresses(hostname),
+		checkCreatedPath("catalog-dir", o.CatalogDirectory), checkCreatedPath("audit-log", o.AuditLog))
+}
+
+// checkCreatedPath keeps the server from creating a directory or file whose name was meant for a shell.
+// Expanding a pattern instead would silently omit a drive that is not mounted.
+func checkCreatedPath(field, path string) error {
+	if strings.ContainsAny(path, "\r\n") {
+		return fmt.Errorf("%s: %q has a line break inside one path", field, path)
+	}
+	if strings.ContainsAny(path, "*?[{$") || strings.HasPrefix(path, "~") {
+		if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%s: %q does not exist, and patterns, variables and ~ are not expanded; write each path in full", field, path)
+		}
+	}
+	return nil
 }
 
 func trimItems(items []string) []string {
@@ -119,8 +165,11 @@ func (o *serverOptions) resolveDrives() error {
 		if err != nil {
 			return fmt.Errorf("drives: %w", err)
 		}
-		if strings.Contains(path, " /") || strings.Contains(path, ";/") || strings.Contains(path, "...") {
+		if severalPathsPattern.MatchString(o.Drives[index]) {
 			return fmt.Errorf("drives: %q looks like several directories; name each one and separate them with commas", o.Drives[index])
+		}
+		if err := checkCreatedPath("drives", o.Drives[index]); err != nil {
+			return err
 		}
 		for _, earlier := range o.Drives[:index] {
 			if strings.HasPrefix(path+"/", earlier+"/") || strings.HasPrefix(earlier, path+"/") {
@@ -146,7 +195,7 @@ func (o *serverOptions) resolveAddresses(hostname string) error {
 		return err
 	}
 	o.AdvertiseHost = cmp.Or(o.AdvertiseHost, getSpecificHost(o.PeerListen), hostname)
-	if ip := net.ParseIP(o.AdvertiseHost); ip.IsUnspecified() || ip == nil && strings.ContainsAny(o.AdvertiseHost, ":/ ") {
+	if net.ParseIP(o.AdvertiseHost).IsUnspecified() || !isHost(o.AdvertiseHost) {
 		return fmt.Errorf("advertise-host: %q must be a host name or IP address that other nodes can reach, without a port", o.AdvertiseHost)
 	}
 	return nil
@@ -154,10 +203,15 @@ func (o *serverOptions) resolveAddresses(hostname string) error {
 
 func checkAddress(field, address string) error {
 	host, port, _ := net.SplitHostPort(address)
-	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 || strings.ContainsAny(host, "/ ;") {
+	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 || host != "" && !isHost(host) {
 		return fmt.Errorf("%s: %q is not host:port with a port from 1 to 65535", field, address)
 	}
 	return nil
+}
+
+func isHost(text string) bool {
+	_, err := netip.ParseAddr(text)
+	return err == nil || hostNamePattern.MatchString(text)
 }
 
 // getSpecificHost returns the host of a listen address, or "" if that means all interfaces.

@@ -43,20 +43,78 @@ func TestEquivalentSpellingsGiveTheSameConfiguration(t *testing.T) {
 	require.Equal(t, expected, actual)
 }
 
+func TestEveryLineAndDocumentOfAConfigurationCounts(t *testing.T) {
+	expected, status := printServerConfig(t, "drives: [/a, /b, /c]\nrack: r7\n")
+	require.Zero(t, status, expected)
+	for _, content := range []string{
+		"drives: |\n  /a\n\n  /b, /c\nrack: r7\n", "---\n---\ndrives: [/a, /b, /c]\n---\nrack: r7\n---\n",
+	} {
+		actual, _ := printServerConfig(t, content)
+		require.Equal(t, expected, actual, content)
+	}
+	actual, _ := printServerConfig(t, "rack: r7", "--drives", "/a\r\n/b\n", "--drives", "/c")
+	require.Equal(t, expected, actual)
+	t.Setenv("POOLSTORE_DRIVES", "/a\n/b\n/c")
+	actual, _ = printServerConfig(t, "rack: r7")
+	require.Equal(t, expected, actual)
+}
+
+func TestListFlagOfAnOperatorCommandKeepsEveryLine(t *testing.T) {
+	command, _, err := newRootCommand().Find([]string{"node", "check"})
+	require.NoError(t, err)
+	require.NoError(t, command.ParseFlags([]string{"--rack", "a\nb,c\n"}))
+	racks, err := command.Flags().GetStringSlice("rack")
+	require.NoError(t, err)
+	require.Equal(t, []string{"a", "b", "c"}, racks)
+}
+
+// An earlier release created such a directory, which can hold data.
+func TestExistingDirectoryMayLookLikeAPattern(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "disk*")
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	output, status := printServerConfig(t, "drives: "+directory)
+	require.Zero(t, status, output)
+}
+
+func TestPatternThatTheShellExpandedIsExplained(t *testing.T) {
+	output, status := printServerConfig(t, "", "--drives", "/mnt/disk1", "/mnt/disk2")
+	require.Equal(t, exitStatusUsage, status)
+	require.Contains(t, output, `"/mnt/disk2" belongs to no flag`)
+}
+
 func TestConfigurationErrorsNameTheField(t *testing.T) {
 	for content, expected := range map[string]string{
-		"":                                       "drives: at least one",
-		"- /a":                                   "line 1: expected",
-		"drives: [/a, /a/b]":                     "drives: /a and /a/b overlap",
-		"drives: /a /b":                          "separate them with commas",
-		"drives: /a\ndrives: /b":                 `line 2: field "drives" is already set on line 1`,
-		"drives: /a\nlisen: x":                   `line 2: unknown field "lisen"`,
-		"drives: /a\ncache-size: 1,5GiB":         `line 2: field "cache-size"`,
-		"drives: /a\nname: [a]":                  `line 2: field "name"`,
-		"drives: /a\nlisten: 9000":               `listen: "9000" is not host:port`,
-		"drives: /a\njoin: http://n1:9001":       "join: ",
-		"drives: /a\nadvertise-host: 0.0.0.0":    "advertise-host: ",
-		"drives: /a\ntls-cert: /certificate.pem": "tls-cert and tls-key",
+		"":                                         "drives: at least one",
+		"- /a":                                     "line 1: expected",
+		"drives: [/a, /a/b]":                       "drives: /a and /a/b overlap",
+		"drives: /a /b":                            "separate them with commas",
+		"drives: /a\ndrives: /b":                   `line 2: field "drives" is already set on line 1`,
+		"drives: /a\nlisen: x":                     `line 2: unknown field "lisen"`,
+		"drives: /a\ncache-size: 1,5GiB":           `line 2: field "cache-size"`,
+		"drives: /a\nname: [a]":                    `line 2: field "name"`,
+		"drives: /a\nlisten: 9000":                 `listen: "9000" is not host:port`,
+		"drives: /a\njoin: http://n1:9001":         "join: ",
+		"drives: /a\nadvertise-host: 0.0.0.0":      "advertise-host: ",
+		"drives: /a\n---\ndrives: /b":              `line 3: field "drives" is already set on line 1`,
+		"drives: /a\n---\n- /b":                    "line 3: expected",
+		"drives: /a\ncache-size: 512":              "cache-size: 512 B is below the minimum of 1 MiB; add a unit",
+		"drives: /mnt/disk*":                       `drives: "/mnt/disk*" does not exist, and patterns`,
+		"drives: ['/mnt/disk[1-4]']":               "and patterns",
+		"drives: /mnt/disk{1,2}":                   "and patterns",
+		"drives: ~/disk":                           "and patterns",
+		"drives: /a\ncatalog-dir: $SSD/catalog":    `catalog-dir: "$SSD/catalog" does not exist`,
+		"drives:\n- /a,/b":                         "separate them with commas",
+		"drives:\n -/a\n -/b":                      "separate them with commas",
+		"drives: |\n /a # first\n":                 "separate them with commas",
+		"drives:\n- |\n /a\n /b":                   "has a line break",
+		"drives: /a\ncatalog-dir: |\n /b\n /c":     `catalog-dir: "/b\n/c" has a line break`,
+		"drives: /a\njoin: node{1...4}":            "join: ",
+		"drives: /a\nadvertise-host: a,b":          "advertise-host: ",
+		"drives: /a\ndomains: a.example b.example": "domains: ",
+		"drives: /a\ndomains: '*.a.example'":       "domains: ",
+		"drives: /a\ndomains: a.example:9000":      "domains: ",
+		"drives: /a\nregion: us east":              "region: ",
+		"drives: /a\ntls-cert: /certificate.pem":   "tls-cert and tls-key",
 	} {
 		output, status := printServerConfig(t, content)
 		require.Equal(t, exitStatusUsage, status, content)
@@ -85,10 +143,12 @@ func TestUsageErrorsAndFailuresHaveDifferentExitStatuses(t *testing.T) {
 
 func FuzzConfigFile(f *testing.F) {
 	f.Add([]byte("drives: &a [/a, /b]\njoin: *a\ncache-size: 1GiB\n"))
+	f.Add([]byte("drives: |\n  /a\n  /b\n---\nrack: a\n"))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		var options serverOptions
 		flags := pflag.NewFlagSet("", pflag.ContinueOnError)
 		options.defineFlags(flags)
+		splitListsAtLines(flags)
 		if applyConfigFile(flags, content) == nil && options.resolveDefaults() == nil {
 			require.NotEmpty(t, options.Drives)
 			require.Positive(t, options.CacheBytes)
