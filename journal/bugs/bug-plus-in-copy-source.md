@@ -16,4 +16,9 @@ and would have made such programs copy the wrong key.
 **Cost.** One more lookup for a source with an unescaped plus sign. Terraform form-encodes its source, so it still cannot copy a key with a space: it gets this refusal instead of `NoSuchKey`.
 Accepting its request would give a client that means the missing key `a+b` a copy of `a b`.
 
-**Test.** `TestPlusInACopySourceIsRefusedIfItIsAmbiguous`.
+**Second fix.** The refusal left s5cmd and Terraform unable to copy any key with a space, so the source is now read as AWS reads it.
+A program that leaves a plus sign unescaped already fails, or copies the other key, on AWS. Here its `NoSuchKey` names both escapes.
+Trying one reading and then the other was rejected: the key that is copied would depend on which keys exist at that moment.
+The Go client of the tests was such a program, and now uses `url.QueryEscape`.
+
+**Test.** `TestPlusInACopySourceIsASpace`.
