@@ -19,9 +19,9 @@ test-clients:
 	CGO_ENABLED=0 go test -tags clients -count 1 -timeout 30m ./test/clients
 	CGO_ENABLED=0 go test -tags clients -count 1 ./test/features -run MinIO
 
-# Builds the releases with format versions 2 and 3 from the repository's history, and upgrades a cluster from each.
+# Builds the earlier releases from the repository's history, and upgrades a cluster from each.
 test-upgrade:
-	CGO_ENABLED=0 go test -tags released -count 1 -timeout 30m ./test/upgrade -run LastRelease
+	CGO_ENABLED=0 go test -tags released -count 1 -timeout 30m -parallel 4 ./test/upgrade
 
 # Checks the history of 13 local servers under faults, on 26 ports from BASE_PORT. A failed run keeps its directory.
 BASE_PORT ?= 19000

@@ -11,14 +11,16 @@ import (
 type FormatVersion uint8
 
 const (
-	// LegacyFormatVersion is what 0.1.0 stored. It is read, and never active.
+	// LegacyFormatVersion is what 0.1.0 stored.
 	LegacyFormatVersion FormatVersion = 1
-	// BaseFormatVersion is active in a cluster or set that has never recorded a version.
+	// BaseFormatVersion is the version of a map or a log that has never recorded one. Every new log starts at it.
 	BaseFormatVersion FormatVersion = 2
-	// FormatVersion3 must be active before a node stores or sends anything that version 2 does not define.
+	// FormatVersion3 and FormatVersion4 select how a state machine applies an entry of an old log.
 	FormatVersion3 FormatVersion = 3
-	// FormatVersion4 must be active before a node stores or sends anything that version 3 does not define.
 	FormatVersion4 FormatVersion = 4
+	// OldestActiveFormatVersion is the lowest version that this build writes and sends. It reads the data of
+	// lower versions, and raises them to this one.
+	OldestActiveFormatVersion = FormatVersion4
 	// FormatVersion5 must be active before a node stores or sends anything that version 4 does not define.
 	FormatVersion5 FormatVersion = 5
 	// NewestFormatVersion is the highest version that this build can read and write.
@@ -32,7 +34,9 @@ type FormatRange struct {
 }
 
 // GetSupportedFormats returns the range of this build.
-func GetSupportedFormats() FormatRange { return FormatRange{BaseFormatVersion, NewestFormatVersion} }
+func GetSupportedFormats() FormatRange {
+	return FormatRange{OldestActiveFormatVersion, NewestFormatVersion}
+}
 
 // String returns "2" or "2-3", or "" for an unknown range.
 func (r FormatRange) String() string {
@@ -55,7 +59,17 @@ func (r FormatRange) Check(subject string, active FormatVersion) error {
 }
 
 // GetFormatVersion returns the active format version.
-func (m *Map) GetFormatVersion() FormatVersion { return cmp.Or(m.FormatVersion, BaseFormatVersion) }
+func (m *Map) GetFormatVersion() FormatVersion {
+	return max(m.FormatVersion, OldestActiveFormatVersion)
+}
+
+// GetRecordedFormatVersion returns the version that was active when m was stored, by whichever release.
+func (m *Map) GetRecordedFormatVersion() FormatVersion {
+	return cmp.Or(m.FormatVersion, BaseFormatVersion)
+}
+
+// HasOutdatedFormat reports whether m was stored at a version below OldestActiveFormatVersion.
+func (m *Map) HasOutdatedFormat() bool { return m.FormatVersion < OldestActiveFormatVersion }
 
 // FindCommonFormat returns the newest version that no range ends below. ranges must not be empty.
 func FindCommonFormat(ranges []FormatRange) FormatVersion {

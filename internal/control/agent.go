@@ -210,6 +210,11 @@ func (a *Agent) adoptStored(stored *publication) error {
 	if err := a.addresses.checkAddressVacated(view.active.value, stored.Recipient); err != nil {
 		return err
 	}
+	if view.active.value.HasOutdatedFormat() {
+		if view, err = a.storeRaisedView(view, stored.Recipient); err != nil {
+			return err
+		}
+	}
 	a.installView(view)
 	if view.stamp.PendingEpoch != 0 { // undecidedTimeout may have passed before the restart
 		a.markUndecided(view)

@@ -2,7 +2,10 @@ package control
 
 import (
 	"context"
+	"errors"
 
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
@@ -36,4 +39,29 @@ func (a *Agent) ClaimAddressWithoutIncarnation(ctx context.Context, address stri
 	request.Location.Address = address
 	_, err := queryLeader[*publication](ctx, a, methodSync, request)
 	return err
+}
+
+// SetStoredFormatVersion rewrites the map on the drive of a stopped node as if an earlier release had stored it.
+func SetStoredFormatVersion(filesystem drive.FS, version clustermap.FormatVersion) error {
+	stored, m := &publication{}, &clustermap.Map{}
+	err := errors.Join(readDocumentFile(filesystem, nodeStateFile, stored), decodeDocument(stored.Map, m))
+	if m.FormatVersion = version; err == nil {
+		stored.Map, err = encodeDocument(m)
+	}
+	return errors.Join(err, writeDocumentFile(filesystem, nodeStateFile, stored))
+}
+
+// ReadStoredFormatVersion returns the version of the map on a drive.
+func ReadStoredFormatVersion(filesystem drive.FS) (clustermap.FormatVersion, error) {
+	stored, m := &publication{}, &clustermap.Map{}
+	err := errors.Join(readDocumentFile(filesystem, nodeStateFile, stored), decodeDocument(stored.Map, m))
+	return m.FormatVersion, err
+}
+
+// ServeStoredView makes transport answer a request for its view with that on a drive, or with refusal if that is not nil.
+func ServeStoredView(transport *rpc.Transport, filesystem drive.FS, refusal error) {
+	handleMethod(transport, methodGetView, func(context.Context, syncRequest) (*publication, error) {
+		stored := &publication{}
+		return stored, errors.Join(refusal, readDocumentFile(filesystem, nodeStateFile, stored))
+	})
 }

@@ -63,3 +63,21 @@ func TestReplyOfANewerReleaseMayReportMore(t *testing.T) {
 	require.NoError(t, decodeReply([]byte("\x02"+`{"Problem":"p","Temperature":40}`), &report))
 	require.Equal(t, "p", report.Problem)
 }
+
+func TestMapOfAnOutdatedFormatIsNeitherPublishedNorAdopted(t *testing.T) {
+	logged := &clustermap.Map{Epoch: 1, FormatVersion: clustermap.FormatVersion3, Nodes: []clustermap.Node{{ID: 1, Name: "a"}}}
+	state := &controlstate.State{Map: logged, Pending: &controlstate.MapChange{Map: logged.Derive(2)}, Settings: &clustermap.Settings{Revision: 1}}
+	view, err := (&viewState{}).deriveFromState(state)
+	require.NoError(t, err)
+	require.Equal(t, clustermap.FormatVersion3, state.GetLoggedFormatVersion())
+	p := view.buildPublication(1, controlstate.Stamp{})
+	adopted, err := (&viewState{}).decideAdoption(0, "a", p)
+	require.NoError(t, err)
+	require.Equal(t, clustermap.OldestActiveFormatVersion, adopted.active.value.FormatVersion)
+	require.Equal(t, clustermap.OldestActiveFormatVersion, adopted.pending.value.FormatVersion)
+
+	p.Map, err = encodeDocument(logged)
+	require.NoError(t, err)
+	_, err = (&viewState{}).decideAdoption(0, "a", p)
+	require.ErrorContains(t, err, "the cluster has format version 3, but this binary supports only")
+}

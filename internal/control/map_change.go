@@ -104,7 +104,7 @@ func checkSameCommand(previous controlstate.Operation, kind controlstate.Operati
 func (c *mapChanger) newMapChange(operation controlstate.Operation) *controlstate.MapChange {
 	s := c.getState()
 	operation.State, operation.Time = controlstate.OperationPending, c.getTime()
-	return &controlstate.MapChange{Map: s.Map.Derive(s.LastEpoch + 1), Operation: operation}
+	return &controlstate.MapChange{Map: raiseMapFormat(s.Map).Derive(s.LastEpoch + 1), Operation: operation}
 }
 
 // waitForRebuiltHandoffs precedes a start or a stop. The caller must not hold mapLock, which rebuildHandoffs needs.

@@ -72,10 +72,10 @@ func (v *viewState) findSettings(revision uint64) document[clustermap.Settings] 
 func (v *viewState) deriveFromState(s *controlstate.State) (*viewState, error) {
 	next := &viewState{stamp: controlstate.Stamp{Version: s.Version, MapEpoch: s.Map.Epoch, SettingsRevision: s.Settings.Revision},
 		active: v.findMap(s.Map.Epoch), settings: v.findSettings(s.Settings.Revision)}
-	err := errors.Join(next.active.fillFromValue(s.Map), next.settings.fillFromValue(s.Settings))
+	err := errors.Join(next.active.fillFromValue(raiseMapFormat(s.Map)), next.settings.fillFromValue(s.Settings))
 	if s.Pending != nil {
 		next.stamp.PendingEpoch, next.pending = s.Pending.Map.Epoch, v.findMap(s.Pending.Map.Epoch)
-		err = errors.Join(err, next.pending.fillFromValue(s.Pending.Map), next.encodePendingDelta())
+		err = errors.Join(err, next.pending.fillFromValue(raiseMapFormat(s.Pending.Map)), next.encodePendingDelta())
 	}
 	return next, err
 }
@@ -107,6 +107,9 @@ func (v *viewState) decideAdoption(id clustermap.NodeID, name string, p *publica
 	}
 	next, err := v.deriveFromPublication(p)
 	if err != nil {
+		return nil, err
+	}
+	if err := clustermap.GetSupportedFormats().Check("this binary", next.active.value.GetRecordedFormatVersion()); err != nil {
 		return nil, err
 	}
 	if m := next.active.value; id == 0 && (!m.IsMember(p.Recipient) ||

@@ -12,7 +12,7 @@ import (
 
 func TestRebuiltHandoffNamesTheFormatVersionAsASealDoes(t *testing.T) {
 	for active, expected := range map[clustermap.FormatVersion]clustermap.FormatVersion{
-		clustermap.BaseFormatVersion: 0, clustermap.FormatVersion3: clustermap.FormatVersion3,
+		clustermap.FormatVersion3: clustermap.FormatVersion4, clustermap.FormatVersion5: clustermap.FormatVersion5,
 	} {
 		m := &clustermap.Map{
 			Epoch: 3, FormatVersion: active, Assignments: []clustermap.Assignment{{Slots: catalog.GetAllSlots(), Owner: 2}},

@@ -2,7 +2,6 @@ package control_test
 
 import (
 	"encoding/json"
-	"slices"
 	"strings"
 	"testing"
 
@@ -56,16 +55,4 @@ func TestBucketThatFillsTheSettingsBlocksNoOperatorCommand(t *testing.T) {
 		}
 		c.RequireRefused(oversized, "too large")
 	})
-}
-
-func TestSettingsReserveNeedsFormatVersion4(t *testing.T) {
-	for version, isAccepted := range map[clustermap.FormatVersion]bool{clustermap.FormatVersion3: false, clustermap.FormatVersion4: true} {
-		state := &controlstate.State{Map: &clustermap.Map{FormatVersion: version}, Settings: &clustermap.Settings{}}
-		request := newKeyRequest("large")
-		request.Key.Prefixes = slices.Repeat([]string{strings.Repeat("p", 1024)}, policy.MaxSettingsBytes/1024)
-		decider := policy.NewSettingsDecider()
-		entry, err := decider.DecideChange(state, controlstate.LeaderRequest{Request: request}, policy.TierScan{}, controlstate.Operation{})
-		require.NoError(t, err)
-		require.Equal(t, isAccepted, entry.Settings != nil, "format version %d: %s", version, entry.Operation.Message)
-	}
 }

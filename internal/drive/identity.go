@@ -63,15 +63,15 @@ func repairIdentity(filesystem FS, uuid string) error {
 
 func isDamaged(err error) bool { return errors.Is(err, ErrCorrupt) || IsDeviceError(err) }
 
-// IsLegacy reports whether the drive has the identity file of release 0.1.0.
-func (d *Drive) IsLegacy() bool {
+// isLegacy reports whether the drive has the identity file of release 0.1.0.
+func (d *Drive) isLegacy() bool {
 	_, err := ReadFile(d.FS, identityName, legacyIdentityVersion)
 	return err == nil
 }
 
 // UpgradeIdentity makes release 0.1.0 refuse the drive. It must precede every other change to a legacy drive.
 func (d *Drive) UpgradeIdentity() error {
-	if !d.IsLegacy() {
+	if !d.isLegacy() {
 		return nil
 	}
 	return WriteFile(d, identityName, identityVersion, []byte(d.uuid))

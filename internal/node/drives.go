@@ -93,22 +93,16 @@ func (d *localDrive) checkUniqueUUID(opened *drive.Drive) error {
 	return nil
 }
 
-// upgradeLegacyDrives converts the drives of release 0.1.0, which then refuses them. That
-// cannot be undone, so it is refused while the node could not join its cluster afterwards.
-func (n *Node) upgradeLegacyDrives() error {
-	checkPeers := sync.OnceValue(n.agent.CheckPeerProtocols)
+// upgradeLegacyDrives converts the drives of release 0.1.0, which then refuses them.
+func (n *Node) upgradeLegacyDrives() {
 	for _, local := range n.drives {
-		if opened := local.getWorkingDrive(); opened != nil && opened.IsLegacy() {
-			if err := checkPeers(); err != nil {
-				return err
-			}
+		if opened := local.getWorkingDrive(); opened != nil {
 			if err := opened.UpgradeIdentity(); err != nil {
 				local.logger.Error("cannot convert the drive from release 0.1.0", "error", err)
 				opened.MarkFailed(err)
 			}
 		}
 	}
-	return nil
 }
 
 func (d *localDrive) recordOpenResult(err error) {

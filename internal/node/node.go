@@ -123,9 +123,10 @@ func (n *Node) startAgent() (err error) {
 	if err != nil {
 		return err
 	}
-	if err := n.upgradeLegacyDrives(); err != nil {
+	if err := n.agent.CheckPeerFormats(); err != nil {
 		return err
 	}
+	n.upgradeLegacyDrives()
 	n.management = n.newManagementHandler()
 	return n.agent.Start()
 }

@@ -107,7 +107,7 @@ func checkFormats(peer hello, current *clustermap.Map) error {
 		return nil
 	}
 	err := peer.formats.Check("the calling node", current.GetFormatVersion())
-	if err == nil && peer.activeFormat > current.GetFormatVersion() {
+	if err == nil && peer.activeFormat != 0 {
 		err = clustermap.GetSupportedFormats().Check("the called node", peer.activeFormat)
 	}
 	if err != nil {

@@ -19,6 +19,9 @@ func TestMemberOutsideTheActiveFormatIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, "the calling node supports only format version "+supported.String())
 	require.NoError(t, checkFormats(hello{formats: supported}, upgraded), "a waiting server is refused by pool add")
 
+	outdated := hello{from: 1, formats: clustermap.FormatRange{Oldest: 2, Newest: 4}, activeFormat: 3}
+	require.ErrorContains(t, checkFormats(outdated, current), "the cluster has format version 3, but the called node supports only")
+
 	newer := hello{from: 1, formats: clustermap.FormatRange{Oldest: supported.Oldest, Newest: next}}
 	require.NoError(t, checkFormats(newer, current))
 	newer.activeFormat = next

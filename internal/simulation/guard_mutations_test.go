@@ -180,8 +180,12 @@ func listGuardGroups() []guardGroup {
 		{"replica", "AboveEveryMark", [][2]string{
 			{"max(l.state.membership.Generation, markedGeneration)", "l.state.membership.Generation"},
 		}},
-		{"control", "node CannotReadItsMap|LegacyDrive", [][2]string{
-			{"errors.Is(err, rpc.ErrProtocolVersion)", "false && errors.Is(err, rpc.ErrProtocolVersion)"},
+		{"control", "control OutdatedFormat", [][2]string{
+			{"return errors.Is(err, rpc.ErrProtocolVersion)", "return false && errors.Is(err, rpc.ErrProtocolVersion)"},
+			{"decodeDocument(p.Map, m) == nil && m.HasOutdatedFormat()", "decodeDocument(p.Map, m) == nil && false"},
+			{"next.active.value.GetRecordedFormatVersion()", "next.active.value.GetFormatVersion()"},
+		}},
+		{"control", "node CannotReadItsMap", [][2]string{
 			{" || drive.IsResourceError(err)", ""},
 		}},
 		{"control/internal/policy", "control NeedsForce|OnlyByForce", [][2]string{

@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/devcluster"
 	"github.com/poolstore/poolstore/internal/drive"
@@ -150,6 +151,7 @@ func openStoredCluster(t *testing.T, directory string, manifest formatManifest, 
 		waitUntil(t, "the node is ready", func() bool { return server.CheckReadiness(t.Context()) == nil })
 	}
 	f.bucketClient = f.connectNode(len(f.Nodes) - 1)
+	require.Equal(t, clustermap.OldestActiveFormatVersion, f.servers[0].GetAgent().GetMap().FormatVersion)
 	return f
 }
 

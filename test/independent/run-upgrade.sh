@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs the independent check through a rolling upgrade from OLD_POOLSTORE, a rollback, a second upgrade and
-# `cluster upgrade`, all in mid-move. OLD_POOLSTORE must have the previous format version.
+# `cluster upgrade`, all in mid-move. OLD_POOLSTORE must be a build of the last release, commit f5cd6ea.
 #
 #   run-upgrade.sh NEW_OUTPUT_DIRECTORY BASE_PORT OLD_POOLSTORE
 set -euo pipefail

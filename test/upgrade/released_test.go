@@ -3,14 +3,10 @@
 package upgrade_test
 
 import (
-	"bytes"
-	"context"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -21,15 +17,18 @@ import (
 
 	"github.com/poolstore/poolstore/internal/bench"
 	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/devcluster"
 	"github.com/poolstore/poolstore/test/harness"
 )
 
-// releasedCommits has the releases from which a rolling upgrade must work.
+// lastReleasedFormat is that of the only release from which a rolling upgrade must work.
+const lastReleasedFormat = clustermap.FormatVersion4
+
+// releasedCommits has the release that introduced each format version.
 var releasedCommits = map[clustermap.FormatVersion]string{
 	2: "c9eed71aebb8e1dc7a31f777de009d69fe80a661",
 	3: "c2996e1ed5559738a33e6ed063e7d09609c31b7b",
+	4: "f5cd6ea28cbe4458503aa87d2c24a63259ddc108",
 }
 
 // buildRelease builds a release from the repository's history, which a shallow clone may lack.
@@ -82,16 +81,8 @@ func (c *mixedCluster) requireBucketRequests(stage string) {
 }
 
 func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
-	for releasedFormat := range releasedCommits {
-		t.Run(fmt.Sprint("format ", releasedFormat), func(t *testing.T) {
-			t.Parallel()
-			checkRollingUpgrade(t, releasedFormat)
-		})
-	}
-}
-
-func checkRollingUpgrade(t *testing.T, releasedFormat clustermap.FormatVersion) {
-	oldBinary := buildRelease(t, releasedFormat)
+	t.Parallel()
+	oldBinary := buildRelease(t, lastReleasedFormat)
 	newBinary, err := os.Executable()
 	require.NoError(t, err)
 	c := startMixedCluster(t, oldBinary)
@@ -113,23 +104,14 @@ func checkRollingUpgrade(t *testing.T, releasedFormat clustermap.FormatVersion) 
 	c.restartNodes(newBinary, halves[0]...)
 	c.waitForStatus()
 	c.MustRunCLI("decommission", "start", "pool-1")
-	c.waitForMovedVersions("half upgraded", releasedFormat)
+	c.waitForMovedVersions("half upgraded", lastReleasedFormat)
 	c.requireRefusal("support no newer format version", "cluster", "upgrade")
 	c.restartNodes(newBinary, halves[1]...)
-	c.waitForMovedVersions("all nodes upgraded", releasedFormat)
-	if releasedFormat < clustermap.FormatVersion3 {
-		c.requireRefusal("cluster upgrade", "migration", "pause")
-	}
-	_, err = c.ConnectS3(c.Nodes[0]).PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{
-		Bucket: new("poolbench"), VersioningConfiguration: &types.VersioningConfiguration{
-			Status: types.BucketVersioningStatusEnabled, MFADelete: types.MFADeleteDisabled, // only format version 4 stores it
-		},
-	})
-	require.NoError(t, err)
+	c.waitForMovedVersions("all nodes upgraded", lastReleasedFormat)
 	c.restartNodes(oldBinary, halves[0]...)
-	c.waitForMovedVersions("half rolled back", releasedFormat)
+	c.waitForMovedVersions("half rolled back", lastReleasedFormat)
 	c.restartNodes(oldBinary, halves[1]...)
-	c.waitForMovedVersions("rolled back", releasedFormat)
+	c.waitForMovedVersions("rolled back", lastReleasedFormat)
 	c.restartNodes(newBinary, c.Nodes...)
 	c.waitForStatus()
 	c.MustRunCLI("cluster", "upgrade")
@@ -145,65 +127,4 @@ func checkRollingUpgrade(t *testing.T, releasedFormat clustermap.FormatVersion) 
 	c.selectBinary(newBinary)
 	require.NoError(t, c.StartNodes(t.Context(), remainingNodes...))
 	c.RequireCleanAudit(c.session)
-}
-
-// The release with format version 2 deletes the files that an override keeps, so none of its replicas may run after one.
-func TestLastReleaseCannotEndTheProtectionOfAnOverride(t *testing.T) {
-	const releasedFormat = clustermap.BaseFormatVersion
-	oldBinary := buildRelease(t, releasedFormat)
-	newBinary, err := os.Executable()
-	require.NoError(t, err)
-	c := startMixedCluster(t, oldBinary)
-	startUnreadyNodes := func(executable string, nodes ...*devcluster.Node) {
-		c.selectBinary(executable)
-		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-		defer cancel()
-		require.Error(t, c.StartNodes(ctx, nodes...))
-		require.Error(t, ctx.Err(), "the nodes run, but are not ready")
-	}
-	listShards := func() []string {
-		paths, err := filepath.Glob(filepath.Join(c.Nodes[0].Drives[0], "extents/*/shards/*/*"))
-		require.NoError(t, err)
-		return paths
-	}
-	c.session = c.LoadVersions(bench.Mixed(), 100)
-	require.NoError(t, devcluster.StopNodes(c.Nodes[2]))
-	earlyShards := listShards()
-	_, err = c.ConnectS3(c.Nodes[0]).PutObject(t.Context(), &s3.PutObjectInput{
-		Bucket: new("poolbench"), Key: new("lost"), Body: bytes.NewReader(make([]byte, 70<<20)),
-	})
-	require.NoError(t, err)
-	require.NoError(t, devcluster.StopNodes(c.Nodes[:2]...))
-	lostShards := slices.DeleteFunc(listShards(), func(path string) bool { return slices.Contains(earlyShards, path) })
-	require.NotEmpty(t, lostShards)
-	for _, node := range c.Nodes[:2] {
-		require.NoError(t, os.RemoveAll(filepath.Join(node.Drives[0], "catalog")))
-	}
-
-	startUnreadyNodes(newBinary, c.Nodes[0], c.Nodes[2])
-	startUnreadyNodes(oldBinary, c.Nodes[1])
-	recoverSet := func() harness.Result {
-		environment := append(c.GetCLIEnvironment(), "POOLSTORE_ENDPOINT="+c.Nodes[0].GetURL())
-		return harness.RunCLI(t, environment, "cluster", "recover", "1", "--yes")
-	}
-	require.Contains(t, recoverSet().Stderr, "the previous release runs on "+c.Nodes[1].Name)
-	require.NoError(t, devcluster.StopNodes(c.Nodes[1]))
-	startUnreadyNodes(newBinary, c.Nodes[1])
-	require.Zero(t, recoverSet().ExitCode)
-	waitForKeptExtents := func() {
-		require.Eventually(t, func() bool {
-			status, err := c.ConnectAdmin().GetStatus(t.Context())
-			return err == nil && status.Health == control.Healthy && strings.Contains(fmt.Sprint(status), "release-extents")
-		}, 2*time.Minute, 100*time.Millisecond)
-	}
-	waitForKeptExtents()
-
-	require.NoError(t, devcluster.StopNodes(c.Nodes...))
-	startUnreadyNodes(oldBinary, c.Nodes...)
-	require.NoError(t, devcluster.StopNodes(c.Nodes...))
-	c.selectBinary(newBinary)
-	require.NoError(t, c.StartNodes(t.Context(), c.Nodes...))
-	waitForKeptExtents()
-	require.Equal(t, releasedFormat, c.waitForStatus().FormatVersion)
-	require.Subset(t, listShards(), lostShards)
 }

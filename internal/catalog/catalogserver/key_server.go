@@ -117,7 +117,7 @@ func (q *keyRequest) admitRequest(requestBytes int) error {
 		q.set.server.refusedRequests.Inc()
 		return catalog.ErrOverloaded
 	}
-	return nil
+	return q.set.checkFormatRaised()
 }
 
 // checkSetState refuses a request that is certain or very likely to fail.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
-	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/queuewait"
 	"github.com/poolstore/poolstore/internal/replica"
 )
@@ -36,9 +35,6 @@ func (s *Set) serveListWithMajority(ctx context.Context, payload []byte) (reply 
 	}
 	if err := s.checkAllSlotsCurrent(); err != nil {
 		return nil, err
-	}
-	if version := s.store.GetFormatVersion(); version < clustermap.FormatVersion3 { // only a position shows that a page lacks an import
-		return nil, fmt.Errorf("%w: set %d has format version %d", catalog.ErrReplicaBehind, s.ID(), version)
 	}
 	if s.group.GetIntegrity() != replica.IntegrityAccepted {
 		return nil, fmt.Errorf("%w: the replica of set %d is not known to match the other voters", catalog.ErrReplicaBehind, s.ID())

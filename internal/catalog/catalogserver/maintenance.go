@@ -2,6 +2,7 @@ package catalogserver
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -70,6 +71,16 @@ func (s *Set) findDiscardedSlot() (slot clustermap.Slot, isFound bool) {
 		}
 	}
 	return 0, false
+}
+
+// checkFormatRaised returns an error until the replica has applied the entry of raiseFormatVersion, in a new set's
+// log as in that of an earlier release. Whatever follows this check needs no form of an older version.
+// On ErrNoReplica a client tries the other replicas, and then this one again.
+func (s *Set) checkFormatRaised() error {
+	if version := s.store.GetFormatVersion(); version < clustermap.OldestActiveFormatVersion {
+		return fmt.Errorf("%w: the log of set %d has not been raised from format version %d yet", catalog.ErrNoReplica, s.ID(), version)
+	}
+	return nil
 }
 
 // raiseFormatVersion follows the map. A map is active only after every node has acknowledged

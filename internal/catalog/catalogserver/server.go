@@ -176,6 +176,9 @@ func (s *Server) handleSetOperation(ctx context.Context, from clustermap.NodeID,
 		return nil, err
 	}
 	defer set.requests.Leave()
+	if err := set.checkFormatRaised(); err != nil && op != catalog.OpReadCopy { // voters compare their copies before the raise
+		return nil, err
+	}
 	if op == catalog.OpReadSource {
 		if err := set.delayIfLagging(ctx); err != nil {
 			return nil, fmt.Errorf("%w: %w", catalog.ErrNoReplica, err)

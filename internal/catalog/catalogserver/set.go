@@ -189,6 +189,9 @@ func (s *Set) closeStore() error {
 
 // propose replicates a command and returns its result. The replica must be the leader.
 func (s *Set) propose(ctx context.Context, op catalog.Opcode, payload []byte) ([]byte, error) {
+	if err := s.checkFormatRaised(); err != nil && op != catalog.OpRaiseFormat {
+		return nil, err
+	}
 	if err := s.checkWriteQuorum(); err != nil && needsWriteQuorum(op) {
 		return nil, err
 	}

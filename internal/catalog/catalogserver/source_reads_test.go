@@ -165,45 +165,40 @@ func TestLaggingFollowerDoesNotNameAReplacedLocation(t *testing.T) {
 // The barrier passes, a new leader imports the version, and the source removes it before the old leader's
 // query arrives.
 func TestDeposedLeaderDoesNotMissAVersionThatMovesAfterItsBarrier(t *testing.T) {
-	for _, format := range []clustermap.FormatVersion{clustermap.BaseFormatVersion, clustermap.FormatVersion3} {
-		for _, isReleased := range []bool{false, true} {
-			runAtFormat(t, 2, format, func(t *testing.T, f *fixture) {
-				f.putVersion("key", "")
-				f.startDecommission()
-				deposed := f.WaitForLeader(2)
-				getVersion := func() error {
-					_, err := deposed.Client.GetVersion(t.Context(), &catalog.GetRequest{Target: newTarget("key")})
-					return err
-				}
-				require.NoError(t, getVersion())
-				f.delayRequestsToSource(deposed.ID, 3*time.Second)
-				result := make(chan error)
-				go func() { result <- getVersion() }()
-				time.Sleep(10 * time.Millisecond)
-				f.Network.Partition([]string{rpctest.GetAddress(deposed.ID)},
-					[]string{rpctest.GetAddress(5), rpctest.GetAddress(6)})
-				if fence := f.moveKey("key"); isReleased {
-					f.releaseSlots(fence)
-				}
-				// Through a relay, a retry can get the version from the new leader.
-				if err := <-result; err != nil || format == clustermap.BaseFormatVersion {
-					require.ErrorIs(t, err, catalog.ErrUnavailable)
-				}
-			})
-		}
+	for _, isReleased := range []bool{false, true} {
+		runWithFixture(t, 2, func(t *testing.T, f *fixture) {
+			f.putVersion("key", "")
+			f.startDecommission()
+			deposed := f.WaitForLeader(2)
+			getVersion := func() error {
+				_, err := deposed.Client.GetVersion(t.Context(), &catalog.GetRequest{Target: newTarget("key")})
+				return err
+			}
+			require.NoError(t, getVersion())
+			f.delayRequestsToSource(deposed.ID, 3*time.Second)
+			result := make(chan error)
+			go func() { result <- getVersion() }()
+			time.Sleep(10 * time.Millisecond)
+			f.Network.Partition([]string{rpctest.GetAddress(deposed.ID)},
+				[]string{rpctest.GetAddress(5), rpctest.GetAddress(6)})
+			if fence := f.moveKey("key"); isReleased {
+				f.releaseSlots(fence)
+			}
+			// Through a relay, a retry can get the version from the new leader.
+			if err := <-result; err != nil {
+				require.ErrorIs(t, err, catalog.ErrUnavailable)
+			}
+		})
 	}
 }
 
-// A query of format version 2 names no seal epoch, and its gateway asks only the node that it takes for the leader.
 func TestFormerLeaderWithoutTheSealDoesNotBlockListings(t *testing.T) {
-	for _, format := range []clustermap.FormatVersion{clustermap.BaseFormatVersion, clustermap.FormatVersion3} {
-		runAtFormat(t, 3, format, func(t *testing.T, f *fixture) {
-			f.putVersion("key", "")
-			f.Network.Partition([]string{rpctest.GetAddress(1)}, []string{rpctest.GetAddress(2), rpctest.GetAddress(3)})
-			time.Sleep(5 * time.Second)
-			f.startDecommission()
-			keys, err := f.listKeys(f.WaitForLeader(3).Client, catalog.ListRequest{MaxEntries: 9})
-			require.NoError(t, checkKeys(keys, err, "key"), "format version %d", format)
-		})
-	}
+	runWithFixture(t, 3, func(t *testing.T, f *fixture) {
+		f.putVersion("key", "")
+		f.Network.Partition([]string{rpctest.GetAddress(1)}, []string{rpctest.GetAddress(2), rpctest.GetAddress(3)})
+		time.Sleep(5 * time.Second)
+		f.startDecommission()
+		keys, err := f.listKeys(f.WaitForLeader(3).Client, catalog.ListRequest{MaxEntries: 9})
+		require.NoError(t, checkKeys(keys, err, "key"))
+	})
 }

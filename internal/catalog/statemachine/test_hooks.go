@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -27,6 +28,11 @@ func (s TestHooks) FlushWithAppliedIndex(index uint64) error {
 		stored.appliedIndex = index
 		return errors.Join(err, s.store.db.Set([]byte{prefixProgress}, stored.encode(), pebble.NoSync), s.FlushStore())
 	})
+}
+
+// SetFormatVersion changes what GetFormatVersion returns until the next entry is applied.
+func (s TestHooks) SetFormatVersion(version clustermap.FormatVersion) {
+	s.store.formatVersion.Store(uint32(version))
 }
 
 // FlushStore moves the records out of the memtable, so that reading them needs the disk.

@@ -126,10 +126,10 @@ func (s *State) ApplyCommand(c *Command) (*State, bool) {
 		next.updateLastRun(func(run *RunRecord) {
 			moved, highest := run.Total.Moved, &run.RolledBackMoved
 			run.mergeReports(c.Progress)
-			if s.GetFormatVersion() >= clustermap.FormatVersion4 && (run.Total.Moved.Versions < moved.Versions || run.Total.Moved.Bytes < moved.Bytes) {
+			if s.GetLoggedFormatVersion() >= clustermap.FormatVersion4 && (run.Total.Moved.Versions < moved.Versions || run.Total.Moved.Bytes < moved.Bytes) {
 				highest.Versions, highest.Bytes = max(highest.Versions, moved.Versions), max(highest.Bytes, moved.Bytes)
 			}
-			if s.GetFormatVersion() < clustermap.FormatVersion3 {
+			if s.GetLoggedFormatVersion() < clustermap.FormatVersion3 {
 				run.advanceVersionProgress(len(next.Map.ListLiveSets()))
 			}
 		})
@@ -159,7 +159,7 @@ func (s *State) GetWitnessedMark(set clustermap.SetID) clustermap.CommitMark {
 func (s *State) activatePending() {
 	change := s.Pending
 	s.Handoffs = slices.Concat(s.Handoffs, listHandoffs(s.Map, change.Map))
-	if change.Operation.Kind == KindPoolRemove && s.GetFormatVersion() >= clustermap.FormatVersion4 {
+	if change.Operation.Kind == KindPoolRemove && s.GetLoggedFormatVersion() >= clustermap.FormatVersion4 {
 		s.recordPoolMachines()
 	}
 	s.Map, s.Pending = change.Map, nil
@@ -247,12 +247,18 @@ func appendBounded[T any](list []T, item T, limit int) []T {
 	return slices.Concat(list[max(0, len(list)+1-limit):], []T{item})
 }
 
-// GetFormatVersion returns the version that the control log has reached.
+// GetFormatVersion returns the active version, which selects what the control leader writes.
 func (s *State) GetFormatVersion() clustermap.FormatVersion {
+	return max(s.GetLoggedFormatVersion(), clustermap.OldestActiveFormatVersion)
+}
+
+// GetLoggedFormatVersion returns the version that the control log has reached, which selects how an entry is applied.
+// In the log of an earlier release, it can be below the active version until the next map change.
+func (s *State) GetLoggedFormatVersion() clustermap.FormatVersion {
 	if s.Map == nil {
 		return clustermap.BaseFormatVersion
 	}
-	return s.Map.GetFormatVersion()
+	return s.Map.GetRecordedFormatVersion()
 }
 
 // ListRequiredNodes returns the nodes that are members both before and after the pending map.
