@@ -65,7 +65,8 @@ func TestReplyOfANewerReleaseMayReportMore(t *testing.T) {
 }
 
 func TestMapOfAnOutdatedFormatIsNeitherPublishedNorAdopted(t *testing.T) {
-	logged := &clustermap.Map{Epoch: 1, FormatVersion: clustermap.FormatVersion3, Nodes: []clustermap.Node{{ID: 1, Name: "a"}}}
+	logged := &clustermap.Map{Epoch: 1, FormatVersion: clustermap.FormatVersion3, Nodes: []clustermap.Node{{ID: 1, Name: "a", Pool: 1}},
+		Pools: []clustermap.Pool{{ID: 1, State: clustermap.PoolActive}}}
 	state := &controlstate.State{Map: logged, Pending: &controlstate.MapChange{Map: logged.Derive(2)}, Settings: &clustermap.Settings{Revision: 1}}
 	view, err := (&viewState{}).deriveFromState(state)
 	require.NoError(t, err)

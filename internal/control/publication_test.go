@@ -29,6 +29,7 @@ func TestStartSendsNoTopologyToAThousandNodes(t *testing.T) {
 		_, err = m.AddPool(buildWidePool(number))
 	}
 	require.NoError(t, err)
+	m.FormatVersion = clustermap.NewestFormatVersion
 	next := m.Derive(2)
 	_, err = next.StartRebalance(clustermap.Measurements{}, time.Time{})
 	require.NoError(t, err)

@@ -2,14 +2,12 @@ package extent
 
 import (
 	"bytes"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/record"
 )
@@ -36,38 +34,32 @@ func (c *testCluster) readInBulk(ranges record.Location, maxBytes int64) (data [
 }
 
 func TestBulkReadReturnsStripedStagedAndLostBytes(t *testing.T) {
-	for _, version := range []clustermap.FormatVersion{2, 3} {
-		t.Run(fmt.Sprint("format version ", version), func(t *testing.T) {
-			runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-				c.view.GetMap().FormatVersion = version
-				c.writeBulk(9 << 20)
-				c.packBodies(20, 100_000, 2)
-				var ranges record.Location
-				var expected [][]byte
-				random := rand.New(rand.NewPCG(1, 1))
-				for _, body := range c.bodies {
-					for offset := int64(0); offset < int64(len(body.data)); offset += random.Int64N(50_000) {
-						length := min(random.Int64N(3<<20), int64(len(body.data))-offset)
-						ranges = append(ranges, body.location.Slice(offset, length)...)
-						expected, offset = append(expected, body.data[offset:][:length]), offset+length
-					}
-				}
-				for lostCount := range 3 {
-					for _, maxBytes := range []int64{70_001, 5 << 20, 64 << 20} {
-						actual, failedIndexes := c.readInBulk(ranges, maxBytes)
-						require.Empty(t, failedIndexes)
-						require.True(t, slices.EqualFunc(expected, actual, bytes.Equal), "%d drives lost, maxBytes %d", lostCount, maxBytes)
-					}
-					require.NoError(t, c.servers[lostCount].AttachDrive(testSet, drivetest.NewFS()))
-				}
-			})
-		})
-	}
+	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		c.writeBulk(9 << 20)
+		c.packBodies(20, 100_000, 2)
+		var ranges record.Location
+		var expected [][]byte
+		random := rand.New(rand.NewPCG(1, 1))
+		for _, body := range c.bodies {
+			for offset := int64(0); offset < int64(len(body.data)); offset += random.Int64N(50_000) {
+				length := min(random.Int64N(3<<20), int64(len(body.data))-offset)
+				ranges = append(ranges, body.location.Slice(offset, length)...)
+				expected, offset = append(expected, body.data[offset:][:length]), offset+length
+			}
+		}
+		for lostCount := range 3 {
+			for _, maxBytes := range []int64{70_001, 5 << 20, 64 << 20} {
+				actual, failedIndexes := c.readInBulk(ranges, maxBytes)
+				require.Empty(t, failedIndexes)
+				require.True(t, slices.EqualFunc(expected, actual, bytes.Equal), "%d drives lost, maxBytes %d", lostCount, maxBytes)
+			}
+			require.NoError(t, c.servers[lostCount].AttachDrive(testSet, drivetest.NewFS()))
+		}
+	})
 }
 
 func TestBulkReadFailsOnlyTheUnreadableRange(t *testing.T) {
 	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-		c.view.GetMap().FormatVersion = clustermap.FormatVersion3
 		first, dropped, last := c.writeBulk(300_000), c.writeBulk(300_000), c.writeBulk(300_000)
 		c.registry.dropExtent(dropped.location[0].Extent)
 		actual, failedIndexes := c.readInBulk(slices.Concat(first.location, dropped.location, last.location), 1<<20)

@@ -24,7 +24,7 @@ func (c *testCluster) getWriterSet() *setClient {
 func TestStripesAreReadBackOnlyWhereTheCacheHasAGap(t *testing.T) {
 	runStagedCluster(t, 2, 1, func(t *testing.T, c *testCluster) {
 		requests := c.recordRequests(func() {
-			c.packBodies(6, 3<<20+1, 1) // One write of 16 MB is due.
+			c.packBodies(21, 800_000, 1) // One write of 16 MB is due. No body holds a whole stripe, which would be staged as cells.
 			time.Sleep(time.Second)
 		})
 		require.Len(t, requests[protocol.MethodWrite], 3)
@@ -33,7 +33,7 @@ func TestStripesAreReadBackOnlyWhereTheCacheHasAGap(t *testing.T) {
 		time.Sleep(maxCacheAge + maintenanceInterval)
 		require.True(t, c.packer.cacheMemory.TryAcquire(maxCachedBodyBytes), "expired bodies must leave the cache")
 		c.packer.cacheMemory.Release(1500_000)
-		for _, size := range []int{700_000, 900_000, 700_000, 900_000} {
+		for _, size := range []int{700_000, 900_000, 700_000, 900_000} { // all within the fifth stripe
 			c.packBodies(1, size, 1)
 		}
 		requests = c.recordRequests(func() {
@@ -50,7 +50,7 @@ func TestStripesAreReadBackOnlyWhereTheCacheHasAGap(t *testing.T) {
 func TestBodyThatCannotBeAdmittedIsRefusedAndTheNextTakesAnotherMember(t *testing.T) {
 	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
 		const group = 1
-		busy := c.startMemberPackers(clustermap.FormatVersion3)[group]
+		busy := c.startMemberPackers()[group]
 		require.True(t, busy.appendMemory.TryAcquire(maxPendingBytes))
 		var waiting sync.WaitGroup
 		startTime := time.Now()

@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/extent/format"
 	"github.com/poolstore/poolstore/internal/record"
@@ -53,7 +52,6 @@ func TestReadCostsAtMostTwoDiskReadsAndKForALostCell(t *testing.T) {
 	skipIfShort(t)
 	runCluster(t, 12, 4, func(t *testing.T, c *testCluster) {
 		const size, length = 45 << 20, 1_000_000
-		c.view.GetMap().FormatVersion = clustermap.FormatVersion3 // Before it, the reader checks for padding with further reads.
 		body := c.writeBulk(size)
 		require.InEpsilon(t, size*4/3, c.sumFileBytes(format.ShardsDirectory), 0.005, "the last stripe is nearly full")
 		readCount, random := c.countShardReads(getZeroLatency), rand.New(rand.NewPCG(1, 1))

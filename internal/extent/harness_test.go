@@ -269,10 +269,8 @@ func (c *testCluster) restartMember(member int, disk *drivetest.FS) {
 		drivestore.ServerConfig{Transport: transport, Faults: &c.faults, DriveCount: c.driveCount},
 	)
 	c.attachDrive(member, disk, c.ssds[member])
-	if c.view.GetMap().GetFormatVersion() >= clustermap.FormatVersion3 {
-		// Readers then ask the members' Packers. An idle one has nothing to close.
-		NewPacker(NewClient(ClientConfig{Transport: transport, View: c.view, Registry: c.registry}))
-	}
+	// Readers ask the members' Packers. An idle one has nothing to close.
+	NewPacker(NewClient(ClientConfig{Transport: transport, View: c.view, Registry: c.registry}))
 }
 
 const stagingName = "staging"

@@ -20,9 +20,8 @@ import (
 
 const leaderMember = 0
 
-// startMemberPackers runs a Packer on every member until the test ends, and activates a format version.
-func (c *testCluster) startMemberPackers(version clustermap.FormatVersion) (packers []*Packer) {
-	c.view.GetMap().FormatVersion = version
+// startMemberPackers runs a Packer on every member until the test ends.
+func (c *testCluster) startMemberPackers() (packers []*Packer) {
 	for member, ssd := range c.ssds {
 		config := c.writer.config
 		if config.Transport = c.GetTransport(getNodeID(member)); ssd != nil {
@@ -71,7 +70,7 @@ func (c *testCluster) countReadRequests(body storedBody, offset, length int64) (
 
 func TestBodiesAndTheirCopiesAvoidTheLeader(t *testing.T) {
 	runStagedCluster(t, 12, 4, func(t *testing.T, c *testCluster) {
-		c.startMemberPackers(clustermap.FormatVersion3)
+		c.startMemberPackers()
 		requests := c.recordRequests(func() {
 			for group := range 64 {
 				c.countReadRequests(c.packAtMember(group, 10_000), 0, 10_000)
@@ -91,7 +90,7 @@ func TestBodiesAndTheirCopiesAvoidTheLeader(t *testing.T) {
 
 func TestStagedReadAsksOnlyTheHoldersOfItsRange(t *testing.T) {
 	runStagedCluster(t, 12, 4, func(t *testing.T, c *testCluster) {
-		c.startMemberPackers(clustermap.FormatVersion3)
+		c.startMemberPackers()
 		const pieceBytes = 80_000
 		small, coded := c.packAtMember(1, 20_000), c.packAtMember(1, 12*pieceBytes)
 		c.packAtMember(1, 300_000)
@@ -108,7 +107,7 @@ func TestStagedReadAsksOnlyTheHoldersOfItsRange(t *testing.T) {
 
 func TestStagedReadSurvivesThePauseOfItsPacker(t *testing.T) {
 	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-		c.startMemberPackers(clustermap.FormatVersion3)
+		c.startMemberPackers()
 		c.packAtMember(1, 20_000)
 		c.packAtMember(1, 300_000)
 		c.Pause(getAddress(1))
@@ -119,41 +118,32 @@ func TestStagedReadSurvivesThePauseOfItsPacker(t *testing.T) {
 	})
 }
 
-func TestLeaderDelegatesItsStripesOnceEveryNodeSupportsThat(t *testing.T) {
-	for name, version := range map[string]clustermap.FormatVersion{"2": 2, "3": 3} {
-		t.Run("format "+name, func(t *testing.T) {
-			runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-				leader, hint := c.startMemberPackers(version)[leaderMember], RecordHint{1, "key"}
-				for range 300 {
-					data := c.generateData(4000)
-					location, err := leader.Append(t.Context(), testSet, Body{Hint: hint, Data: data})
-					require.NoError(t, err)
-					c.commitBody(data, location)
-				}
-				reads := c.recordRequests(func() { c.requireBodies(c.reader) })
-				requests := c.recordRequests(awaitStagedIdleClose)
-				if version < clustermap.FormatVersion3 {
-					require.Empty(t, requests[protocol.MethodWriteStripes])
-					require.Empty(t, reads[protocol.MethodLookUpTail])
-				} else {
-					require.Len(t, requests[protocol.MethodWriteStripes], 1)
-					require.Contains(t, requests[protocol.MethodWrite], getAddress(leaderMember))
-					require.Empty(t, requests[protocol.MethodReadWindow], "the delegate has a copy")
-				}
-				require.Zero(t, sumFileBytes(t, c.ssds, stagingName))
-				c.requireBodiesWithout(1, 2)
-				hints, err := c.reader.ReadRecordHints(t.Context(), testSet, c.registry.listExtents()[0])
-				require.NoError(t, err)
-				require.Equal(t, []RecordHint{hint}, hints)
-				require.Zero(t, c.requireRepair(RepairEnds))
-			})
-		})
-	}
+func TestLeaderDelegatesItsStripes(t *testing.T) {
+	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		leader, hint := c.startMemberPackers()[leaderMember], RecordHint{1, "key"}
+		for range 300 {
+			data := c.generateData(4000)
+			location, err := leader.Append(t.Context(), testSet, Body{Hint: hint, Data: data})
+			require.NoError(t, err)
+			c.commitBody(data, location)
+		}
+		c.requireBodies(c.reader)
+		requests := c.recordRequests(awaitStagedIdleClose)
+		require.Len(t, requests[protocol.MethodWriteStripes], 1)
+		require.Contains(t, requests[protocol.MethodWrite], getAddress(leaderMember))
+		require.Empty(t, requests[protocol.MethodReadWindow], "the delegate has a copy")
+		require.Zero(t, sumFileBytes(t, c.ssds, stagingName))
+		c.requireBodiesWithout(1, 2)
+		hints, err := c.reader.ReadRecordHints(t.Context(), testSet, c.registry.listExtents()[0])
+		require.NoError(t, err)
+		require.Equal(t, []RecordHint{hint}, hints)
+		require.Zero(t, c.requireRepair(RepairEnds))
+	})
 }
 
 func TestDelegateThatIsCutOffLosesNothing(t *testing.T) {
 	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-		leader, data := c.startMemberPackers(clustermap.FormatVersion3)[leaderMember], c.generateData(4000)
+		leader, data := c.startMemberPackers()[leaderMember], c.generateData(4000)
 		location, err := leader.Append(t.Context(), testSet, Body{Hint: RecordHint{1, "key"}, Data: data})
 		require.NoError(t, err)
 		c.commitBody(data, location)
@@ -277,7 +267,7 @@ func TestHolderThatIsSteadilySlowIsReplaced(t *testing.T) {
 
 func TestBodyGoesToTheSecondMemberIfTheFirstIsUnreachable(t *testing.T) {
 	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-		c.startMemberPackers(clustermap.FormatVersion3)
+		c.startMemberPackers()
 		c.Crash(getAddress(1))
 		c.Pause(getAddress(2))
 		defer c.Resume(getAddress(2))
@@ -291,7 +281,7 @@ func TestBodyGoesToTheSecondMemberIfTheFirstIsUnreachable(t *testing.T) {
 func TestDelegatedWriteIsPromotedWhenItsExtentFallsBehind(t *testing.T) {
 	skipIfShort(t)
 	runStagedCluster(t, 2, 1, func(t *testing.T, c *testCluster) {
-		packers, data := c.startMemberPackers(clustermap.FormatVersion3), c.generateData(maxSmallBodyBytes)
+		packers, data := c.startMemberPackers(), c.generateData(maxSmallBodyBytes)
 		for _, packer := range packers {
 			require.True(t, packer.backgroundFlushMemory.TryAcquire(maxStripeWriteBytes))
 		}
@@ -324,7 +314,7 @@ func TestDeferredTailGoesToRepairWhenAHolderIsLost(t *testing.T) {
 
 func TestBodyLeavesAMemberThatReachesNoOtherMember(t *testing.T) {
 	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-		packers := c.startMemberPackers(clustermap.FormatVersion3)
+		packers := c.startMemberPackers()
 		c.packAtMember(1, 20_000)
 		require.NotEmpty(t, packers[1].setPackers)
 		c.Partition([]string{getAddress(1)}, []string{getAddress(0), getAddress(2), getAddress(3), getAddress(4), getAddress(5)})
@@ -350,7 +340,7 @@ func (silentRegistry) OpenExtent(ctx context.Context, _ clustermap.SetID, _ Layo
 
 func TestBodyLeavesAMemberThatCannotOpenAnExtent(t *testing.T) {
 	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-		c.startMemberPackers(clustermap.FormatVersion3)[1].client.config.Registry = silentRegistry{c.registry}
+		c.startMemberPackers()[1].client.config.Registry = silentRegistry{c.registry}
 		startTime := time.Now()
 		c.packAtMember(1, 20_000)
 		require.Less(t, time.Since(startTime), 5*time.Second)

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/extent/protocol"
 )
@@ -40,7 +39,7 @@ func (c *testCluster) requireEmptyWindows(packers []*Packer) {
 func TestLongBodyIsSentOnceToTheFirstMemberWithRoom(t *testing.T) {
 	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
 		const group = 1
-		packers := c.startMemberPackers(clustermap.FormatVersion3)
+		packers := c.startMemberPackers()
 		requests := c.recordRequests(func() { c.packAtMember(group, maxUnreservedBytes+1) })
 		require.Equal(t, []string{getAddress(group)}, requests[protocol.MethodReserveAppend])
 		require.Equal(t, []string{getAddress(group)}, requests[protocol.MethodAppendBody])
@@ -54,17 +53,13 @@ func TestLongBodyIsSentOnceToTheFirstMemberWithRoom(t *testing.T) {
 		require.Empty(t, requests[protocol.MethodReserveAppend])
 		release()
 		c.requireEmptyWindows(packers)
-
-		c.view.GetMap().FormatVersion = clustermap.FormatVersion3 - 1
-		requests = c.recordRequests(func() { c.packAtMember(group, maxUnreservedBytes+1) })
-		require.Empty(t, requests[protocol.MethodReserveAppend])
 		c.requireBodies(c.reader)
 	})
 }
 
 func TestBodyWithoutRoomIsRefusedAtItsDeadlineAndNeverSent(t *testing.T) {
 	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-		packers := c.startMemberPackers(clustermap.FormatVersion3)
+		packers := c.startMemberPackers()
 		var releases []func()
 		for _, packer := range packers {
 			releases = append(releases, c.fillWindow(packer))
@@ -87,7 +82,7 @@ func TestBodyWithoutRoomIsRefusedAtItsDeadlineAndNeverSent(t *testing.T) {
 func TestRoomOfAPausedGatewayIsFreed(t *testing.T) {
 	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
 		const member = 1
-		packers, results := c.startMemberPackers(clustermap.FormatVersion3), make(chan reservationResult, 2)
+		packers, results := c.startMemberPackers(), make(chan reservationResult, 2)
 		defer c.packer.startReservation(t.Context(), c.getWriterSet(), member, MaxPackedBytes, time.Now(), results)()
 		require.NoError(t, (<-results).err)
 		window := c.getWindow(packers[member])
@@ -134,7 +129,7 @@ func TestWindowAdmitsTheOldestBodiesAtTheRateOfAcknowledgements(t *testing.T) {
 func TestMemberThatIsBehindWithItsStripesGetsOnlyShortBodies(t *testing.T) {
 	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
 		const group = 1
-		packers, unblock := c.startMemberPackers(clustermap.FormatVersion3), make(chan struct{})
+		packers, unblock := c.startMemberPackers(), make(chan struct{})
 		for _, disk := range c.drives {
 			disk.SetFaultHook(func(operation drivetest.Operation, _ string) error {
 				if operation == drivetest.OperationWrite {

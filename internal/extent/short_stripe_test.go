@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/extent/format"
 	"github.com/poolstore/poolstore/internal/record"
@@ -33,12 +32,11 @@ func (c *testCluster) repairPrefix(bodyCount int, keepsExcess bool) error {
 }
 
 func TestPaddingOfAShortStripeIsNeverReadAsData(t *testing.T) {
-	for index, size := range []int{100, 100, 2000, 2000, 60_000, 60_000} {
-		version := clustermap.FormatVersion(2 + index%2)
-		t.Run(fmt.Sprintf("%d bytes at format %d", size, version), func(t *testing.T) {
+	for _, size := range []int{100, 2000, 60_000} {
+		t.Run(fmt.Sprint(size, " bytes"), func(t *testing.T) {
 			runStagedCluster(t, 2, 1, func(t *testing.T, c *testCluster) {
 				c.stageBodies(24, size)
-				c.startMemberPackers(version) // They answer the lookups of the open extent's tail.
+				c.startMemberPackers() // They answer the lookups of the open extent's tail.
 				var originals []*drivetest.FS
 				for _, ssd := range c.ssds {
 					originals = append(originals, ssd.CrashClone(nil))
@@ -53,7 +51,7 @@ func TestPaddingOfAShortStripeIsNeverReadAsData(t *testing.T) {
 				for member := range c.drives {
 					c.cutPower(member, nil)
 				}
-				c.startMemberPackers(version)
+				c.startMemberPackers()
 				awaitReconnection()
 				c.requireBodies(c.reader)
 				c.requireRepair(RepairEnds)
@@ -81,9 +79,9 @@ func TestRepairThatKeepsExcessReleasesNoPieceOfIt(t *testing.T) {
 	}
 }
 
-// writeExtent stores data in an extent of its own, at format version 2.
+// writeExtent stores data in an extent of its own.
 func (c *testCluster) writeExtent(data []byte) record.Location {
-	c.startMemberPackers(2)
+	c.startMemberPackers()
 	writer := c.writer.NewWriter(c.test.Context(), testSet, allSlots, int64(len(data)))
 	defer writer.Close()
 	_, err := writer.Write(data)
@@ -117,22 +115,6 @@ func requirePaddingIsNotRead(t *testing.T, closedLength, start int64) {
 		require.NoError(t, repair.writeFrames(t.Context(), 0, 0, stripe.getFrames(0)))
 
 		c.requireSlice(storedBody{data, location}, int(start), 3*format.PayloadBytes)
-	})
-}
-
-func TestAdjacentBodiesThatEndInZerosShareOneCheckOfTheFill(t *testing.T) {
-	runCluster(t, 2, 1, func(t *testing.T, c *testCluster) {
-		const bodyCount, size = 400, 1000
-		data := make([]byte, bodyCount*size)
-		location := c.writeExtent(data)
-		var ranges []record.Range
-		for index := range int64(bodyCount) {
-			ranges = append(ranges, location.Slice(index*size, size)...)
-		}
-		readCount, actual := c.countShardReads(getZeroLatency), c.generateData(len(data))
-		require.Nil(t, c.reader.ReadRanges(t.Context(), testSet, ranges, actual))
-		require.Equal(t, data, actual)
-		require.LessOrEqual(t, readCount.Load(), int64(4), "two reads of each data shard")
 	})
 }
 

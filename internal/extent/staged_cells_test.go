@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/extent/format"
 	"github.com/poolstore/poolstore/internal/extent/protocol"
@@ -25,10 +24,9 @@ import (
 // testPartBytes is three eighths of a stripe of 4+2, and divides neither a cell nor a frame.
 const testPartBytes = 3_000_001
 
-// runCellCluster is runStagedCluster for 4+2 at format version 3, with SSDs whose syncs take simulated time.
+// runCellCluster is runStagedCluster for 4+2, with SSDs whose syncs take simulated time.
 func runCellCluster(t *testing.T, scenario func(*testing.T, *testCluster)) {
 	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-		c.view.GetMap().FormatVersion = clustermap.FormatVersion3
 		for member := range c.ssds {
 			c.restartMember(member, c.drives[member])
 			c.failSSDWrites(member, func() bool { return false })
@@ -214,18 +212,6 @@ func TestSequentialPartsAreRarelyHeld(t *testing.T) {
 			part.Wait()
 		}
 		require.Equal(t, maxFailedHolds+1, heldCount)
-	})
-}
-
-func TestCellsAreNotStagedBeforeFormatVersion3(t *testing.T) {
-	runCellCluster(t, func(t *testing.T, c *testCluster) {
-		c.view.GetMap().FormatVersion--
-		requests := c.recordRequests(func() {
-			c.uploadParts(8, 8)
-			c.closePackedExtents()
-		})
-		require.Empty(t, requests[protocol.MethodWriteCells])
-		require.NotEmpty(t, requests[protocol.MethodWrite])
 	})
 }
 

@@ -4,14 +4,11 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
 func TestStagedBodiesOfAWideSetKeepTheirProtection(t *testing.T) {
 	skipIfShort(t)
 	runStagedCluster(t, 26, 6, func(t *testing.T, c *testCluster) {
-		c.view.GetMap().FormatVersion = clustermap.FormatVersion3
 		for member, disk := range c.drives {
 			c.restartMember(member, disk) // It then has the Packer that readers ask.
 		}

@@ -74,21 +74,6 @@ func TestLeadersOfNineVotersSendFewBytesForEachMovedVersion(t *testing.T) {
 	})
 }
 
-func TestWalkSendsNoNewRequestAtFormatVersion2(t *testing.T) {
-	runWithSets(t, 2, 4, func(t *testing.T, f *fixture) {
-		oldMap := *f.View.GetMap()
-		oldMap.FormatVersion = clustermap.BaseFormatVersion
-		f.View.Publish(&oldMap, f.View.GetSettings())
-		f.Network.SetRequestObserver(func(_ string, method rpc.Method, payload []byte) {
-			if method == catalog.MethodSetOperation && catalog.Opcode(payload[1]) == catalog.OpImportCompressed {
-				t.Errorf("opcode %d was sent", payload[1])
-			}
-		})
-		_, targetBytes := f.measureLeaderBytes(1000)
-		require.Greater(t, targetBytes, int64(1000), "the leader must send each follower the records")
-	})
-}
-
 func TestBatchesGrowUnderASlowThrottle(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.fillFirstPartition(3000)
