@@ -17,9 +17,9 @@ func (c *coordinator) runMaintenanceLoop() {
 		if !waitForSignal(c.ctx, nil, getMaintenanceInterval(c.getState().Map)) {
 			return
 		}
-		c.logBackgroundError("raise the format version", c.maps.raiseLoggedFormat())
 		c.logBackgroundError("rebuild the handoffs", c.maps.rebuildHandoffs())
 		c.logBackgroundError("align the slots of overridden sets", c.maps.alignOverriddenSets())
+		c.logBackgroundError("raise the format version", c.maps.raiseLoggedFormat())
 		c.logBackgroundError("update diversions", c.diverter.updateDiversions(0))
 		c.monitor.checkSetsWithSwappedDrives()
 		for _, decision := range decisions {

@@ -91,11 +91,12 @@ func (a *Agent) storeRaisedView(view *viewState, id clustermap.NodeID) (*viewSta
 	return &raised, nil
 }
 
-// raiseLoggedFormat logs a map change, which like any other records the active format version. It waits for
-// an answer of every set, because a new epoch would hide a rollback of the control group that only one set can show.
+// raiseLoggedFormat logs a map change, which like any other records the active format version. It waits for the changes
+// that the stop has interrupted, and for an answer of every set, because
+// a new epoch would hide a rollback of the control group that only one set can show.
 func (c *mapChanger) raiseLoggedFormat() error {
-	m := c.getState().Map
-	if !m.HasOutdatedFormat() || slices.ContainsFunc(m.ListLiveSets(), func(set clustermap.SetID) bool {
+	s := c.getState()
+	if !s.Map.HasOutdatedFormat() || s.Pending != nil || len(s.Handoffs) > 0 || slices.ContainsFunc(s.Map.ListLiveSets(), func(set clustermap.SetID) bool {
 		return c.monitor.getSetObservation(set).Err != nil
 	}) {
 		return nil

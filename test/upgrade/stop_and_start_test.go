@@ -80,14 +80,14 @@ func checkStopAndStartUpgrade(t *testing.T, releasedFormat clustermap.FormatVers
 	c.selectBinary(newBinary)
 	late := []*devcluster.Node{c.Nodes[0], c.Nodes[3]}
 	require.NoError(t, c.StartNodes(t.Context(), c.Nodes[1], c.Nodes[2], c.Nodes[4], c.Nodes[5]))
-	require.Eventually(t, func() bool {
-		operations, _ := c.ConnectAdmin().ListOperations(t.Context(), "") // There may be no control leader yet.
-		return slices.ContainsFunc(operations, func(operation control.Operation) bool { return operation.Subject == "format version 4" })
-	}, time.Minute, 100*time.Millisecond, "the control log is not raised")
 	c.selectBinary(oldBinary)
 	c.requireNeverReady(late...)
 	c.selectBinary(newBinary)
 	require.NoError(t, c.StartNodes(t.Context(), late...))
+	require.Eventually(t, func() bool {
+		operations, _ := c.ConnectAdmin().ListOperations(t.Context(), "") // There may be no control leader yet.
+		return slices.ContainsFunc(operations, func(operation control.Operation) bool { return operation.Subject == "format version 4" })
+	}, time.Minute, 100*time.Millisecond, "the control log is not raised")
 	traffic = c.session.StartTraffic(t.Context(), bench.TrafficOptions{Rate: 200})
 	c.waitForMovedVersions("upgraded", clustermap.OldestActiveFormatVersion)
 
