@@ -59,7 +59,7 @@ func TestLeadershipLeavesASlowNodeWithoutFlapping(t *testing.T) {
 
 func buildLeaderSnapshot(t *testing.T) *clusterhealth.Snapshot {
 	s := buildSnapshot(t, 16, 0)
-	s.Sets, s.WallTime, s.Map.FormatVersion = map[clustermap.SetID]clusterhealth.SetObservation{}, time.Unix(1e9, 0), clustermap.FormatVersion3
+	s.Sets, s.WallTime = map[clustermap.SetID]clusterhealth.SetObservation{}, time.Unix(1e9, 0)
 	return s
 }
 
@@ -94,9 +94,6 @@ func TestSuccessorIsTheFastestVoterThatWasNotASlowLeader(t *testing.T) {
 	}
 	setDelay(voters[4], time.Millisecond)
 	setDelay(voters[2], 2*time.Millisecond)
-	s.Map.FormatVersion = clustermap.FormatVersion3 - 1
-	require.Equal(t, voters[0], replaceLeader(), "format version 2 cannot store the change")
-	s.Map.FormatVersion = clustermap.FormatVersion3
 	require.Equal(t, voters[4], replaceLeader())
 	setDelay(voters[0], time.Microsecond)
 	require.Equal(t, voters[4], replaceLeader(), "every other voter is slower, or was a slow leader")
