@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -88,9 +87,9 @@ func (h *Handler) listOperations(ctx context.Context, query operationQuery) ([]c
 }
 
 func (h *Handler) listKeys(ctx context.Context, _ struct{}) ([]KeyInfo, error) {
-	keys, infos := h.config.Agent.GetSettings().Keys, []KeyInfo{}
-	for _, id := range slices.Sorted(maps.Keys(keys)) {
-		infos = append(infos, DescribeKey(keys[id]))
+	infos := []KeyInfo{}
+	for _, key := range h.config.Agent.GetSettings().ListKeys() {
+		infos = append(infos, DescribeKey(key))
 	}
 	return infos, h.checkNoChangePending(ctx, control.KindKeyRevoke)
 }

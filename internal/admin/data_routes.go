@@ -218,7 +218,7 @@ type inspectQuery struct {
 }
 
 func (h *Handler) inspectObject(ctx context.Context, query inspectQuery) (*objects.Inspection, error) {
-	bucket := h.config.Agent.GetSettings().Buckets[query.Bucket]
+	bucket := h.config.Agent.GetSettings().GetBucket(query.Bucket)
 	if bucket == nil {
 		return nil, fmt.Errorf("bucket %q does not exist", query.Bucket)
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 const (
@@ -57,14 +58,16 @@ type Handler struct {
 // NewHandler returns the handler of every path under PathPrefix.
 func NewHandler(config Config) *Handler {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	bootstrap := &clustermap.Settings{}
+	bootstrap := &settings.Settings{}
 	if config.ClusterSecret != "" {
-		bootstrap.Keys = map[string]*clustermap.AccessKey{bootstrapAccessKey: deriveBootstrapKey(config.ClusterSecret)}
+		change := bootstrap.BeginChange(clustermap.NewestFormatVersion)
+		change.PutKey(*deriveBootstrapKey(config.ClusterSecret))
+		bootstrap = change.Settings
 	}
 	h := &Handler{
 		config:   config,
 		verifier: auth.NewVerifier(auth.Config{GetSettings: config.Agent.GetSettings, Now: config.Now}),
-		bootstrapVerifier: auth.NewVerifier(auth.Config{GetSettings: func() *clustermap.Settings {
+		bootstrapVerifier: auth.NewVerifier(auth.Config{GetSettings: func() *settings.Settings {
 			return bootstrap
 		}, Now: config.Now}),
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/lifecycle"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/settings"
 	"github.com/poolstore/poolstore/internal/tier"
 )
 
@@ -31,9 +32,8 @@ type TierInfo struct {
 }
 
 func (h *Handler) listTiers(ctx context.Context, _ struct{}) ([]TierInfo, error) {
-	tiers, infos := h.config.Agent.GetSettings().Tiers, []TierInfo{}
-	for _, name := range slices.Sorted(maps.Keys(tiers)) {
-		remote := tiers[name]
+	infos := []TierInfo{}
+	for name, remote := range h.config.Agent.GetSettings().ListTiers() {
 		infos = append(infos, TierInfo{Name: name, Endpoint: remote.GetRedactedEndpoint(), Region: remote.Region,
 			Bucket: remote.Bucket, Prefix: remote.Prefix, AccessKey: remote.AccessKey, StorageClass: remote.StorageClass})
 	}
@@ -43,17 +43,17 @@ func (h *Handler) listTiers(ctx context.Context, _ struct{}) ([]TierInfo, error)
 // checkTier proves that config gives the needed access and, if it changes the URL of a tier in use,
 // that the new URL leads to this cluster's objects. Unless it has seen such objects, the control leader checks the use again.
 func (h *Handler) checkTier(ctx context.Context, config clustermap.Tier) (hasObjects bool, _ error) {
-	settings := h.config.Agent.GetSettings()
-	if err := settings.Derive().AddTier(config); err != nil {
+	current := h.config.Agent.GetSettings()
+	if err := (settings.AddTier{Tier: config}).Apply(current.BeginChange(clustermap.NewestFormatVersion)); err != nil {
 		return false, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, tierCheckTimeout)
 	defer cancel()
-	old := settings.Tiers[clustermap.NormalizeTierName(config.Name)]
+	old := current.GetTier(clustermap.NormalizeTierName(config.Name))
 	isNewURL := old == nil || old.Endpoint != config.Endpoint
 	var ownBucketErr error
 	err := tier.Check(ctx, config, func(key string) {
-		if bucket := settings.Buckets[config.Bucket]; bucket != nil && isNewURL {
+		if bucket := current.GetBucket(config.Bucket); bucket != nil && isNewURL {
 			ownBucketErr = h.checkNotStored(ctx, bucket, key)
 		}
 	})
@@ -131,7 +131,7 @@ func (h *Handler) describeLostVersions(ctx context.Context, entries []lifecycle.
 	for _, lost := range slices.Backward(entries) {
 		byObject[lost.Remote.Object] = lost
 	}
-	versions, bucketNames, tiers := make([]LostVersion, len(byObject)), h.listBucketNames(), h.config.Agent.GetSettings().Tiers
+	versions, bucketNames, current := make([]LostVersion, len(byObject)), h.listBucketNames(), h.config.Agent.GetSettings()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentCalls)
 	for index, lost := range slices.Collect(maps.Values(byObject)) {
@@ -139,7 +139,7 @@ func (h *Handler) describeLostVersions(ctx context.Context, entries []lifecycle.
 			versionID, err := h.findVersionID(ctx, lost)
 			versions[index] = LostVersion{
 				Bucket: bucketNames[lost.Bucket], Key: lost.Key, VersionID: versionID, Tier: lost.Remote.Tier,
-				RemoteObject: cmp.Or(tiers[lost.Remote.Tier], &clustermap.Tier{}).FormatObjectKey(lost.Remote.Object),
+				RemoteObject: cmp.Or(current.GetTier(lost.Remote.Tier), &clustermap.Tier{}).FormatObjectKey(lost.Remote.Object),
 				Cause:        lost.Cause, FoundTime: lost.FoundTime,
 			}
 			return err

@@ -83,7 +83,7 @@ func (c *Client) GetUsage(ctx context.Context, query UsageQuery) (Usage, error) 
 
 // GetUsage sums the counters of all sets. It fails if one does not answer, because a partial sum would be wrong.
 func (h *Handler) GetUsage(ctx context.Context, query UsageQuery) (Usage, error) {
-	buckets, sets := h.config.Agent.GetSettings().Buckets, h.config.Agent.GetMap().ListLiveSets()
+	buckets, sets := maps.Collect(h.config.Agent.GetSettings().ListBuckets()), h.config.Agent.GetMap().ListLiveSets()
 	names := slices.Sorted(maps.Keys(buckets))
 	if query.Bucket != "" {
 		if buckets[query.Bucket] == nil {
@@ -131,7 +131,7 @@ func (u *Usage) addReport(report catalog.SetUsageReport, sums map[clustermap.Buc
 
 func (h *Handler) listBucketNames() map[clustermap.BucketID]string {
 	names := map[clustermap.BucketID]string{}
-	for name, bucket := range h.config.Agent.GetSettings().Buckets {
+	for name, bucket := range h.config.Agent.GetSettings().ListBuckets() {
 		names[bucket.ID] = name
 	}
 	return names

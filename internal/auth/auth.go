@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 // MaxClockSkew is the largest accepted difference between a request's time and the server's.
@@ -38,7 +39,7 @@ var (
 // Config configures a Verifier.
 type Config struct {
 	// GetSettings returns the current access keys. It may return nil before the node has joined a cluster.
-	GetSettings func() *clustermap.Settings
+	GetSettings func() *settings.Settings
 	// Now defaults to time.Now.
 	Now func() time.Time
 }

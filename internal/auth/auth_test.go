@@ -14,6 +14,8 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/settings"
+	"github.com/poolstore/poolstore/internal/settings/settingstest"
 )
 
 // The example credential and time of the S3 API reference.
@@ -25,8 +27,8 @@ const (
 var testTime = time.Date(2013, 5, 24, 0, 0, 0, 0, time.UTC)
 
 func newTestVerifier(now time.Time) *Verifier {
-	settings := &clustermap.Settings{Keys: map[string]*clustermap.AccessKey{testKeyID: {ID: testKeyID, Secret: testSecret}}}
-	return NewVerifier(Config{GetSettings: func() *clustermap.Settings { return settings }, Now: func() time.Time { return now }})
+	keys := settingstest.BuildWithKeys(clustermap.AccessKey{ID: testKeyID, Secret: testSecret})
+	return NewVerifier(Config{GetSettings: func() *settings.Settings { return keys }, Now: func() time.Time { return now }})
 }
 
 func newTestSigner() *Signer { return NewSigner(testKeyID, testSecret, "us-east-1") }

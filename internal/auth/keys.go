@@ -10,14 +10,15 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 // FindKey returns the access key with the given ID, unless it has expired. settings may be nil.
-func FindKey(settings *clustermap.Settings, id string, now time.Time) (*clustermap.AccessKey, error) {
-	if settings == nil || settings.Keys[id] == nil {
+func FindKey(settings *settings.Settings, id string, now time.Time) (*clustermap.AccessKey, error) {
+	if settings == nil || settings.GetKey(id) == nil {
 		return nil, ErrUnknownAccessKey
 	}
-	key := settings.Keys[id]
+	key := settings.GetKey(id)
 	if key.IsExpired(now) {
 		return nil, fmt.Errorf("%w at %s", ErrExpiredAccessKey, key.ExpiryTime.UTC().Format(time.RFC3339))
 	}
@@ -25,7 +26,7 @@ func FindKey(settings *clustermap.Settings, id string, now time.Time) (*clusterm
 }
 
 // VerifySecret is FindKey for a client that sends the secret itself instead of a signature.
-func VerifySecret(settings *clustermap.Settings, id, secret string, now time.Time) (*clustermap.AccessKey, error) {
+func VerifySecret(settings *settings.Settings, id, secret string, now time.Time) (*clustermap.AccessKey, error) {
 	key, err := FindKey(settings, id, now)
 	if err == nil && subtle.ConstantTimeCompare([]byte(key.Secret), []byte(secret)) != 1 {
 		return nil, ErrSignatureMismatch
@@ -97,13 +98,13 @@ func trimCredentialScope(credential string) string {
 const maxUnknownIDBytes = 31
 
 // RedactKeyID returns an unverified ID in a form that may be logged: a client may have swapped it with its secret.
-func RedactKeyID(settings *clustermap.Settings, id string) string {
+func RedactKeyID(settings *settings.Settings, id string) string {
 	const redacted = "(redacted)"
 	if settings != nil {
-		if settings.Keys[id] != nil || slices.Contains(settings.RevokedKeyIDs, id) {
+		if settings.GetKey(id) != nil || settings.CheckNotRevoked(id) != nil {
 			return id
 		}
-		for _, key := range settings.Keys {
+		for _, key := range settings.ListKeys() {
 			if strings.Contains(id, key.Secret) {
 				return redacted
 			}

@@ -1,5 +1,5 @@
-// Package clustermap defines the cluster map, the cluster settings, their state
-// transitions and the planner. It performs no I/O.
+// Package clustermap defines the cluster map, its state transitions and the planner, and the
+// values of buckets, keys and tiers. It performs no I/O.
 package clustermap
 
 import "time"
@@ -183,12 +183,11 @@ type LastIDs struct {
 	Run   RunID   `json:"Run"`
 }
 
-// View is a node's copy of the activated map and settings. It may be stale: use
+// View is a node's copy of the activated map. It may be stale: use
 // it for routing, never for safety. Returned values must not be modified.
 type View interface {
 	GetMap() *Map
-	GetSettings() *Settings
-	// Changed returns a channel that is closed when either value is next replaced.
+	// Changed returns a channel that is closed when the map or the settings are next replaced.
 	Changed() <-chan struct{}
 	// RequestRefresh starts a background fetch of newer values. It does not block.
 	RequestRefresh()

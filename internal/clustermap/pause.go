@@ -71,17 +71,3 @@ func (w Window) countMinutesFromStart(minuteOfDay int) int {
 func (w Window) Contains(instant time.Time) bool {
 	return w == Window{} || w.countMinutesFromStart(getMinuteOfDay(instant)) < w.countMinutesFromStart(w.EndMinute)
 }
-
-// IsPausedAt reports whether runs must not move data at instant.
-func (s *Settings) IsPausedAt(instant time.Time) bool { return s.Paused || !s.Window.Contains(instant) }
-
-// DescribePause returns why runs are paused at instant and what resumes them, or "" if they are not.
-func (s *Settings) DescribePause(instant time.Time) string {
-	switch {
-	case s.Paused:
-		return "migration is paused until `poolstore migration resume`"
-	case !s.Window.Contains(instant):
-		return fmt.Sprintf("migration is paused outside its window of %s", s.Window)
-	}
-	return ""
-}

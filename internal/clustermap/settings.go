@@ -2,28 +2,6 @@ package clustermap
 
 import "time"
 
-// Settings is one immutable revision of the buckets, credentials and tiers.
-// Every set applies a bucket change or a revocation in its log before it is acknowledged.
-type Settings struct {
-	Revision uint64                `json:"Revision"`
-	Buckets  map[string]*Bucket    `json:"Buckets"` // by name
-	Keys     map[string]*AccessKey `json:"Keys"`    // by access key ID
-	Tiers    map[string]*Tier      `json:"Tiers"`   // by name, which is also the S3 storage class
-	Throttle Throttle              `json:"Throttle"`
-	// Runs move data only within Window, and not while Paused is set. Both need format version 3.
-	Paused bool   `json:"Paused,omitempty"`
-	Window Window `json:"Window,omitzero"`
-	// No transition to SuspendedTier begins, while `tier add` checks that it is unused. It needs format version 4.
-	SuspendedTier string `json:"SuspendedTier,omitempty"`
-	// An operator starts a lifecycle scan by incrementing its generation.
-	LifecycleScanGeneration uint64 `json:"LifecycleScanGeneration"`
-	// RevokedKeyIDs are never reused. A set checks only a key's ID, so it would
-	// accept the old secret through a gateway whose settings are stale.
-	RevokedKeyIDs []string `json:"RevokedKeyIDs,omitempty"`
-	// EndedSessions holds the time at which each console session signed out, while its token could still be valid.
-	EndedSessions map[string]time.Time `json:"EndedSessions,omitempty"`
-}
-
 // Versioning is the versioning state of a bucket.
 type Versioning uint8
 

@@ -2,29 +2,12 @@ package clustermap
 
 import (
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
 )
-
-// Derive returns the next revision. Its maps may be modified, but the buckets, keys
-// and tiers in them are shared and must be replaced instead.
-func (s *Settings) Derive() *Settings {
-	next := *s
-	next.Revision++
-	next.Buckets, next.Keys, next.Tiers = maps.Collect(maps.All(s.Buckets)), maps.Collect(maps.All(s.Keys)), maps.Collect(maps.All(s.Tiers))
-	return &next
-}
-
-// SetBucketFrozen freezes or unfreezes an existing bucket.
-func (s *Settings) SetBucketFrozen(name string, isFrozen bool) {
-	bucket := *s.Buckets[name]
-	bucket.Frozen = isFrozen
-	s.Buckets[name] = &bucket
-}
 
 // ListTransitionTiers returns the tier of each transition in the bucket's lifecycle rules.
 func (b *Bucket) ListTransitionTiers() (tiers []string) {

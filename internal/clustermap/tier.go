@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/url"
 	"regexp"
-	"slices"
 	"strings"
 )
 
@@ -66,36 +65,5 @@ func ValidateTier(tier Tier) error {
 	case tier.CACertificates != "" && !x509.NewCertPool().AppendCertsFromPEM([]byte(tier.CACertificates)):
 		return errors.New("the tier's CA file holds no PEM certificate")
 	}
-	return nil
-}
-
-// AddTier validates and adds a tier. Adding the same bucket and prefix again replaces its other fields.
-func (s *Settings) AddTier(tier Tier) error {
-	if err := ValidateTier(tier); err != nil {
-		return err
-	}
-	tier.Name = NormalizeTierName(tier.Name)
-	if old := s.Tiers[tier.Name]; old != nil && (old.Bucket != tier.Bucket || old.Prefix != tier.Prefix) {
-		return fmt.Errorf("tier %s already exists with another bucket or prefix; choose another name", tier.Name)
-	}
-	s.Tiers[tier.Name] = &tier
-	return nil
-}
-
-// RemoveTier removes a tier that no lifecycle rule names.
-func (s *Settings) RemoveTier(name string) error {
-	if s.Tiers[name] == nil {
-		return fmt.Errorf("tier %q does not exist; `poolstore tier list` shows the tiers", name)
-	}
-	for _, bucket := range s.Buckets {
-		for _, rule := range bucket.Lifecycle {
-			if slices.ContainsFunc(slices.Concat(rule.Transitions, rule.NoncurrentTransitions),
-				func(action LifecycleAction) bool { return action.Tier == name }) {
-				return fmt.Errorf("tier %s is used by lifecycle rule %q of bucket %s; remove that rule first", name,
-					rule.ID, bucket.Name)
-			}
-		}
-	}
-	delete(s.Tiers, name)
 	return nil
 }

@@ -106,31 +106,6 @@ func TestEvictionKeepsDataAndQuorum(t *testing.T) {
 	require.ErrorContains(t, m.ReplaceDrive(2, 2, DriveSpec{UUID: "p1-n0/d0"}), "still holds shards of set 1")
 }
 
-func TestSettingsRefusals(t *testing.T) {
-	settings := (&Settings{}).Derive()
-	require.NoError(t, settings.AddKey(AccessKey{ID: "root", Secret: "long-enough", Permission: PermissionAdmin}))
-	require.NoError(t, settings.AddKey(AccessKey{ID: "scoped", Secret: "long-enough", Permission: PermissionAdmin,
-		Buckets: []string{"videos"}}))
-	require.NoError(t, settings.AddKey(AccessKey{ID: "prefixed", Secret: "long-enough", Permission: PermissionAdmin,
-		Prefixes: []string{"a"}}))
-	require.NoError(t, settings.AddKey(AccessKey{ID: "temporary", Secret: "long-enough", Permission: PermissionAdmin,
-		ExpiryTime: time.Unix(1, 0)}))
-	require.ErrorContains(t, settings.AddKey(AccessKey{ID: "a/b", Secret: "long-enough", Permission: PermissionRead}),
-		"is invalid")
-	require.ErrorContains(t, settings.Derive().RevokeKey("root"), "last key")
-	require.Len(t, settings.Keys, 4, "a derived revision shares no map")
-
-	cold := Tier{Name: "cold", Endpoint: "https://tier.example", Bucket: "b", AccessKey: "a", SecretKey: "s"}
-	require.NoError(t, settings.AddTier(cold))
-	cold.SecretKey = "rotated"
-	require.NoError(t, settings.AddTier(cold))
-	cold.Bucket = "other"
-	require.ErrorContains(t, settings.AddTier(cold), "already exists")
-	settings.Buckets["b"] = &Bucket{Name: "b",
-		Lifecycle: []LifecycleRule{{ID: "archive", NoncurrentTransitions: []LifecycleAction{{Tier: "COLD"}}}}}
-	require.ErrorContains(t, settings.RemoveTier("COLD"), `rule "archive" of bucket b`)
-}
-
 func TestParseThrottle(t *testing.T) {
 	for text, expected := range map[string]Throttle{
 		"AUTO": {}, " max\r\n": {Unlimited: true}, "50MiB/s": {BytesPerSecond: 50 << 20}, "1.5 gib": {BytesPerSecond: 3 << 29}, "10MB/S": {BytesPerSecond: 1e7},

@@ -13,8 +13,8 @@ import (
 
 	"github.com/poolstore/poolstore/internal/admin"
 	"github.com/poolstore/poolstore/internal/audit"
-	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 // PathPrefix is the console's URL path.
@@ -26,7 +26,7 @@ var embedded embed.FS
 // Config supplies the console's data. GetSettings returns nil before the node has
 // joined; the other functions are not called until then.
 type Config struct {
-	GetSettings func() *clustermap.Settings
+	GetSettings func() *settings.Settings
 	// Sync and ConfirmKey are those of control.Agent.
 	Sync         func(context.Context) error
 	ConfirmKey   func(ctx context.Context, keyID string, timeout time.Duration) error
@@ -34,7 +34,7 @@ type Config struct {
 	ListRuns     func(context.Context, control.RunQuery) ([]control.RunStatus, error)
 	ListFailures func(context.Context, admin.FailureCursor) (admin.FailurePage, error)
 	GetUsage     func(context.Context, admin.UsageQuery) (admin.Usage, error)
-	// EndSession adds a session to the cluster's Settings.EndedSessions.
+	// EndSession makes Settings.IsSessionEnded true for a session, on every node.
 	EndSession func(ctx context.Context, keyID, sessionID string) error
 	// SampleLatency describes the cluster's S3 requests since its previous call.
 	SampleLatency func(context.Context) (requestCount int64, p99 time.Duration)

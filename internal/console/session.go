@@ -14,6 +14,7 @@ import (
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 // maxLoginBytes is far above the longest key and secret.
@@ -45,7 +46,7 @@ func (c *console) requireSession(writer http.ResponseWriter, request *http.Reque
 	_, err := fmt.Sscanf(header, "Bearer %x.%x.%d.", &s.keyID, &s.id, &s.expiry)
 	key, _ := auth.FindKey(c.GetSettings(), s.keyID, c.Now())
 	isValid = err == nil && c.Now().Unix() < s.expiry && isAdministrator(key) &&
-		hmac.Equal([]byte(header), []byte("Bearer "+signToken(key, s))) && c.GetSettings().EndedSessions[s.id].IsZero()
+		hmac.Equal([]byte(header), []byte("Bearer "+signToken(key, s))) && !c.GetSettings().IsSessionEnded(s.id)
 	if !isValid {
 		if header != "" {
 			c.auditRequest(request, "console:Session", s.keyID, "AccessDenied")
@@ -113,7 +114,7 @@ func (c *console) serveLogin(writer http.ResponseWriter, request *http.Request) 
 	case !isAdministrator(key):
 		http.Error(writer, "The console needs an admin key that is not limited to buckets or prefixes.", http.StatusForbidden)
 	default:
-		created := session{key.ID, rand.Text(), c.Now().Add(clustermap.SessionLifetime).Unix()}
+		created := session{key.ID, rand.Text(), c.Now().Add(settings.SessionLifetime).Unix()}
 		writeJSON(writer, map[string]string{"token": signToken(key, created)})
 		result = audit.ResultOK
 	}

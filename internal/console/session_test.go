@@ -15,24 +15,28 @@ import (
 	"github.com/poolstore/poolstore/internal/admin"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/settings"
+	"github.com/poolstore/poolstore/internal/settings/settingstest"
 )
 
 func TestStateNeedsTheSessionOfAnAdministrator(t *testing.T) {
 	now := time.Unix(1_800_000_000, 0)
-	keys := map[string]*clustermap.AccessKey{
-		"admin":  {ID: "admin", Secret: "secret", Permission: clustermap.PermissionAdmin},
-		"writer": {ID: "writer", Secret: "secret", Permission: clustermap.PermissionWrite},
-		"scoped": {ID: "scoped", Secret: "secret", Permission: clustermap.PermissionAdmin, Buckets: []string{"videos"}},
+	current := settingstest.BuildWithKeys(
+		clustermap.AccessKey{ID: "admin", Secret: "secret", Permission: clustermap.PermissionAdmin},
+		clustermap.AccessKey{ID: "writer", Secret: "secret", Permission: clustermap.PermissionWrite},
+		clustermap.AccessKey{ID: "scoped", Secret: "secret", Permission: clustermap.PermissionAdmin, Buckets: []string{"videos"}},
+	)
+	updateSettings := func(update func(*settings.Change)) {
+		current = settingstest.Update(current, clustermap.NewestFormatVersion, update)
 	}
-	settings := &clustermap.Settings{Keys: keys}
 	onSync := func() {}
 	handler := NewHandler(Config{
-		GetSettings: func() *clustermap.Settings { return settings },
+		GetSettings: func() *settings.Settings { return current },
 		Sync:        func(context.Context) error { onSync(); return nil },
 		ConfirmKey:  func(context.Context, string, time.Duration) error { return nil },
 		GetUsage:    func(context.Context, admin.UsageQuery) (admin.Usage, error) { return admin.Usage{}, nil },
 		EndSession: func(_ context.Context, _, id string) error {
-			settings.EndSession(id, now)
+			updateSettings(settingstest.ApplyCommand(settings.EndSession{ID: id}))
 			return nil
 		},
 		GetStatus:     func(context.Context) (control.ClusterStatus, error) { return control.ClusterStatus{}, nil },
@@ -65,7 +69,7 @@ func TestStateNeedsTheSessionOfAnAdministrator(t *testing.T) {
 
 	require.Equal(t, http.StatusUnauthorized, fetchState(""), "missing")
 	require.Equal(t, http.StatusUnauthorized, fetchState(strings.Replace(login.Token, ".18", ".19", 1)), "extended")
-	require.Equal(t, http.StatusUnauthorized, fetchState(signToken(keys["writer"], session{"writer", "id", now.Unix() + 60})), "under-privileged")
+	require.Equal(t, http.StatusUnauthorized, fetchState(signToken(current.GetKey("writer"), session{"writer", "id", now.Unix() + 60})), "under-privileged")
 	signedOut := login.Token
 	require.Equal(t, http.StatusOK, sendLogin("admin", "secret"))
 	logout := httptest.NewRequest(http.MethodDelete, PathPrefix+"api/session", nil)
@@ -73,10 +77,10 @@ func TestStateNeedsTheSessionOfAnAdministrator(t *testing.T) {
 	handler.ServeHTTP(httptest.NewRecorder(), logout)
 	require.Equal(t, http.StatusUnauthorized, fetchState(signedOut), "signed out")
 	require.Equal(t, http.StatusOK, fetchState(login.Token), "another session of the key")
-	now = now.Add(clustermap.SessionLifetime)
+	now = now.Add(settings.SessionLifetime)
 	require.Equal(t, http.StatusUnauthorized, fetchState(login.Token), "expired")
 	require.Equal(t, http.StatusOK, sendLogin("admin", "secret"))
-	onSync = func() { delete(keys, "admin") }
+	onSync = func() { updateSettings(func(change *settings.Change) { settings.Keys.Delete(change, "admin") }) }
 	require.Equal(t, http.StatusUnauthorized, fetchState(login.Token), "revoked, while the node's keys were stale")
 	require.Equal(t, http.StatusUnauthorized, fetchState(login.Token), "revoked")
 }

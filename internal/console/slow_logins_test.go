@@ -11,13 +11,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 // A sign-in needs no credential, and its connection cannot be evicted while its body is being read.
 func TestUnfinishedSignInsHoldFewConnections(t *testing.T) {
 	const connectionCount, maxHeldCount = 100, 32
-	server := httptest.NewServer(NewHandler(Config{GetSettings: func() *clustermap.Settings { return &clustermap.Settings{} }, Now: time.Now}))
+	server := httptest.NewServer(NewHandler(Config{GetSettings: func() *settings.Settings { return &settings.Settings{} }, Now: time.Now}))
 	t.Cleanup(server.Close)
 	statuses := make(chan int, connectionCount)
 	for range connectionCount {

@@ -17,9 +17,10 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
-// Agent is one node's part of the control plane. It implements clustermap.View.
+// Agent is one node's part of the control plane. It implements settings.View.
 //
 // The Agent itself holds the node's identity and its view. Each other job has a part of its own.
 type Agent struct {
@@ -166,13 +167,13 @@ func (a *Agent) Close() error {
 // GetNodeID returns the node's ID, or zero before it has joined.
 func (a *Agent) GetNodeID() clustermap.NodeID { return clustermap.NodeID(a.nodeID.Load()) }
 
-// GetMap implements clustermap.View. It returns nil before the node has joined.
+// GetMap implements settings.View. It returns nil before the node has joined.
 func (a *Agent) GetMap() *clustermap.Map { return a.view.Load().active.value }
 
-// GetSettings implements clustermap.View. It returns nil before the node has joined.
-func (a *Agent) GetSettings() *clustermap.Settings { return a.view.Load().settings.value }
+// GetSettings implements settings.View. It returns nil before the node has joined.
+func (a *Agent) GetSettings() *settings.Settings { return a.view.Load().settings.value }
 
-// Changed implements clustermap.View.
+// Changed implements settings.View.
 func (a *Agent) Changed() <-chan struct{} { return a.changed.getChannel() }
 
 // IsSlotUndecided reports whether set would lose slot under a pending map whose

@@ -3,7 +3,7 @@ package control
 import (
 	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
-	"github.com/poolstore/poolstore/internal/control/internal/policy"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 // The types of commands and runs, which controlstate documents.
@@ -129,16 +129,16 @@ const (
 
 // The limits of the settings.
 const (
-	MaxBuckets = policy.MaxBuckets
+	MaxBuckets = settings.MaxBuckets
 )
 
 // Refusals of a change of the settings.
 var (
-	ErrBucketExists     = policy.ErrBucketExists
-	ErrNoSuchBucket     = policy.ErrNoSuchBucket
-	ErrNoSuchTier       = policy.ErrNoSuchTier
-	ErrSettingsTooLarge = policy.ErrSettingsTooLarge
-	ErrTooManyBuckets   = policy.ErrTooManyBuckets
+	ErrBucketExists     = settings.ErrBucketExists
+	ErrNoSuchBucket     = settings.ErrNoSuchBucket
+	ErrNoSuchTier       = settings.ErrNoSuchTier
+	ErrSettingsTooLarge = settings.ErrTooLarge
+	ErrTooManyBuckets   = settings.ErrTooManyBuckets
 )
 
 // NewOperationID returns a random operation ID.

@@ -13,6 +13,7 @@ import (
 	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/control/internal/policy"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 // createCluster installs the first map on the selected servers, whose voters then
@@ -24,11 +25,8 @@ func (e *enrollment) createCluster(ctx context.Context, request controlstate.Req
 		}
 		return errors.New("the cluster is already initialized; add servers with `poolstore pool add`")
 	}
-	settings := &clustermap.Settings{Revision: 1, Buckets: map[string]*clustermap.Bucket{},
-		Keys: map[string]*clustermap.AccessKey{}, Tiers: map[string]*clustermap.Tier{}}
-	key := clustermap.AccessKey{ID: request.Key.ID, Secret: request.Key.Secret, Permission: clustermap.PermissionAdmin,
-		CreationTime: e.config.Now().UTC()}
-	if err := settings.AddKey(key); err != nil {
+	key := clustermap.AccessKey{ID: request.Key.ID, Secret: request.Key.Secret, Permission: clustermap.PermissionAdmin}
+	if err := key.Validate(); err != nil {
 		return err
 	}
 	isMember, announceErrs := e.announceServer(ctx, e.config.Join)
@@ -50,7 +48,14 @@ func (e *enrollment) createCluster(ctx context.Context, request controlstate.Req
 		return err
 	}
 	m.FormatVersion = chooseFirstFormat(spec.Nodes)
-	view, err := (&viewState{}).deriveFromState(&controlstate.State{Map: m, Settings: settings})
+	change := (&settings.Settings{}).BeginChange(clustermap.FormatVersion4)
+	key.CreationTime = e.config.Now().UTC()
+	change.PutKey(key)
+	first, err := change.Commit()
+	if err != nil {
+		return err
+	}
+	view, err := (&viewState{}).deriveFromState(&controlstate.State{Map: m, Settings: first})
 	if err != nil {
 		return err
 	}
@@ -96,11 +101,11 @@ func (e *enrollment) deliverFirstMap(ctx context.Context, address string) error 
 
 // buildFirstCommand returns the entry that puts the first map and settings into an empty log.
 func (e *enrollment) buildFirstCommand() controlstate.Command {
-	m, settings := e.agent.GetMap(), e.agent.GetSettings()
+	m, first := e.agent.GetMap(), e.agent.GetSettings()
 	operation := controlstate.Operation{ID: m.ClusterID, Kind: controlstate.KindClusterInit, Subject: m.Pools[0].Name, Time: e.config.Now().UTC(),
 		Message: policy.DescribeRackAdvice(m, m.Pools[0].ID)}
-	for id := range settings.Keys {
+	for id := range first.ListKeys() {
 		operation.Actor = id
 	}
-	return controlstate.Command{Propose: &controlstate.MapChange{Map: m, Operation: operation}, Activate: true, Settings: settings}
+	return controlstate.Command{Propose: &controlstate.MapChange{Map: m, Operation: operation}, Activate: true, Settings: first}
 }

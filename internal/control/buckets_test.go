@@ -20,7 +20,7 @@ import (
 
 // deleteBucket deletes the bucket that agent knows under name.
 func deleteBucket(t *testing.T, agent *control.Agent, name string) error {
-	return agent.DeleteBucket(t.Context(), name, cmp.Or(agent.GetSettings().Buckets[name], &clustermap.Bucket{}).ID)
+	return agent.DeleteBucket(t.Context(), name, cmp.Or(agent.GetSettings().GetBucket(name), &clustermap.Bucket{}).ID)
 }
 
 func TestConcurrentBucketUpdatesAllApply(t *testing.T) {
@@ -37,7 +37,7 @@ func TestConcurrentBucketUpdatesAllApply(t *testing.T) {
 		}
 		group.Wait()
 		for _, s := range c.Servers {
-			require.Len(t, s.GetAgent().GetSettings().Buckets[nodetest.BucketName].Tags, 5)
+			require.Len(t, s.GetAgent().GetSettings().GetBucket(nodetest.BucketName).Tags, 5)
 		}
 		require.ErrorIs(t, c.GetAgent().CreateBucket(t.Context(), clustermap.Bucket{Name: nodetest.BucketName}),
 			control.ErrBucketExists)
@@ -76,7 +76,7 @@ func TestNewLeaderUnfreezesAnAbandonedBucket(t *testing.T) {
 		changed, agent := c.GetAgent().Changed(), leader.GetAgent()
 		go func() { deletion <- deleteBucket(t, agent, "empty") }()
 		<-changed
-		require.True(t, c.GetAgent().GetSettings().Buckets["empty"].Frozen)
+		require.True(t, c.GetAgent().GetSettings().GetBucket("empty").Frozen)
 		c.CrashServers(leader)
 		require.ErrorIs(t, <-deletion, control.ErrUnavailable)
 		c.WaitUntil("the bucket takes writes", func() bool {

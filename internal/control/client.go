@@ -8,7 +8,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
-	"github.com/poolstore/poolstore/internal/control/internal/policy"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 // ValidateOperationID returns an error unless Execute accepts id.
@@ -66,9 +66,9 @@ func (a *Agent) UpdateBucket(ctx context.Context, name string, update func(*clus
 		if err := a.Sync(ctx); err != nil {
 			return err
 		}
-		current := a.GetSettings().Buckets[name]
+		current := a.GetSettings().GetBucket(name)
 		if current == nil {
-			return policy.ErrNoSuchBucket
+			return settings.ErrNoSuchBucket
 		}
 		updated, err := cloneBucket(current)
 		if err == nil {
@@ -80,7 +80,7 @@ func (a *Agent) UpdateBucket(ctx context.Context, name string, update func(*clus
 			}
 			err = a.changeBucket(ctx, controlstate.KindBucketUpdate, name, updated, current)
 		}
-		if !errors.Is(err, policy.ErrBucketChanged) {
+		if !errors.Is(err, settings.ErrBucketChanged) {
 			return err
 		}
 	}

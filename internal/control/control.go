@@ -43,6 +43,7 @@ import (
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/replica"
 	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 // Errors of bucket changes and of calls to the control leader.
@@ -85,7 +86,7 @@ type SetClient interface {
 	SealInGeneration(context.Context, clustermap.SetID, uint64, catalog.SealCommand) ([]catalog.Handoff, error)
 	Acquire(context.Context, clustermap.SetID, clustermap.Epoch, []catalog.Handoff) error
 	ApplyEpoch(context.Context, clustermap.SetID, catalog.EpochCommand) error
-	ApplySettings(context.Context, clustermap.SetID, *clustermap.Settings) error
+	ApplySettings(context.Context, clustermap.SetID, *settings.Settings) error
 	GetSummary(context.Context, clustermap.SetID) (clustermap.SetSummary, error)
 	GetUsage(context.Context, clustermap.SetID) (clustermap.SetUsage, error)
 	GetSlotStates(context.Context, clustermap.SetID) ([]catalog.SlotState, error)

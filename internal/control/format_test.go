@@ -11,6 +11,7 @@ import (
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/replica"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 const unsupportedFormat = clustermap.NewestFormatVersion + 1
@@ -67,7 +68,7 @@ func TestReplyOfANewerReleaseMayReportMore(t *testing.T) {
 func TestMapOfAnOutdatedFormatIsNeitherPublishedNorAdopted(t *testing.T) {
 	logged := &clustermap.Map{Epoch: 1, FormatVersion: clustermap.FormatVersion3, Nodes: []clustermap.Node{{ID: 1, Name: "a", Pool: 1}},
 		Pools: []clustermap.Pool{{ID: 1, State: clustermap.PoolActive}}}
-	state := &controlstate.State{Map: logged, Pending: &controlstate.MapChange{Map: logged.Derive(2)}, Settings: &clustermap.Settings{Revision: 1}}
+	state := &controlstate.State{Map: logged, Pending: &controlstate.MapChange{Map: logged.Derive(2)}, Settings: new(settings.Settings).SkipRevisions(1)}
 	view, err := (&viewState{}).deriveFromState(state)
 	require.NoError(t, err)
 	require.Equal(t, clustermap.FormatVersion3, state.GetLoggedFormatVersion())

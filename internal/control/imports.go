@@ -51,7 +51,7 @@ func (a *Agent) GetImport(ctx context.Context, query ImportQuery) (ImportRecord,
 
 func (c *coordinator) handleGetImport(_ context.Context, query ImportQuery) (found ImportRecord, err error) {
 	s := c.getState()
-	if found.Bucket = s.Settings.Buckets[query.Bucket]; found.Bucket != nil {
+	if found.Bucket = s.Settings.GetBucket(query.Bucket); found.Bucket != nil {
 		found.Progress = s.Imports[found.Bucket.ID]
 	}
 	if !query.WithFailures {

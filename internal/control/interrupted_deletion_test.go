@@ -20,12 +20,12 @@ func TestFreezeOfABucketEndsWhenTheControlQuorumReturns(t *testing.T) {
 			c.SetConditions(rpctest.Conditions{Delay: 5 * time.Millisecond})
 			deletion := make(chan error, 1)
 			go func() { deletion <- deleteBucket(t, agent, "empty") }()
-			for changed := agent.Changed(); !agent.GetSettings().Buckets["empty"].Frozen; changed = agent.Changed() {
+			for changed := agent.Changed(); !agent.GetSettings().GetBucket("empty").Frozen; changed = agent.Changed() {
 				<-changed
 			}
 			c.CrashServers(c.Servers[:2]...)
 			require.Error(t, <-deletion)
-			require.True(t, agent.GetSettings().Buckets["empty"].Frozen)
+			require.True(t, agent.GetSettings().GetBucket("empty").Frozen)
 			if isOverridden {
 				require.NoError(t, agent.ForceRecovery(t.Context(), 0, nodetest.AccessKey, "node-1", "node-2"))
 			}

@@ -27,7 +27,7 @@ func TestAlignedSetDivertsWhileAnUnrelatedSetIsDown(t *testing.T) {
 
 		gateway, key := c.Servers[0], "key"
 		isOwnedBySet2 := func() bool {
-			_, owner := gateway.GetServices().Objects.GetOwner(c.GetAgent().GetSettings().Buckets[nodetest.BucketName].ID, key)
+			_, owner := gateway.GetServices().Objects.GetOwner(c.GetAgent().GetSettings().GetBucket(nodetest.BucketName).ID, key)
 			return owner == 2
 		}
 		for index := 0; !isOwnedBySet2(); index++ {

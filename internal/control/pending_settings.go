@@ -95,10 +95,3 @@ func (c *settingsChanger) recordAppliedChanges() {
 		c.logBackgroundError("record applied changes", err)
 	}
 }
-
-// isEnforcedBySets reports whether a set that lacks the change of request would contradict a report of it.
-// A new bucket or tier has no former settings, and a deleted one has been found unused by every set.
-func isEnforcedBySets(settings *clustermap.Settings, request *controlstate.LeaderRequest) bool {
-	return request.Kind == controlstate.KindBucketUpdate || request.Kind == controlstate.KindKeyRevoke ||
-		request.Kind == controlstate.KindTierAdd && settings.Tiers[clustermap.NormalizeTierName(request.Tier.Name)] != nil
-}

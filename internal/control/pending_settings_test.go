@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
@@ -89,8 +88,8 @@ func TestLeaderRefusesAnEmptyURLForATierThatGotItsFirstVersion(t *testing.T) {
 		outcome := executeInBackground(c, newTierRequest("http://second.invalid"))
 		for changed := agent.Changed(); len(outcome) == 0; changed = agent.Changed() {
 			settings := agent.GetSettings()
-			require.False(t, settings.Buckets[nodetest.BucketName].Frozen)
-			hasSuspended = hasSuspended || len(catalog.NewSetSettings(settings).TransitionTiers) == 0
+			require.False(t, settings.GetBucket(nodetest.BucketName).Frozen)
+			hasSuspended = hasSuspended || len(settings.BuildSetDocument().TransitionTiers) == 0
 			select {
 			case <-changed:
 			case <-time.After(time.Second):
@@ -126,7 +125,7 @@ func TestGatewayBringsItsSettingsToASetThatLacksThem(t *testing.T) {
 			request.ID = control.NewOperationID()
 			_, err := leader.GetAgent().Execute(t.Context(), request)
 			require.NoError(t, err)
-			require.Nil(t, gateway.GetAgent().GetSettings().Keys["unrelated"])
+			require.Nil(t, gateway.GetAgent().GetSettings().GetKey("unrelated"))
 			for _, server := range c.Servers[:5] {
 				if server != leader {
 					gateway = server

@@ -10,6 +10,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 // publication carries the control group's state to one node, and is also that
@@ -44,7 +45,7 @@ type document[T any] struct {
 type viewState struct {
 	stamp           controlstate.Stamp
 	active, pending document[clustermap.Map]
-	settings        document[clustermap.Settings]
+	settings        document[settings.Settings]
 	pendingDelta    []byte // on the leader, if the pending map keeps the topology
 }
 
@@ -61,11 +62,11 @@ func (v *viewState) findMap(epoch clustermap.Epoch) document[clustermap.Map] {
 	return document[clustermap.Map]{}
 }
 
-func (v *viewState) findSettings(revision uint64) document[clustermap.Settings] {
+func (v *viewState) findSettings(revision uint64) document[settings.Settings] {
 	if revision == v.stamp.SettingsRevision {
 		return v.settings
 	}
-	return document[clustermap.Settings]{}
+	return document[settings.Settings]{}
 }
 
 // deriveFromState returns the view of s, reusing the receiver's encodings.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 func buildWidePool(number int) clustermap.PoolSpec {
@@ -48,7 +49,7 @@ func TestStartSendsNoTopologyToAThousandNodes(t *testing.T) {
 		return len(encoded)
 	}
 	fullBytes := applyAndPublish(controlstate.Command{Propose: &controlstate.MapChange{Map: m}, Activate: true,
-		Settings: &clustermap.Settings{Revision: 1}})
+		Settings: new(settings.Settings).SkipRevisions(1)})
 	require.Less(t, applyAndPublish(controlstate.Command{Propose: &controlstate.MapChange{Map: next}}), fullBytes/10)
 	require.Less(t, applyAndPublish(controlstate.Command{Activate: true}), 200)
 	require.Equal(t, next, receiver.active.value)
@@ -60,7 +61,7 @@ func TestStartSendsNoTopologyToAThousandNodes(t *testing.T) {
 func TestCommandOfADeposedCoordinatorHasNoEffect(t *testing.T) {
 	current, _ := (&controlstate.State{}).ApplyCommand(&controlstate.Command{Coordinator: "old", TakeOver: true})
 	current, _ = current.ApplyCommand(&controlstate.Command{Coordinator: "new", TakeOver: true})
-	next, isApplied := current.ApplyCommand(&controlstate.Command{Coordinator: "old", Settings: &clustermap.Settings{}})
+	next, isApplied := current.ApplyCommand(&controlstate.Command{Coordinator: "old", Settings: &settings.Settings{}})
 	require.False(t, isApplied)
 	require.Same(t, current, next)
 }

@@ -65,7 +65,7 @@ func (r *refresher) takeScheduled() *fetchResult {
 	return scheduled
 }
 
-// RequestRefresh implements clustermap.View.
+// RequestRefresh implements settings.View.
 func (a *Agent) RequestRefresh() { a.refresher.scheduleFetch() }
 
 // Sync returns once the node's view includes every change that was committed

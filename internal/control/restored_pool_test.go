@@ -186,7 +186,7 @@ func TestRestoredPoolDeletesNoRemoteObjectBeforeTheControlGroupReturns(t *testin
 		time.Sleep(time.Minute)
 		_, swapDrives := startRestoredPool(t, c)
 		expected, deletedCount := c.Tier.ListKeys(), 0
-		bucket := c.GetAgent().GetSettings().Buckets[nodetest.BucketName]
+		bucket := c.GetAgent().GetSettings().GetBucket(nodetest.BucketName)
 		for path := range c.Objects {
 			if _, owner := c.GetGateway().GetServices().Catalog.GetOwner(bucket.ID, strings.TrimPrefix(path, "/"+bucket.Name+"/")); owner == 2 {
 				versionID := cmp.Or(c.GetGateway().SendS3Request(http.MethodHead, path, nil).Header().Get("X-Amz-Version-Id"), "null")

@@ -3,6 +3,7 @@ package control_test
 import (
 	"errors"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -23,6 +24,8 @@ import (
 	"github.com/poolstore/poolstore/internal/node"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
+	"github.com/poolstore/poolstore/internal/settings"
+	"github.com/poolstore/poolstore/internal/settings/settingstest"
 )
 
 const (
@@ -91,7 +94,7 @@ func TestRequestWhoseBodyFollowsTheRevocationChangesNothing(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
 		require.NoError(t, c.GetAgent().CreateBucket(t.Context(), clustermap.Bucket{Name: "imported",
 			Import: &clustermap.Import{State: clustermap.ImportStopped}}))
-		buckets := c.GetAgent().GetSettings().Buckets
+		buckets := maps.Collect(c.GetAgent().GetSettings().ListBuckets())
 		for index, request := range [][3]string{
 			{"PUT", "/archive?versioning", suspendVersioning},
 			{"PUT", "/created", "<CreateBucketConfiguration/>"},
@@ -105,7 +108,7 @@ func TestRequestWhoseBodyFollowsTheRevocationChangesNothing(t *testing.T) {
 			response := sendAsKey(c.GetGateway(), keyID, request[0], request[1], request[2], func() { revokeKey(t, c.GetLeader(), keyID) })
 			assert.Equal(t, http.StatusForbidden, response.Code, "%s: %s", request[1], response.Body)
 		}
-		require.Equal(t, buckets, c.GetAgent().GetSettings().Buckets)
+		require.Equal(t, buckets, maps.Collect(c.GetAgent().GetSettings().ListBuckets()))
 	})
 }
 
@@ -119,9 +122,9 @@ func TestBucketChangeDoesNotReachARecreatedBucket(t *testing.T) {
 			require.Equal(t, http.StatusOK, gateway.SendS3Request("PUT", "/reused", nil).Code)
 		})
 		require.Equal(t, http.StatusNotFound, response.Code)
-		require.Zero(t, gateway.GetAgent().GetSettings().Buckets["reused"].Versioning)
+		require.Zero(t, gateway.GetAgent().GetSettings().GetBucket("reused").Versioning)
 
-		id := gateway.GetAgent().GetSettings().Buckets["reused"].ID
+		id := gateway.GetAgent().GetSettings().GetBucket("reused").ID
 		require.ErrorIs(t, gateway.GetAgent().DeleteBucket(t.Context(), "reused", id-1), control.ErrNoSuchBucket)
 		revokeKey(t, c.GetLeader(), "second")
 		require.ErrorIs(t, gateway.GetAgent().DeleteBucket(control.WithActor(t.Context(), "second"), "reused", id),
@@ -180,7 +183,7 @@ func TestSetsConfirmKeysWithoutAControlQuorum(t *testing.T) {
 		c.CrashServers(c.Servers[:5]...)
 		c.Heal()
 		time.Sleep(10 * time.Second)
-		require.NotNil(t, stale.GetAgent().GetSettings().Keys["revoked"])
+		require.NotNil(t, stale.GetAgent().GetSettings().GetKey("revoked"))
 		require.Equal(t, http.StatusForbidden, sendAsKey(stale, "revoked", "GET", "/", "", nil).Code)
 		for request, status := range readWithKey(stale, "revoked") {
 			// S3 asks the control group about a key that the node does not hold, which might be new.
@@ -243,7 +246,7 @@ func TestStaleNodeStartsNothingForARevokedKey(t *testing.T) {
 		leader, stale := c.GetLeader(), c.Servers[7]
 		c.Partition([]string{stale.Address}, []string{leader.Address})
 		revokeKey(t, leader, "second")
-		require.NotNil(t, stale.GetAgent().GetSettings().Keys["second"])
+		require.NotNil(t, stale.GetAgent().GetSettings().GetKey("second"))
 		for _, kind := range []control.OperationKind{control.KindScrubStart, control.KindStagingDrain} {
 			response := sendAsKey(stale, "second", "POST", adminRoutePrefix+"execute",
 				`{"operation_id":"a","command":"`+string(kind)+`"}`, nil)
@@ -264,8 +267,8 @@ func TestReleaseThatFollowsARevocationInTheLogIsRefused(t *testing.T) {
 		c.WaitUntilHealthy()
 		time.Sleep(time.Minute)
 		c.PutObjects(1, 100) // the gateway finds the set's leader
-		services, revoked := c.GetGateway().GetServices(), c.GetAgent().GetSettings().Derive()
-		require.NoError(t, revoked.RevokeKey("second"))
+		services, revoked := c.GetGateway().GetServices(), settingstest.Update(c.GetAgent().GetSettings(), clustermap.FormatVersion4,
+			settingstest.ApplyCommand(settings.RevokeKey{ID: "second"}))
 		c.SetConditions(rpctest.Conditions{Delay: 20 * time.Millisecond})
 		revocation := make(chan error, 1)
 		go func() { revocation <- services.Catalog.ApplySettings(t.Context(), 1, revoked) }()

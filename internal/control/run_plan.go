@@ -92,12 +92,12 @@ func estimateDuration(s *controlstate.State, kind clustermap.RunKind, plan clust
 	}
 	seconds = modelFixedSeconds + scale*policy.ComputeModelSeconds(s.Map, plan)
 	total := plan.SumFlows()
-	if limit := float64(s.Settings.Throttle.BytesPerSecond); limit > 0 &&
+	if limit := float64(s.Settings.GetMigration().Throttle.BytesPerSecond); limit > 0 &&
 		float64(total.GetStoredBytes())/limit > seconds {
-		seconds, basis = float64(total.GetStoredBytes())/limit, "the throttle of "+s.Settings.Throttle.String()
+		seconds, basis = float64(total.GetStoredBytes())/limit, "the throttle of "+s.Settings.GetMigration().Throttle.String()
 	}
-	if s.Settings.Window != (clustermap.Window{}) {
-		basis += ", not counting the time outside the window of " + s.Settings.Window.String()
+	if s.Settings.GetMigration().Window != (clustermap.Window{}) {
+		basis += ", not counting the time outside the window of " + s.Settings.GetMigration().Window.String()
 	}
 	return math.Ceil(seconds), basis
 }

@@ -10,12 +10,13 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/control/internal/policy"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 func TestEstimateFollowsTheNarrowSideAndTheLastRun(t *testing.T) {
 	s := &controlstate.State{
 		Map:      &clustermap.Map{Pools: []clustermap.Pool{{ID: 1, DataShards: 12, ParityShards: 4}}},
-		Settings: &clustermap.Settings{},
+		Settings: &settings.Settings{},
 	}
 	newPlan := func(sourceDrives, targetDrives int) clustermap.Plan {
 		flows := []clustermap.Flow{{To: 1, Tally: clustermap.Tally{Versions: 1e6, Bytes: 1e12}}}
@@ -46,7 +47,7 @@ func TestEstimateFollowsTheNarrowSideAndTheLastRun(t *testing.T) {
 func TestEstimateMatchesMeasuredRuns(t *testing.T) {
 	s := &controlstate.State{
 		Map:      &clustermap.Map{Pools: []clustermap.Pool{{ID: 1, DataShards: 12, ParityShards: 4}}},
-		Settings: &clustermap.Settings{},
+		Settings: &settings.Settings{},
 	}
 	for _, run := range []struct {
 		kind                       clustermap.RunKind

@@ -79,8 +79,8 @@ func (r *runSupervisor) observeRun(s *controlstate.State, run *controlstate.RunR
 	if tracker.run != run.ID {
 		*tracker = progressTracker{run: run.ID, runningSeconds: run.RunningSeconds}
 	}
-	if tracker.throttle != s.Settings.Throttle {
-		tracker.throttle, tracker.flowMeter = s.Settings.Throttle, progress.FlowMeter{}
+	if tracker.throttle != s.Settings.GetMigration().Throttle {
+		tracker.throttle, tracker.flowMeter = s.Settings.GetMigration().Throttle, progress.FlowMeter{}
 		tracker.meter.SetLimit(progress.Limit{
 			BytesPerSecond: float64(tracker.throttle.BytesPerSecond),
 			VersionBytes:   float64(clustermap.Tally{Versions: 1}.GetStoredBytes()),
@@ -88,7 +88,7 @@ func (r *runSupervisor) observeRun(s *controlstate.State, run *controlstate.RunR
 	}
 	sinceObservation := now.Sub(cmp.Or(tracker.observationTime, now))
 	tracker.observationTime = now
-	pauseReason := s.Settings.DescribePause(r.getTime())
+	pauseReason := s.Settings.GetMigration().DescribePause(r.getTime())
 	if tracker.meter.SetPaused(now, pauseReason != ""); pauseReason != "" {
 		tracker.lastPausedTime = now
 		return runObservation{Forecast: tracker.getForecast(s, now), pauseReason: pauseReason}

@@ -20,16 +20,16 @@ import (
 func (c *scriptedCluster) changeSettings() {
 	name, operation := c.getString("name"), controlstate.Operation{ID: fmt.Sprint("operation-", c.Version), State: controlstate.OperationApplied}
 	request := controlstate.LeaderRequest{Request: controlstate.Request{Name: name}, Bucket: &clustermap.Bucket{Name: name},
-		ExpectedBucket: c.Settings.Buckets[name]}
+		ExpectedBucket: c.Settings.GetBucket(name)}
 	var entry controlstate.Command
 	var err error
 	switch step := c.data.CmdArgs[0].Key; step {
 	case "freeze":
 		entry, err = policy.DecideFreeze(c.State, controlstate.LeaderRequest{Request: controlstate.Request{Name: name}})
 	case "delete-empty", "keep-in-use":
-		entry = policy.DecideDeletion(c.State, name, step == "delete-empty", operation)
+		entry, err = policy.DecideDeletion(c.State, name, step == "delete-empty", operation)
 	case "unfreeze":
-		entry, _ = policy.DecideUnfreeze(c.State)
+		entry, err = policy.DecideUnfreeze(c.State)
 	case "scan-tier":
 		c.scan = policy.TierScan{Revision: c.Settings.Revision}
 	case "show":
@@ -50,8 +50,8 @@ func (c *scriptedCluster) changeSettings() {
 	case entry.Operation != nil:
 		c.printf("refused: %s", entry.Operation.Message)
 	}
-	for _, name := range slices.Sorted(maps.Keys(c.Settings.Buckets)) {
-		c.printf("bucket %s: ID %d, frozen %t", name, c.Settings.Buckets[name].ID, c.Settings.Buckets[name].Frozen)
+	for name, bucket := range c.Settings.ListBuckets() {
+		c.printf("bucket %s: ID %d, frozen %t", name, bucket.ID, bucket.Frozen)
 	}
-	c.printf("tiers: %v", slices.Sorted(maps.Keys(c.Settings.Tiers)))
+	c.printf("tiers: %v", slices.Sorted(maps.Keys(maps.Collect(c.Settings.ListTiers()))))
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/poolstore/poolstore/internal/control/internal/phrase"
 	"github.com/poolstore/poolstore/internal/control/internal/policy"
 	"github.com/poolstore/poolstore/internal/replica"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 // TestScripts runs the files in testdata. `go test -run Scripts -rewrite` updates their expected output.
@@ -112,7 +113,7 @@ func (c *scriptedCluster) createCluster() {
 		}
 		require.NoError(c.t, err)
 	}
-	c.State = &controlstate.State{Version: 1, Map: m, LastEpoch: m.Epoch, Settings: &clustermap.Settings{Revision: 1}}
+	c.State = &controlstate.State{Version: 1, Map: m, LastEpoch: m.Epoch, Settings: new(settings.Settings).SkipRevisions(1)}
 	c.savedViews, c.views = map[string]*viewState{}, map[clustermap.NodeID]*viewState{}
 	c.isDown, c.summaries = map[clustermap.NodeID]bool{}, map[clustermap.SetID]*clustermap.SetSummary{}
 	c.takeOver()

@@ -11,6 +11,7 @@ import (
 	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/control/internal/policy"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 // settingsChanger makes one change of the buckets, keys or tiers at a time.
@@ -90,9 +91,6 @@ func (c *settingsChanger) logSettingsChange(ctx context.Context, request control
 	}
 	operation.State = controlstate.OperationApplied
 	s := c.getState()
-	if isEnforcedBySets(s.Settings, &request) {
-		operation.MarkUnconfirmed()
-	}
 	switch {
 	case checkErr != nil:
 		return checkErr
@@ -107,8 +105,12 @@ func (c *settingsChanger) logSettingsChange(ctx context.Context, request control
 }
 
 func (c *settingsChanger) commitChange(request controlstate.LeaderRequest, scan policy.TierScan, operation controlstate.Operation) error {
-	entry, err := c.decider.DecideChange(c.getState(), request, scan, operation)
-	if err != nil {
+	return c.commitDecision(c.decider.DecideChange(c.getState(), request, scan, operation))
+}
+
+// commitDecision logs entry, unless it is empty or comes with an error.
+func (c *settingsChanger) commitDecision(entry controlstate.Command, err error) error {
+	if err != nil || entry.Settings == nil && entry.Operation == nil {
 		return err
 	}
 	return c.commitCommand(entry)
@@ -119,7 +121,7 @@ const relocationAdvice = "none of them was found at the new URL, so copy its obj
 // needsUnusedTier reports whether request gives a tier a URL at which the gateway has found none of its objects.
 // Before format version 4, a gateway may not say whether it has.
 func needsUnusedTier(s *controlstate.State, request *controlstate.LeaderRequest) bool {
-	old := s.Settings.Tiers[clustermap.NormalizeTierName(request.Tier.Name)]
+	old := s.Settings.GetTier(clustermap.NormalizeTierName(request.Tier.Name))
 	return request.Kind == controlstate.KindTierAdd && !request.Force && old != nil && old.Endpoint != request.Tier.Endpoint &&
 		s.GetFormatVersion() >= clustermap.FormatVersion4
 }
@@ -128,19 +130,18 @@ func needsUnusedTier(s *controlstate.State, request *controlstate.LeaderRequest)
 // follow the check that it is unused, until the new URL is logged. The caller holds settingsLock.
 func (c *settingsChanger) relocateUnusedTier(ctx context.Context, request controlstate.LeaderRequest, operation controlstate.Operation) error {
 	name := clustermap.NormalizeTierName(request.Tier.Name)
-	if err := c.commitCommand(policy.DecideTierSuspension(c.getState(), name)); err != nil {
+	if err := c.commitDecision(policy.DecideTierSuspension(c.getState(), name)); err != nil {
 		return err
 	}
 	err := c.commitChange(request, policy.TierScan{Refusal: c.checkTierUnused(ctx, name, relocationAdvice)}, operation)
-	resumption, _ := policy.DecideUnfreeze(c.getState())
-	return cmp.Or(c.commitCommand(resumption), err)
+	return cmp.Or(c.commitDecision(policy.DecideUnfreeze(c.getState())), err)
 }
 
 // checkBucketUnused spares a bucket that is in use from the freeze of deleteBucket.
 func (c *settingsChanger) checkBucketUnused(name string) error {
-	bucket := c.getState().Settings.Buckets[name]
+	bucket := c.getState().Settings.GetBucket(name)
 	if bucket == nil {
-		return policy.ErrNoSuchBucket
+		return settings.ErrNoSuchBucket
 	}
 	if err := c.waitForSettings(true); err != nil {
 		return fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
@@ -161,9 +162,9 @@ func (c *settingsChanger) deleteBucket(request controlstate.LeaderRequest, opera
 	}
 	err = c.waitForSettings(true)
 	if err == nil {
-		err = c.checkBucketEmpty(freeze.Settings.Buckets[name].ID)
+		err = c.checkBucketEmpty(freeze.Settings.GetBucket(name).ID)
 	}
-	commitErr := c.commitCommand(policy.DecideDeletion(c.getState(), name, err == nil, operation))
+	commitErr := c.commitDecision(policy.DecideDeletion(c.getState(), name, err == nil, operation))
 	if commitErr != nil || err == nil {
 		return commitErr
 	}
@@ -186,14 +187,13 @@ func (c *settingsChanger) checkBucketEmpty(bucket clustermap.BucketID) error {
 // unfreezeAbandonedBuckets undoes a freeze or a suspension that the previous leader left, and releases settingsLock.
 func (c *settingsChanger) unfreezeAbandonedBuckets() {
 	defer c.settingsLock.unlock()
-	if entry, isNeeded := policy.DecideUnfreeze(c.getState()); isNeeded {
-		c.logBackgroundError("unfreeze buckets", c.commitCommand(entry))
-	}
+	c.logBackgroundError("unfreeze buckets", c.commitDecision(policy.DecideUnfreeze(c.getState())))
 }
 
 func (c *settingsChanger) scanTier(ctx context.Context, name string) policy.TierScan {
-	settings := c.getState().Settings
-	scan := policy.TierScan{Revision: settings.Revision, Refusal: settings.Derive().RemoveTier(name)}
+	s := c.getState()
+	scan := policy.TierScan{Revision: s.Settings.Revision,
+		Refusal: settings.RemoveTier{Name: name}.Apply(s.Settings.BeginChange(s.GetFormatVersion()))}
 	if scan.Refusal == nil {
 		scan.Refusal = c.checkTierUnused(ctx, name, "delete those versions first")
 	}
@@ -234,5 +234,5 @@ func (c *settingsChanger) describePauseOutcome(kind controlstate.OperationKind, 
 	if kind == controlstate.KindPause {
 		return ""
 	}
-	return s.Settings.DescribePause(c.getTime())
+	return s.Settings.GetMigration().DescribePause(c.getTime())
 }

@@ -7,14 +7,18 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
+	"github.com/poolstore/poolstore/internal/settings"
+	"github.com/poolstore/poolstore/internal/settings/settingstest"
 )
 
 func TestLeaderRechecksANewTierURLBeforeItsLogIsRaised(t *testing.T) {
 	request := &controlstate.LeaderRequest{Request: controlstate.Request{
 		Kind: controlstate.KindTierAdd, Tier: clustermap.Tier{Name: "cold", Endpoint: "http://new.invalid"},
 	}}
-	settings := &clustermap.Settings{Tiers: map[string]*clustermap.Tier{"COLD": {Endpoint: "http://old.invalid"}}}
-	require.True(t, needsUnusedTier(&controlstate.State{Map: &clustermap.Map{FormatVersion: clustermap.FormatVersion3}, Settings: settings}, request))
+	current := settingstest.Build(func(change *settings.Change) {
+		change.PutTier(clustermap.Tier{Name: "COLD", Endpoint: "http://old.invalid"})
+	})
+	require.True(t, needsUnusedTier(&controlstate.State{Map: &clustermap.Map{FormatVersion: clustermap.FormatVersion3}, Settings: current}, request))
 }
 
 // A leader of the previous release would never end an operation that it finds pending.

@@ -21,6 +21,7 @@ import (
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 const testSet clustermap.SetID = 1
@@ -63,7 +64,7 @@ func (v *testView) Changed() <-chan struct{} {
 	return v.changed
 }
 
-func (v *testView) GetSettings() *clustermap.Settings { return nil }
+func (v *testView) GetSettings() *settings.Settings { return nil }
 
 func (v *testView) RequestRefresh() {}
 

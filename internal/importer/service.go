@@ -37,6 +37,7 @@ import (
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/objects"
 	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/settings"
 	"github.com/poolstore/poolstore/internal/throttle"
 )
 
@@ -122,21 +123,24 @@ func (s *Service) superviseCoordinators() {
 	var term control.ImportLog
 	ticker := time.NewTicker(leadershipInterval)
 	defer ticker.Stop()
-	for settings := (*clustermap.Settings)(nil); s.ctx.Err() == nil; {
+	for visited := (*settings.Settings)(nil); s.ctx.Err() == nil; {
 		changed := s.config.Agent.Changed()
 		log, isLeader := s.config.Agent.GetImportLog()
 		if !isLeader {
 			log = control.ImportLog{}
 		}
-		if current := s.config.Agent.GetSettings(); current != settings || log != term {
+		if current := s.config.Agent.GetSettings(); current != visited || log != term {
 			for name, pass := range running {
-				if bucket := current.Buckets[name]; log != term || bucket == nil || getPassID(bucket) != pass.id {
+				if bucket := current.GetBucket(name); log != term || bucket == nil || getPassID(bucket) != pass.id {
 					pass.cancel()
 					<-pass.done // its last checkpoint must precede its successor's first
 					delete(running, name)
 				}
 			}
-			for name, bucket := range current.Buckets {
+			if log != term {
+				visited = nil
+			}
+			for name, bucket := range settings.Buckets.ListChanged(current, visited) {
 				if _, isRunning := running[name]; isLeader && !isRunning && bucket.GetActivePass() != 0 {
 					ctx, cancel := context.WithCancel(s.ctx)
 					pass := runningPass{getPassID(bucket), cancel, make(chan struct{})}
@@ -147,7 +151,7 @@ func (s *Service) superviseCoordinators() {
 					})
 				}
 			}
-			settings, term = current, log
+			visited, term = current, log
 		}
 		select {
 		case <-changed:

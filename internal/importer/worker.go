@@ -58,7 +58,7 @@ func (s *Service) findActiveBucket(ctx context.Context, id passID) (*clustermap.
 				return nil, err
 			}
 		}
-		for _, bucket := range s.config.Agent.GetSettings().Buckets {
+		for _, bucket := range s.config.Agent.GetSettings().ListBuckets() {
 			if getPassID(bucket) == id && id.Pass != 0 {
 				return bucket, nil
 			}

@@ -21,6 +21,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/objects"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/settings"
 	"github.com/poolstore/poolstore/internal/tier"
 	"github.com/poolstore/poolstore/internal/tier/tiertest"
 )
@@ -35,11 +36,11 @@ const (
 
 // laggingView is the view of a node that can miss changes of the settings.
 type laggingView struct {
-	clustermap.View
-	frozen atomic.Pointer[clustermap.Settings]
+	settings.View
+	frozen atomic.Pointer[settings.Settings]
 }
 
-func (v *laggingView) GetSettings() *clustermap.Settings {
+func (v *laggingView) GetSettings() *settings.Settings {
 	if frozen := v.frozen.Load(); frozen != nil {
 		return frozen
 	}
@@ -152,7 +153,7 @@ func (c *testCluster) unfreezeSettings() {
 func (c *testCluster) putTier(name, host string) {
 	config := tiertest.NewConfig(name)
 	config.Endpoint = "http://" + host
-	c.UpdateSettings(func(settings *clustermap.Settings) { settings.Tiers[name] = config })
+	c.UpdateSettings(func(change *settings.Change) { settings.Tiers.Put(change, name, *config) })
 }
 
 func (c *testCluster) putRules(rules ...clustermap.LifecycleRule) {

@@ -9,6 +9,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 var (
@@ -26,11 +27,11 @@ type decision struct {
 	tier         string
 }
 
-func (d *decision) checkSettings(settings *clustermap.Settings) error {
+func (d *decision) checkSettings(settings *settings.Settings) error {
 	if d.bucket != nil && !hasSameRules(d.bucket, settings) {
 		return errRulesChanged
 	}
-	if config := settings.Tiers[d.tier]; d.tier != "" && (config == nil || !d.isSameTier(config)) {
+	if config := settings.GetTier(d.tier); d.tier != "" && (config == nil || !d.isSameTier(config)) {
 		return errTierChanged
 	}
 	return nil

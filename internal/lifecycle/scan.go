@@ -64,7 +64,7 @@ func (s *setScan) visitUpload(upload storedRecord) error {
 	target := catalog.Target{Bucket: upload.key.Bucket(), Key: upload.key.ObjectKey()}
 	var ruleBucket *clustermap.Bucket
 	var ruleID string
-	for _, bucket := range s.config.View.GetSettings().Buckets {
+	for _, bucket := range s.config.View.GetSettings().ListBuckets() {
 		if bucket.ID != target.Bucket {
 			continue
 		}

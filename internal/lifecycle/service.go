@@ -22,13 +22,14 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/objects"
+	"github.com/poolstore/poolstore/internal/settings"
 	"github.com/poolstore/poolstore/internal/tier"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
 // Config configures a Service.
 type Config struct {
-	View             clustermap.View
+	View             settings.View
 	Objects          *objects.Service
 	Reports          *catalogclient.ReportClient
 	Tiers            *tier.Registry
@@ -93,7 +94,7 @@ func (s *Service) runScans(ctx context.Context, set *catalogserver.Set) {
 	defer timer.Stop()
 	failures := s.newFailureReporter(set.ID(), "lifecycle actions")
 	defer failures.recordResult(nil)
-	var scanned *clustermap.Settings // nil if all buckets need a scan
+	var scanned *settings.Settings // nil if all buckets need a scan
 	// A record that moves during a scan can be missed by both sets, so the owner scans again afterwards.
 	overlapsMove, backoff := false, newRescanBackoff(interval)
 	for {
@@ -167,18 +168,20 @@ func (b *rescanBackoff) recordScan(duration time.Duration, err error) time.Durat
 }
 
 // selectBuckets returns the buckets that need a scan, given the settings of the last one, or nil.
-func selectBuckets(settings, scanned *clustermap.Settings) (buckets []*clustermap.Bucket) {
-	isRequested := scanned == nil || scanned.LifecycleScanGeneration != settings.LifecycleScanGeneration
-	for _, bucket := range settings.Buckets {
-		if len(bucket.Lifecycle) > 0 && !bucket.IsImporting() && (isRequested || !hasSameRules(bucket, scanned)) {
+func selectBuckets(current, scanned *settings.Settings) (buckets []*clustermap.Bucket) {
+	if scanned != nil && scanned.GetLifecycle().ScanGeneration != current.GetLifecycle().ScanGeneration {
+		scanned = nil
+	}
+	for _, bucket := range settings.Buckets.ListChanged(current, scanned) {
+		if len(bucket.Lifecycle) > 0 && !bucket.IsImporting() && (scanned == nil || !hasSameRules(bucket, scanned)) {
 			buckets = append(buckets, bucket)
 		}
 	}
 	return buckets
 }
 
-func hasSameRules(bucket *clustermap.Bucket, settings *clustermap.Settings) bool {
-	other := settings.Buckets[bucket.Name]
+func hasSameRules(bucket *clustermap.Bucket, settings *settings.Settings) bool {
+	other := settings.GetBucket(bucket.Name)
 	return other == bucket || other != nil && other.ID == bucket.ID && !other.IsImporting() &&
 		other.Versioning == bucket.Versioning && reflect.DeepEqual(other.Lifecycle, bucket.Lifecycle)
 }

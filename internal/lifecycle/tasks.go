@@ -16,6 +16,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/objects"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/settings"
 	"github.com/poolstore/poolstore/internal/tier"
 	"github.com/poolstore/poolstore/internal/wait"
 )
@@ -47,8 +48,8 @@ type denials struct {
 
 // hasTier reports whether the named tier is configured or, if name is empty, any.
 func (s *Service) hasTier(name string) bool {
-	tiers := s.config.View.GetSettings().Tiers
-	return tiers[name] != nil || name == "" && len(tiers) > 0
+	current := s.config.View.GetSettings()
+	return current.GetTier(name) != nil || name == "" && settings.Tiers.Count(current) > 0
 }
 
 // waitForTier returns nil once hasTier is true.
@@ -72,7 +73,7 @@ func (s *Service) runTasks(ctx context.Context, set *catalogserver.Set) {
 	defer runners.Wait()
 	for isStarted := map[string]bool{}; ctx.Err() == nil; {
 		changed := s.config.View.Changed()
-		for _, name := range append(slices.Sorted(maps.Keys(s.config.View.GetSettings().Tiers)), "") {
+		for _, name := range append(slices.Sorted(maps.Keys(maps.Collect(s.config.View.GetSettings().ListTiers()))), "") {
 			if !isStarted[name] {
 				isStarted[name] = true
 				runners.Go(func() {
@@ -260,7 +261,9 @@ func (s *Service) restoreVersion(ctx context.Context, task *catalog.Task) error 
 	}
 	// A retry cannot succeed. The version keeps its pointer, so it can be restored once the object is put back.
 	task.Remote = version.Remote
-	isSameTier := func(config *clustermap.Tier) bool { return reflect.DeepEqual(config, settings.Tiers[task.Remote.Tier]) }
+	isSameTier := func(config *clustermap.Tier) bool {
+		return reflect.DeepEqual(config, settings.GetTier(task.Remote.Tier))
+	}
 	if cancelErr := s.finishRemoteTask(ctx, task, isSameTier); cancelErr != nil {
 		return cancelErr
 	}

@@ -53,7 +53,7 @@ func (w *worker) newCopier(
 	ctx = admission.WithClass(ctx, admission.ClassMove)
 	return &copier{
 		worker: w, source: fence.Source.Set, ranges: ranges, order: sortByPosition(ranges), isStream: isStream,
-		fixedRate: w.config.View.GetSettings().Throttle.BytesPerSecond,
+		fixedRate: w.config.View.GetSettings().GetMigration().Throttle.BytesPerSecond,
 		writer:    w.config.Extents.NewWriter(ctx, fence.Target, slots, ranges.Size()),
 		crcs:      make([]uint64, len(ranges)), unreadable: map[int]moveFailure{}, lastWritten: -1,
 		remoteRanges: map[int]remoteRange{},

@@ -18,6 +18,8 @@ import (
 	"github.com/poolstore/poolstore/internal/checksum"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/settings"
+	"github.com/poolstore/poolstore/internal/settings/settingstest"
 	"github.com/poolstore/poolstore/internal/throttle"
 )
 
@@ -177,7 +179,7 @@ func (f *fixture) listFailures(set clustermap.SetID) (all []clustermap.WalkFailu
 }
 
 func (f *fixture) setThrottle(bytesPerSecond int64) {
-	f.UpdateSettings(func(settings *clustermap.Settings) { settings.Throttle.BytesPerSecond = bytesPerSecond })
+	f.UpdateSettings(settingstest.ApplyCommand(settings.SetThrottle{Throttle: clustermap.Throttle{BytesPerSecond: bytesPerSecond}}))
 }
 
 func (f *fixture) getCopiedBytes(node clustermap.NodeID) float64 {

@@ -11,6 +11,8 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/extent/format"
+	"github.com/poolstore/poolstore/internal/settings"
+	"github.com/poolstore/poolstore/internal/settings/settingstest"
 )
 
 // startThrottledWalk moves 60 versions of 100,000 bytes from set 1 to set 2, and returns when the walk has run for 2 s.
@@ -54,12 +56,12 @@ func TestPauseEarnsNoThrottleCredit(t *testing.T) {
 func TestLeaderWithOlderSettingsThanItsSetMovesNothing(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		defer f.startThrottledWalk(400_000)()
-		paused := *f.View.GetSettings()
-		paused.Revision, paused.Paused = paused.Revision+1, true
-		require.NoError(t, f.client.ApplySettings(t.Context(), 1, &paused))
+		paused := settingstest.Update(f.View.GetSettings(), clustermap.FormatVersion4, settingstest.ApplyCommand(settings.SetPaused{IsPaused: true}))
+		require.NoError(t, f.client.ApplySettings(t.Context(), 1, paused))
 		f.requireNoCopies()
 
-		f.UpdateSettings(func(settings *clustermap.Settings) { settings.Revision++ })
+		f.View.Publish(f.View.GetMap(), paused)
+		f.setPaused(false)
 		f.waitForCompletion(1)
 	})
 }

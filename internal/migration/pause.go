@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
-	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 const (
@@ -22,7 +22,7 @@ var errLongPause = fmt.Errorf("migration has been paused for %v", maxSuspendDura
 // pauseGate blocks the steps of all walks on this node while the operator has paused migration, or the daily window is
 // closed. Leaders and workers each follow their own settings and clock: the gate affects only progress, never safety.
 type pauseGate struct {
-	view clustermap.View
+	view settings.View
 	now  func() time.Time
 	// set, unless nil, is the source that this node leads. Settings that are older than the set's may lack a pause.
 	set *catalogserver.Set
@@ -35,7 +35,7 @@ func (g pauseGate) forSet(set *catalogserver.Set) pauseGate {
 
 func (g pauseGate) isPaused() bool {
 	settings := g.view.GetSettings()
-	return settings.IsPausedAt(g.now()) || g.set != nil && settings.Revision < g.set.GetSettingsRevision()
+	return settings.GetMigration().IsPausedAt(g.now()) || g.set != nil && settings.Revision < g.set.GetSettingsRevision()
 }
 
 // waitUntilResumed precedes each step that uses a drive, the network or a log.

@@ -8,12 +8,13 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/settings"
+	"github.com/poolstore/poolstore/internal/settings/settingstest"
 )
 
 func (f *fixture) setPaused(isPaused bool) {
-	settings := *f.View.GetSettings()
-	settings.Paused = isPaused
-	f.View.Publish(f.View.GetMap(), &settings)
+	update := settingstest.ApplyCommand(settings.SetPaused{IsPaused: isPaused})
+	f.View.Publish(f.View.GetMap(), settingstest.Update(f.View.GetSettings(), clustermap.FormatVersion4, update))
 }
 
 func TestPauseStopsTheWalkAndResumeContinuesIt(t *testing.T) {

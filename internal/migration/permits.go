@@ -87,7 +87,7 @@ func (w *worker) requestCommitPermit(ctx context.Context, size batchSize) error 
 
 func (w *worker) sendRequest(ctx context.Context, request permitRequest) error {
 	now := time.Now().UnixNano()
-	if w.config.View.GetSettings().Throttle.BytesPerSecond == 0 && request.Work.Bytes+request.CommitBytes < minReportedBytes &&
+	if w.config.View.GetSettings().GetMigration().Throttle.BytesPerSecond == 0 && request.Work.Bytes+request.CommitBytes < minReportedBytes &&
 		time.Duration(now-w.reportTime.Load()).Abs() < reportInterval {
 		return context.Cause(ctx)
 	}

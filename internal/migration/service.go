@@ -62,6 +62,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/settings"
 	"github.com/poolstore/poolstore/internal/throttle"
 	"github.com/poolstore/poolstore/internal/tier"
 )
@@ -77,7 +78,7 @@ const (
 // Config configures a Service.
 type Config struct {
 	Transport *rpc.Transport
-	View      clustermap.View
+	View      settings.View
 	Catalog   *catalogclient.WalkClient
 	Extents   *extent.Client
 	Throttle  *throttle.Service

@@ -11,6 +11,8 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/settings"
+	"github.com/poolstore/poolstore/internal/settings/settingstest"
 )
 
 func TestDividedSlotGroupIsCompactedWhileOtherRangesMove(t *testing.T) {
@@ -25,7 +27,7 @@ func TestDividedSlotGroupIsCompactedWhileOtherRangesMove(t *testing.T) {
 				}
 			}
 		}
-		f.UpdateSettings(func(settings *clustermap.Settings) { settings.Throttle.BytesPerSecond = 5000 })
+		f.UpdateSettings(settingstest.ApplyCommand(settings.SetThrottle{Throttle: clustermap.Throttle{BytesPerSecond: 5000}}))
 		nearlyFull := *f.View.GetMap()
 		nearlyFull.Drives = slices.Clone(nearlyFull.Drives)
 		for index := range catalogtest.SetSize {

@@ -176,7 +176,7 @@ func (w *walk) hasClients() bool { return w.config.Transport.GetLink().IsLimited
 
 // isThrottled reports whether the walk should avoid bursts.
 func (w *walk) isThrottled() bool {
-	return w.hasClients() || w.config.View.GetSettings().Throttle.BytesPerSecond > 0
+	return w.hasClients() || w.config.View.GetSettings().GetMigration().Throttle.BytesPerSecond > 0
 }
 
 // admitScanStep returns when the next step of a scan or a rewrite may start.

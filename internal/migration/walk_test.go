@@ -15,6 +15,8 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/settings"
+	"github.com/poolstore/poolstore/internal/settings/settingstest"
 )
 
 func TestWalkKeepsChangesMadeAfterTheSeal(t *testing.T) {
@@ -170,14 +172,14 @@ func TestDeletesFreeTheSourceWhileNoRunIsActive(t *testing.T) {
 func TestThrottleSettingAppliesToTheRunningWalk(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		versions := f.putVersions(90)
-		f.UpdateSettings(func(settings *clustermap.Settings) { settings.Throttle.BytesPerSecond = 2000 })
+		f.UpdateSettings(settingstest.ApplyCommand(settings.SetThrottle{Throttle: clustermap.Throttle{BytesPerSecond: 2000}}))
 		f.HandOff(catalogtest.GetAllSlots(), 2)
 		f.startRun()
 		defer f.startWalk(1)()
 		time.Sleep(time.Minute) // simulated
 		require.InEpsilon(t, 60*2000, f.getSummary(1).Walk.Moved.Bytes, 0.2)
 		f.UpdateSettings(
-			func(settings *clustermap.Settings) { settings.Throttle = clustermap.Throttle{Unlimited: true} },
+			settingstest.ApplyCommand(settings.SetThrottle{Throttle: clustermap.Throttle{Unlimited: true}}),
 		)
 		time.Sleep(2 * time.Second)
 		f.requireStoredIn(2, versions...)

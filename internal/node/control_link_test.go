@@ -48,7 +48,7 @@ func TestBucketChangeThatLosesItsReplyIsNotRepeatedThroughARelay(t *testing.T) {
 		requireS3Success(t, leader, http.MethodDelete, "/another", "")
 		require.NoError(t, <-result)
 		require.NoError(t, leader.GetAgent().Sync(t.Context()))
-		require.NotContains(t, leader.GetAgent().GetSettings().Buckets, "another")
+		require.Nil(t, leader.GetAgent().GetSettings().GetBucket("another"))
 	})
 }
 

@@ -43,7 +43,7 @@ func TestFinishFencesTheLastPassBeforeItCompares(t *testing.T) {
 				return status.State == control.RunCompleted
 			})
 		}
-		target := catalog.Target{Bucket: c.GetAgent().GetSettings().Buckets[request.Bucket].ID, Key: "key"}
+		target := catalog.Target{Bucket: c.GetAgent().GetSettings().GetBucket(request.Bucket).ID, Key: "key"}
 		versions, _, err := services.Objects.ListHistoryPage(t.Context(), target, record.Sequence{}, 1)
 		require.NoError(t, err)
 		var lateErr error

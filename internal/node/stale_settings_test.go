@@ -28,7 +28,7 @@ func TestStaleGatewayStoresALegalHoldThatIsOff(t *testing.T) {
 		cutLink(c, gateway, leader)
 		requireS3Success(t, leader, http.MethodPut, "/archive?object-lock",
 			"<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled></ObjectLockConfiguration>")
-		require.False(t, gateway.GetAgent().GetSettings().Buckets[nodetest.BucketName].ObjectLock.Enabled)
+		require.False(t, gateway.GetAgent().GetSettings().GetBucket(nodetest.BucketName).ObjectLock.Enabled)
 
 		request, response := httptest.NewRequest(http.MethodPut, "/archive/key", nil), httptest.NewRecorder()
 		request.Header.Set("Content-Length", "0")
@@ -50,7 +50,7 @@ func TestStaleGatewayPredictsExpirationFromCurrentRules(t *testing.T) {
 			cutLink(c, gateway, leader)
 			requireS3Success(t, leader, http.MethodPut, "/archive?lifecycle", "<LifecycleConfiguration><Rule><ID>"+method+"</ID><Filter/>"+
 				"<Status>Enabled</Status><Expiration><Days>30</Days></Expiration></Rule></LifecycleConfiguration>")
-			require.Empty(t, gateway.GetAgent().GetSettings().Buckets[nodetest.BucketName].Lifecycle)
+			require.Empty(t, gateway.GetAgent().GetSettings().GetBucket(nodetest.BucketName).Lifecycle)
 			require.Contains(t, requireS3Success(t, gateway, method, "/archive/key", "").Get("X-Amz-Expiration"), `rule-id="`+method)
 			requireS3Success(t, leader, http.MethodDelete, "/archive?lifecycle", "")
 			require.Empty(t, requireS3Success(t, gateway, method, "/archive/key", "").Get("X-Amz-Expiration"), method)
@@ -73,7 +73,7 @@ func TestStaleGatewayAppliesCurrentCORSRules(t *testing.T) {
 				allowOrigin(gateway, removedOrigin)
 				cutLink(c, gateway, leader)
 				allowOrigin(leader, addedOrigin)
-				require.Equal(t, []string{removedOrigin}, gateway.GetAgent().GetSettings().Buckets[nodetest.BucketName].CORS[0].AllowedOrigins)
+				require.Equal(t, []string{removedOrigin}, gateway.GetAgent().GetSettings().GetBucket(nodetest.BucketName).CORS[0].AllowedOrigins)
 
 				request, response := httptest.NewRequest(http.MethodGet, path, nil), httptest.NewRecorder()
 				request.Header.Set("Origin", origin)

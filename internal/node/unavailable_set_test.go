@@ -22,7 +22,7 @@ func TestKnownIssueRequestsToASetThatHasJustFailedTakeAllRequestSlots(t *testing
 		c.RequireRunCompletes()
 		c.PutObjects(40, 1)
 		gateway, paths := c.Servers[0], map[clustermap.SetID]string{}
-		bucket := gateway.GetAgent().GetSettings().Buckets[nodetest.BucketName].ID
+		bucket := gateway.GetAgent().GetSettings().GetBucket(nodetest.BucketName).ID
 		for objectPath := range c.Objects {
 			_, owner := gateway.GetServices().Catalog.GetOwner(bucket, path.Base(objectPath))
 			paths[owner] = objectPath

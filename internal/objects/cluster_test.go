@@ -20,6 +20,7 @@ import (
 	"github.com/poolstore/poolstore/internal/migration"
 	"github.com/poolstore/poolstore/internal/objects"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/settings"
 	"github.com/poolstore/poolstore/internal/throttle"
 	"github.com/poolstore/poolstore/internal/tier"
 	"github.com/poolstore/poolstore/internal/tier/tiertest"
@@ -56,7 +57,7 @@ func newTestClusterAtFormat(t testing.TB, format clustermap.FormatVersion) *test
 		Cluster: catalogtest.NewClusterAtFormat(t, setCount, format), t: t, remote: tiertest.NewStore(), metrics: prometheus.NewRegistry(),
 	}
 	c.bucket = clustermap.Bucket{ID: bucketID, Name: "archive", Versioning: clustermap.VersioningEnabled}
-	c.UpdateSettings(func(settings *clustermap.Settings) { settings.Tiers[tierName] = tiertest.NewConfig(tierName) })
+	c.UpdateSettings(func(change *settings.Change) { settings.Tiers.Put(change, tierName, *tiertest.NewConfig(tierName)) })
 	c.PutBucket(c.bucket)
 	tiers, services := tier.NewRegistry(tier.Config{View: c.View, Transport: c.remote}), map[clustermap.NodeID]*objects.Service{}
 	t.Cleanup(tiers.Close)

@@ -96,7 +96,7 @@ func (s *Service) describeVersion(version *catalog.Version) VersionReport {
 		VersionID: version.VersionID(), ModTime: time.Unix(0, version.ModTime).UTC(), IsMarker: version.Marker, Size: version.Size,
 		Tier: version.Remote.Tier, RemoteObject: version.Remote.Object, Set: version.BodySet, Pool: s.getPoolName(version.BodySet),
 	}
-	if remote := s.view.GetSettings().Tiers[report.Tier]; remote != nil {
+	if remote := s.view.GetSettings().GetTier(report.Tier); remote != nil {
 		report.RemoteObject = remote.FormatObjectKey(report.RemoteObject)
 	}
 	if !version.Marker {

@@ -26,7 +26,7 @@ func (c *testCluster) uploadWithIntent() *catalog.Transition {
 		Remote: record.Remote{Tier: tierName, Object: "object"}, DueTime: time.Now().Add(time.Minute).UnixNano(),
 	}}
 	require.NoError(c.t, c.BeginTransition(c.t.Context(), transition, catalog.Guard{SettingsRevision: c.View.GetSettings().Revision}))
-	c.remote.SetObjects(map[string][]byte{c.View.GetSettings().Tiers[tierName].Prefix + "object": []byte("body")})
+	c.remote.SetObjects(map[string][]byte{c.View.GetSettings().GetTier(tierName).Prefix + "object": []byte("body")})
 	return transition
 }
 

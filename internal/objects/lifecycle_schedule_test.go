@@ -10,6 +10,8 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/settings"
+	"github.com/poolstore/poolstore/internal/settings/settingstest"
 )
 
 // runLifecycleScan returns the number of records that a requested scan reads.
@@ -27,7 +29,7 @@ func (c *testCluster) runLifecycleScan() float64 {
 		return count
 	}
 	countBefore := countRecords()
-	c.UpdateSettings(func(settings *clustermap.Settings) { settings.LifecycleScanGeneration++ })
+	c.UpdateSettings(settingstest.ApplyCommand(settings.StartLifecycleScan{}))
 	time.Sleep(settleDuration)
 	return countRecords() - countBefore
 }

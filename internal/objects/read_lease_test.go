@@ -17,6 +17,8 @@ import (
 	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
+	"github.com/poolstore/poolstore/internal/settings"
+	"github.com/poolstore/poolstore/internal/settings/settingstest"
 )
 
 // stalledBodyBytes is twice the read-ahead of three blocks.
@@ -163,7 +165,7 @@ func TestReadInADeletedBucketDoesNotHoldUpADecommission(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t)
 		_, readUpTo := c.startStalledRead()
-		c.UpdateSettings(func(settings *clustermap.Settings) { clear(settings.Buckets) })
+		c.UpdateSettings(func(change *settings.Change) { settingstest.DeleteBuckets(change) })
 		require.Equal(t, []clustermap.SetID{1}, c.ListReadSets())
 		draining := *c.View.GetMap()
 		draining.Pools = slices.Clone(draining.Pools)

@@ -14,6 +14,8 @@ import (
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/lifecycle"
 	"github.com/poolstore/poolstore/internal/objects"
+	"github.com/poolstore/poolstore/internal/settings"
+	"github.com/poolstore/poolstore/internal/settings/settingstest"
 )
 
 const tieredKeyCount = 200
@@ -29,7 +31,7 @@ func newTieredCluster(t *testing.T) *testCluster {
 }
 
 func (c *testCluster) getRemoteKey(key string) string {
-	return c.View.GetSettings().Tiers[tierName].FormatObjectKey(c.getVersion(key, catalog.Selector{}).Remote.Object)
+	return c.View.GetSettings().GetTier(tierName).FormatObjectKey(c.getVersion(key, catalog.Selector{}).Remote.Object)
 }
 
 // scrubRemoteObjects returns the sum of the sets' results, with the duration of the slowest.
@@ -128,7 +130,7 @@ func TestDeniedRemoteDeleteIsKeptReportedAndNotRepeated(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.Len(t, c.remote.ListKeys(), tieredKeyCount)
 
-		c.UpdateSettings(func(settings *clustermap.Settings) { settings.LifecycleScanGeneration++ })
+		c.UpdateSettings(settingstest.ApplyCommand(settings.StartLifecycleScan{}))
 		time.Sleep(time.Minute)
 		require.Len(t, c.remote.ListKeys(), tieredKeyCount-1)
 		require.Empty(t, c.faults.ListReports())

@@ -16,12 +16,13 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/settings"
 	"github.com/poolstore/poolstore/internal/tier"
 )
 
 // Config configures a Service.
 type Config struct {
-	View    clustermap.View
+	View    settings.View
 	Catalog *catalogclient.ObjectClient
 	Extents *extent.Client
 	Packer  *extent.Packer
@@ -39,7 +40,7 @@ type Config struct {
 // that involve no body are those of the embedded catalog client.
 type Service struct {
 	*catalogclient.ObjectClient
-	view                     clustermap.View
+	view                     settings.View
 	extents                  *extent.Client
 	packer                   *extent.Packer
 	tiers                    *tier.Registry

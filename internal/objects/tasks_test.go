@@ -31,7 +31,7 @@ func TestTasksThatAlwaysFailDoNotStarveLaterOnes(t *testing.T) {
 		c.PutBucket(c.bucket)
 		time.Sleep(settleDuration)
 
-		prefix := c.View.GetSettings().Tiers[tierName].Prefix
+		prefix := c.View.GetSettings().GetTier(tierName).Prefix
 		for _, key := range keys {
 			if key != lastKey {
 				c.remote.DeniedKeys.Store(prefix+c.getVersion(key, catalog.Selector{}).Remote.Object, true)

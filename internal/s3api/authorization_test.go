@@ -10,6 +10,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 const routeObjectKey = "studio/key"
@@ -86,11 +87,11 @@ func TestScopedKeySeesOnlyItsBuckets(t *testing.T) {
 
 func TestStaleGatewayUsesCommittedSettings(t *testing.T) {
 	gateway := newTestGateway(Config{})
-	gateway.commitChange(func(settings *clustermap.Settings) {
-		settings.Keys["new"] = &clustermap.AccessKey{ID: "new", Secret: testSecret, Permission: clustermap.PermissionAdmin}
+	gateway.commitChange(func(change *settings.Change) {
+		change.PutKey(clustermap.AccessKey{ID: "new", Secret: testSecret, Permission: clustermap.PermissionAdmin})
 	})
 	require.Equal(t, http.StatusOK, gateway.sendAs("new", newTestRequest(http.MethodHead, "/videos", "")).Code)
-	gateway.commitChange(func(settings *clustermap.Settings) { delete(settings.Keys, "new") })
+	gateway.commitChange(func(change *settings.Change) { settings.Keys.Delete(change, "new") })
 	require.Equal(t, "InvalidAccessKeyId", getErrorCode(t, gateway.sendAs("new", newTestRequest(http.MethodDelete, "/videos", ""))))
 
 	gateway.syncErr = errors.New("no quorum")

@@ -2,7 +2,6 @@ package s3api
 
 import (
 	"context"
-	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -27,7 +26,7 @@ func (h *Handler) listBuckets(r *request) error {
 	}
 	region := r.query.Get("bucket-region")
 	var buckets []bucketXML
-	for _, name := range slices.Sorted(maps.Keys(r.settings.Buckets)) {
+	for name, bucket := range r.settings.ListBuckets() {
 		if name <= r.query.Get("continuation-token") || !strings.HasPrefix(name, result.Prefix) || region != "" && region != h.region ||
 			auth.AuthorizePart(r.identity.Key, name, clustermap.PermissionRead) != nil {
 			continue
@@ -36,7 +35,7 @@ func (h *Handler) listBuckets(r *request) error {
 			result.ContinuationToken = buckets[maxBuckets-1].Name
 			break
 		}
-		buckets = append(buckets, bucketXML{name, r.settings.Buckets[name].CreationTime.UTC().Format(xmlTimeLayout), h.region})
+		buckets = append(buckets, bucketXML{name, bucket.CreationTime.UTC().Format(xmlTimeLayout), h.region})
 	}
 	result.Buckets.Bucket = buckets
 	return r.writeXML("ListAllMyBucketsResult", &result)
@@ -56,7 +55,7 @@ func (h *Handler) createBucket(r *request) error {
 		return err
 	}
 	// rclone sends CreateBucket before it uploads, so the append permission suffices to get this answer.
-	if r.settings.Buckets[r.bucketName] != nil {
+	if r.settings.GetBucket(r.bucketName) != nil {
 		return errBucketAlreadyOwned
 	}
 	if err := r.authorizeAction(manageBucket); err != nil {

@@ -63,7 +63,7 @@ func TestMinimumTransitionSizeIsStoredAndReturned(t *testing.T) {
 		require.Equal(t, value, stored.Header().Get(minTransitionSizeHeader))
 		require.Equal(t, value,
 			gateway.requireSuccess(t, http.MethodGet, "/videos?lifecycle", "").Header().Get(minTransitionSizeHeader))
-		rule := gateway.GetSettings().Buckets["videos"].Lifecycle[0]
+		rule := gateway.GetSettings().GetBucket("videos").Lifecycle[0]
 		require.Equal(t, expectedBytes,
 			[2]int64{rule.GetMinTransitionBytes("COLD"), rule.GetMinTransitionBytes("GLACIER")})
 	}

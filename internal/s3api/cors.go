@@ -94,7 +94,7 @@ func (h *Handler) answerPreflight(r *request) error {
 			return err
 		}
 	}
-	if !setCORSHeaders(r, r.settings.Buckets[r.bucketName], method, splitList(r.Header["Access-Control-Request-Headers"]...)) {
+	if !setCORSHeaders(r, r.settings.GetBucket(r.bucketName), method, splitList(r.Header["Access-Control-Request-Headers"]...)) {
 		return errCORSForbidden
 	}
 	return r.writeStatus(http.StatusOK)

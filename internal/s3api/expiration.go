@@ -43,7 +43,7 @@ func (h *Handler) getCurrentLifecycle(r *request) []clustermap.LifecycleRule {
 		h.settingsFetch.waitForRevision(r.Context(), h.cluster, revision)
 	}
 	settings := h.cluster.GetSettings()
-	if bucket := settings.Buckets[r.bucketName]; settings.Revision >= revision && bucket != nil && bucket.ID == r.bucket.ID {
+	if bucket := settings.GetBucket(r.bucketName); settings.Revision >= revision && bucket != nil && bucket.ID == r.bucket.ID {
 		return bucket.Lifecycle
 	}
 	return nil

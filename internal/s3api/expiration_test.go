@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 func TestGatewayOmitsExpirationUntilItHasTheSettingsOfItsSets(t *testing.T) {
@@ -21,7 +21,7 @@ func TestGatewayOmitsExpirationUntilItHasTheSettingsOfItsSets(t *testing.T) {
 		sendPut("/videos?lifecycle", "<LifecycleConfiguration><Rule><Filter/><Status>Enabled</Status>"+
 			"<Expiration><Days>30</Days></Expiration></Rule></LifecycleConfiguration>")
 		require.NotEmpty(t, sendPut("/videos/key", ""))
-		gateway.commitChange(func(*clustermap.Settings) {})
+		gateway.commitChange(func(*settings.Change) {})
 		require.Empty(t, sendPut("/videos/key", ""))
 		require.NoError(t, gateway.Sync(t.Context()))
 		require.NotEmpty(t, sendPut("/videos/key", ""))

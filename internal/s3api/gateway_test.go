@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/xml"
 	"io"
-	"maps"
 	"net/http"
 	"net/http/httptest"
 	"strconv"
@@ -19,25 +18,25 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/objects"
+	"github.com/poolstore/poolstore/internal/settings"
+	"github.com/poolstore/poolstore/internal/settings/settingstest"
 )
 
 // testGateway is a Handler with in-memory settings and no object service, so a request
 // that must be refused before it reaches storage panics if it does not.
 type testGateway struct {
 	handler           *Handler
-	cached, committed atomic.Pointer[clustermap.Settings]
+	cached, committed atomic.Pointer[settings.Settings]
 	syncErr           error
-	publish           func(*clustermap.Settings) // gives committed settings to the set, if there is one
+	publish           func(func(*settings.Change)) *settings.Settings // commits a change, in the set too if there is one
 }
 
 const testSecret = "secret"
 
-func newTestGateway(config Config) *testGateway {
-	settings := &clustermap.Settings{
-		Buckets: map[string]*clustermap.Bucket{"videos": {ID: 1, Name: "videos"}, "other": {ID: 2, Name: "other"}},
-		Keys:    map[string]*clustermap.AccessKey{},
-		Tiers:   map[string]*clustermap.Tier{"COLD": {Name: "COLD"}},
-	}
+func putTestSettings(change *settings.Change) {
+	change.PutBucket(clustermap.Bucket{ID: 1, Name: "videos"})
+	change.PutBucket(clustermap.Bucket{ID: 2, Name: "other"})
+	change.PutTier(clustermap.Tier{Name: "COLD"})
 	for _, key := range []clustermap.AccessKey{
 		{ID: "admin", Permission: clustermap.PermissionAdmin},
 		{ID: "writer", Permission: clustermap.PermissionWrite},
@@ -45,11 +44,17 @@ func newTestGateway(config Config) *testGateway {
 		{ID: "other-admin", Permission: clustermap.PermissionAdmin, Buckets: []string{"other"}},
 	} {
 		key.Secret = testSecret
-		settings.Keys[key.ID] = &key
+		change.PutKey(key)
 	}
+}
+
+func newTestGateway(config Config) *testGateway {
 	gateway := &testGateway{}
-	gateway.cached.Store(settings)
-	gateway.committed.Store(settings)
+	gateway.publish = func(update func(*settings.Change)) *settings.Settings {
+		return settingstest.Update(gateway.committed.Load(), clustermap.NewestFormatVersion, update)
+	}
+	gateway.commitChange(putTestSettings)
+	gateway.cached.Store(gateway.committed.Load())
 	config.Cluster = gateway
 	gateway.handler = NewHandler(config)
 	return gateway
@@ -68,17 +73,16 @@ func newClusterGateway(cluster *catalogtest.Cluster, config Config) *testGateway
 		Extents: node.Extents, Packer: node.Packer,
 	})
 	gateway := newTestGateway(config)
-	gateway.publish = func(committed *clustermap.Settings) {
-		cluster.UpdateSettings(func(settings *clustermap.Settings) {
-			settings.Buckets, settings.Keys = committed.Buckets, committed.Keys
-		})
-		committed.Revision = cluster.View.GetSettings().Revision
+	gateway.publish = func(update func(*settings.Change)) *settings.Settings {
+		cluster.UpdateSettings(update)
+		return cluster.View.GetSettings()
 	}
-	gateway.publish(gateway.GetSettings())
+	gateway.commitChange(putTestSettings)
+	gateway.cached.Store(gateway.committed.Load())
 	return gateway
 }
 
-func (g *testGateway) GetSettings() *clustermap.Settings { return g.cached.Load() }
+func (g *testGateway) GetSettings() *settings.Settings { return g.cached.Load() }
 
 func (g *testGateway) Sync(context.Context) error {
 	if g.syncErr == nil {
@@ -89,7 +93,7 @@ func (g *testGateway) Sync(context.Context) error {
 
 // ConfirmKey stands for a set that has a quorum, whatever syncErr is.
 func (g *testGateway) ConfirmKey(_ context.Context, keyID string, _ time.Duration) error {
-	if keyID != "" && g.committed.Load().Keys[keyID] == nil {
+	if keyID != "" && g.committed.Load().GetKey(keyID) == nil {
 		return auth.ErrUnknownAccessKey
 	}
 	return nil
@@ -98,23 +102,17 @@ func (g *testGateway) ConfirmKey(_ context.Context, keyID string, _ time.Duratio
 func (g *testGateway) ConfirmBucketChanges(context.Context, string) error { return g.syncErr }
 
 // commitChange changes the settings as another node would: the gateway sees it after Sync.
-func (g *testGateway) commitChange(change func(*clustermap.Settings)) {
-	settings := *g.committed.Load()
-	settings.Buckets, settings.Keys = maps.Clone(settings.Buckets), maps.Clone(settings.Keys)
-	change(&settings)
-	if g.publish != nil {
-		g.publish(&settings)
-	}
-	g.committed.Store(&settings)
+func (g *testGateway) commitChange(update func(*settings.Change)) {
+	g.committed.Store(g.publish(update))
 }
 
 func (g *testGateway) CreateBucket(ctx context.Context, bucket clustermap.Bucket) error {
-	g.commitChange(func(settings *clustermap.Settings) { settings.Buckets[bucket.Name] = &bucket })
+	g.commitChange(func(change *settings.Change) { change.PutBucket(bucket) })
 	return g.Sync(ctx)
 }
 
 func (g *testGateway) UpdateBucket(ctx context.Context, name string, update func(*clustermap.Bucket) error) error {
-	bucket := *g.committed.Load().Buckets[name]
+	bucket := *g.committed.Load().GetBucket(name)
 	if err := update(&bucket); err != nil {
 		return err
 	}
@@ -122,7 +120,7 @@ func (g *testGateway) UpdateBucket(ctx context.Context, name string, update func
 }
 
 func (g *testGateway) DeleteBucket(_ context.Context, name string, _ clustermap.BucketID) error {
-	g.commitChange(func(settings *clustermap.Settings) { delete(settings.Buckets, name) })
+	g.commitChange(func(change *settings.Change) { settings.Buckets.Delete(change, name) })
 	return nil
 }
 

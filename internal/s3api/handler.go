@@ -23,6 +23,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/objects"
+	"github.com/poolstore/poolstore/internal/settings"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
@@ -30,7 +31,7 @@ const defaultRegion = "us-east-1"
 
 // Cluster reads and changes the cluster's settings. *control.Agent implements it.
 type Cluster interface {
-	GetSettings() *clustermap.Settings
+	GetSettings() *settings.Settings
 	// Sync returns when GetSettings includes every change acknowledged before the call.
 	Sync(ctx context.Context) error
 	// ConfirmKey fails if keyID was revoked before the call, or if no quorum can tell within timeout.
@@ -148,7 +149,7 @@ func (h *Handler) serveRequest(r *request) error {
 		if err := h.confirmCORSRules(r); err != nil {
 			return err
 		}
-		setCORSHeaders(r, r.settings.Buckets[r.bucketName], cmp.Or(r.getHeader("Access-Control-Request-Method"), r.Method), nil)
+		setCORSHeaders(r, r.settings.GetBucket(r.bucketName), cmp.Or(r.getHeader("Access-Control-Request-Method"), r.Method), nil)
 	}
 	// A form has its credential and its object key in its body.
 	if r.route.action != public && r.route.operation != operationPostObject {
@@ -227,7 +228,7 @@ func (h *Handler) authorizeRequest(r *request) (err error) {
 		if err != nil {
 			return err
 		}
-		if r.settings.Keys[r.identity.Key.ID] == nil {
+		if r.settings.GetKey(r.identity.Key.ID) == nil {
 			return auth.ErrUnknownAccessKey
 		}
 	}
@@ -251,12 +252,12 @@ func (h *Handler) authorizeRequest(r *request) (err error) {
 }
 
 func (h *Handler) findBucket(r *request, name string) (*clustermap.Bucket, error) {
-	if r.settings.Buckets[name] == nil && !r.settingsAreCurrent {
+	if r.settings.GetBucket(name) == nil && !r.settingsAreCurrent {
 		if err := h.syncSettings(r, syncTimeout); err != nil {
 			return nil, err
 		}
 	}
-	if bucket := r.settings.Buckets[name]; bucket != nil {
+	if bucket := r.settings.GetBucket(name); bucket != nil {
 		return bucket, nil
 	}
 	return nil, errNoSuchBucket

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -77,7 +78,7 @@ func (h *Handler) putBucketLifecycle(r *request) error {
 	if err := h.readXML(r, maxLifecycleDocumentBytes, "LifecycleConfiguration", &document); err != nil {
 		return err
 	}
-	rules, err := convertLifecycle(&document, r.settings.Tiers)
+	rules, err := convertLifecycle(&document, maps.Collect(r.settings.ListTiers()))
 	if err != nil {
 		return err
 	}

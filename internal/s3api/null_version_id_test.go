@@ -19,7 +19,7 @@ func TestNullVersionIsNotAddressedByItsSequence(t *testing.T) {
 		gateway := newClusterGateway(cluster, Config{})
 		gateway.requireSuccess(t, http.MethodPut, "/videos/key", "body")
 		gateway.requireSuccess(t, http.MethodPut, "/videos?versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
-		target := catalog.Target{Bucket: gateway.GetSettings().Buckets["videos"].ID, Key: "key"}
+		target := catalog.Target{Bucket: gateway.GetSettings().GetBucket("videos").ID, Key: "key"}
 		version, err := cluster.Gateway.Client.GetVersion(t.Context(), &catalog.GetRequest{Target: target})
 		require.NoError(t, err)
 		path := "/videos/key?versionId=" + version.Sequence.FormatID()

@@ -8,14 +8,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 func TestBatchDeleteNoticesARecreatedBucket(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const document = "<Delete><Object><Key>key</Key></Object></Delete>"
 		gateway, _ := newStorageGateway(t, Config{})
-		gateway.commitChange(func(settings *clustermap.Settings) {
-			settings.Buckets["videos"] = &clustermap.Bucket{ID: 3, Name: "videos"}
+		gateway.commitChange(func(change *settings.Change) {
+			change.PutBucket(clustermap.Bucket{ID: 3, Name: "videos"})
 		})
 		response := gateway.sendAsAdmin(http.MethodPost, "/videos?delete", document)
 		require.Equal(t, "ServiceUnavailable", getErrorCode(t, response), response.Body)

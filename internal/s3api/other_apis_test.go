@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 func TestSTSRequestGetsAnErrorInTheFormOfSTS(t *testing.T) {
@@ -46,8 +47,8 @@ func TestMinIOAdminPathIsAKeyOnlyIfItsBucketExists(t *testing.T) {
 		const path = "/minio/admin/v3/info"
 		require.Equal(t, "NotImplemented", getErrorCode(t, gateway.sendAsAdmin(http.MethodGet, path, "")))
 		require.Equal(t, "NoSuchBucket", getErrorCode(t, gateway.sendAsAdmin(http.MethodGet, "/minio/key", "")))
-		gateway.commitChange(func(settings *clustermap.Settings) {
-			settings.Buckets["minio"] = &clustermap.Bucket{ID: 3, Name: "minio"}
+		gateway.commitChange(func(change *settings.Change) {
+			change.PutBucket(clustermap.Bucket{ID: 3, Name: "minio"})
 		})
 		gateway.requireSuccess(t, http.MethodPut, path, "master")
 		require.Equal(t, "master", gateway.readObject(t, path))

@@ -15,6 +15,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 // documentedAccess states docs/security.md independently of the route table. An operation
@@ -38,20 +39,20 @@ var permissionsByRank = []string{"metrics", "read", "append", "write", "admin"}
 
 func (g *testGateway) addKey(key clustermap.AccessKey) {
 	key.Secret = testSecret
-	g.commitChange(func(settings *clustermap.Settings) { settings.Keys[key.ID] = &key })
+	g.commitChange(func(change *settings.Change) { change.PutKey(key) })
 }
 
 // isAllowed sends an operation on the object "studio/key", both signed and presigned, with a new key like the given
 // one.
 func (g *testGateway) isAllowed(t *testing.T, target targetKind, selected *route, key clustermap.AccessKey) bool {
-	key.ID = fmt.Sprint("key-", len(g.committed.Load().Keys))
+	key.ID = fmt.Sprint("key-", settings.Keys.Count(g.committed.Load()))
 	g.addKey(key)
 	var outcomes []bool
 	for _, isPresigned := range []bool{false, true} {
-		g.commitChange(func(settings *clustermap.Settings) { // undoes CreateBucket and DeleteBucket
-			settings.Buckets["videos"] = &clustermap.Bucket{ID: 1, Name: "videos",
-				Versioning: clustermap.VersioningEnabled}
-			delete(settings.Buckets, "new-bucket")
+		g.commitChange(func(change *settings.Change) { // undoes CreateBucket and DeleteBucket
+			change.PutBucket(clustermap.Bucket{ID: 1, Name: "videos",
+				Versioning: clustermap.VersioningEnabled})
+			settings.Buckets.Delete(change, "new-bucket")
 		})
 		require.NoError(t, g.Sync(t.Context()))
 		httpRequest, signer := newRouteRequest(target, selected), auth.NewSigner(key.ID, testSecret, defaultRegion)
@@ -175,9 +176,9 @@ func TestAppendKeyNeverDestroysAVersion(t *testing.T) {
 		for _, status := range []string{"", "Enabled", "Suspended"} {
 			if status != "" {
 				// The gateway's copy of the settings is stale, so the set must decide.
-				gateway.commitChange(func(settings *clustermap.Settings) {
+				gateway.commitChange(func(change *settings.Change) {
 					versioning := clustermap.Versioning(slices.Index(versioningNames, status))
-					settings.Buckets["videos"] = &clustermap.Bucket{ID: 1, Name: "videos", Versioning: versioning}
+					change.PutBucket(clustermap.Bucket{ID: 1, Name: "videos", Versioning: versioning})
 				})
 			}
 			for index, response := range sendReplacements() {

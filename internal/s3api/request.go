@@ -10,6 +10,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 // request is the state of one S3 request and its response.
@@ -22,7 +23,7 @@ type request struct {
 	key        string
 
 	identity           auth.Identity
-	settings           *clustermap.Settings
+	settings           *settings.Settings
 	settingsAreCurrent bool
 	bucket             *clustermap.Bucket
 
@@ -102,7 +103,7 @@ func (h *Handler) parseHostBucket(host string) string {
 // IsBucketHost reports whether host is the virtual host of an existing bucket. A node's own name can have the same form.
 func (h *Handler) IsBucketHost(host string) bool {
 	settings := h.cluster.GetSettings()
-	return settings != nil && settings.Buckets[h.parseHostBucket(host)] != nil
+	return settings != nil && settings.GetBucket(h.parseHostBucket(host)) != nil
 }
 
 // parseTarget sets the bucket name, key and query. The path is decoded once and never cleaned.

@@ -37,7 +37,7 @@ func TestLifecycleRuleThatCouldWidenIsRefused(t *testing.T) {
 			wrapLifecycleRule(content+"<Status>Enabled</Status>"))
 		require.Equal(t, "MalformedXML", getErrorCode(t, response), content)
 	}
-	require.Empty(t, gateway.GetSettings().Buckets["videos"].Lifecycle)
+	require.Empty(t, gateway.GetSettings().GetBucket("videos").Lifecycle)
 }
 
 func TestDocumentThatCouldWidenIsRefused(t *testing.T) {

@@ -76,7 +76,7 @@ func (c *cluster) listVoterServers(set clustermap.SetID) (servers []*server) {
 // With delaysRollback, the device is always rolled back, and only after the full replicas have tried to reopen.
 func (o *operator) combineDeviceFaults(w *overwriter, delaysRollback bool) {
 	entry := o.findNewestNode(0)
-	_, set := entry.GetServices().Catalog.GetOwner(entry.GetAgent().GetSettings().Buckets[w.bucket].ID, w.key)
+	_, set := entry.GetServices().Catalog.GetOwner(entry.GetAgent().GetSettings().GetBucket(w.bucket).ID, w.key)
 	voters := o.listVoterServers(set)
 	lost, full, slow := voters[0], voters[1:][:o.parityShards], voters[1+o.parityShards:]
 	replacement := lost.getCatalogDevices().cloneAfterPowerLoss(nil)

@@ -90,7 +90,7 @@ func (l *Limiter) renewGrant(ctx context.Context, source clustermap.SetID, getDe
 
 // GetRate returns the bytes that this source may move in a second. It is +Inf without a fixed rate.
 func (l *Limiter) GetRate() float64 {
-	limit := l.service.config.View.GetSettings().Throttle.BytesPerSecond
+	limit := l.service.config.View.GetSettings().GetMigration().Throttle.BytesPerSecond
 	if limit <= 0 {
 		return math.Inf(1)
 	}

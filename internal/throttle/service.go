@@ -18,6 +18,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/settings"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
@@ -38,7 +39,7 @@ const (
 // Config configures a Service.
 type Config struct {
 	Transport  *rpc.Transport
-	View       clustermap.View
+	View       settings.View
 	Faults     *fault.Registry       // may be nil
 	Registerer prometheus.Registerer // may be nil
 }
@@ -80,7 +81,7 @@ func (s *Service) Close() {
 func (s *Service) followSetting(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed := s.config.View.Changed()
-		s.config.Transport.GetLink().SetMoveUnlimited(s.config.View.GetSettings().Throttle.Unlimited)
+		s.config.Transport.GetLink().SetMoveUnlimited(s.config.View.GetSettings().GetMigration().Throttle.Unlimited)
 		select {
 		case <-changed:
 		case <-ctx.Done():

@@ -17,6 +17,8 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/settings"
+	"github.com/poolstore/poolstore/internal/settings/settingstest"
 	"github.com/poolstore/poolstore/internal/tier/tiertest"
 )
 
@@ -37,12 +39,12 @@ func (p *pausableTier) RoundTrip(request *http.Request) (*http.Response, error) 
 	return nil, request.Context().Err()
 }
 
-type oneTierView struct{ clustermap.View }
+type oneTierView struct{ settings.View }
 
 func (oneTierView) GetMap() *clustermap.Map { return &clustermap.Map{ClusterID: "cluster"} }
 
-func (oneTierView) GetSettings() *clustermap.Settings {
-	return &clustermap.Settings{Tiers: map[string]*clustermap.Tier{"COLD": tiertest.NewConfig("COLD")}}
+func (oneTierView) GetSettings() *settings.Settings {
+	return settingstest.Build(func(change *settings.Change) { change.PutTier(*tiertest.NewConfig("COLD")) })
 }
 
 func startRegistry(t *testing.T, isProber bool) (*Client, *pausableTier, *fault.Registry) {

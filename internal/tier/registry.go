@@ -7,8 +7,8 @@ import (
 	"net/http"
 	"sync"
 
-	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/settings"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
@@ -17,7 +17,7 @@ var ErrUnknownTier = errors.New("tier is not configured")
 
 // Config configures a Registry.
 type Config struct {
-	View      clustermap.View
+	View      settings.View
 	Transport http.RoundTripper // nil selects the real network
 	Faults    *fault.Registry   // may be nil
 	// IsProber reports whether this node probes the tiers although none of its requests has failed.
@@ -49,7 +49,7 @@ func NewRegistry(config Config) *Registry {
 
 // GetClient returns the client of the named tier.
 func (r *Registry) GetClient(name string) (*Client, error) {
-	config := r.config.View.GetSettings().Tiers[name]
+	config := r.config.View.GetSettings().GetTier(name)
 	if config == nil {
 		r.config.View.RequestRefresh()
 		return nil, fmt.Errorf("%w: %q", ErrUnknownTier, name)
@@ -78,7 +78,7 @@ func (r *Registry) probeTiers(ctx context.Context) {
 	r.dropRemovedClients(settings)
 	isProber := r.config.IsProber != nil && r.config.IsProber()
 	var probes sync.WaitGroup
-	for name := range settings.Tiers {
+	for name := range settings.ListTiers() {
 		client, err := r.GetClient(name)
 		if err == nil && client.health.beginProbe(isProber) {
 			probes.Go(func() { r.reportProbe(client, client.Probe(ctx, r.config.View.GetMap().ClusterID)) })
@@ -87,11 +87,11 @@ func (r *Registry) probeTiers(ctx context.Context) {
 	probes.Wait()
 }
 
-func (r *Registry) dropRemovedClients(settings *clustermap.Settings) {
+func (r *Registry) dropRemovedClients(settings *settings.Settings) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for name, client := range r.clients {
-		if settings.Tiers[name] == nil {
+		if settings.GetTier(name) == nil {
 			client.httpClient.CloseIdleConnections()
 			delete(r.clients, name)
 			r.config.Faults.ClearReport(fault.KindTierUnavailable, name)

@@ -23,6 +23,8 @@ import (
 	"github.com/poolstore/poolstore/internal/console"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/devcluster"
+	"github.com/poolstore/poolstore/internal/settings"
+	"github.com/poolstore/poolstore/internal/settings/settingstest"
 	"github.com/poolstore/poolstore/test/harness"
 )
 
@@ -165,11 +167,11 @@ const markupKey = `<b id="injected">a & b</b><img src=x>`
 // While isLeaderLost is true, the status fails as it does without a control quorum.
 func openLargeConsole(t *testing.T, isLeaderLost *atomic.Bool, buckets ...admin.BucketUsage) *browser {
 	b := startBrowser(t)
-	settings := &clustermap.Settings{Keys: map[string]*clustermap.AccessKey{"admin": {ID: "admin", Secret: "secret", Permission: clustermap.PermissionAdmin}}}
+	keys := settingstest.BuildWithKeys(clustermap.AccessKey{ID: "admin", Secret: "secret", Permission: clustermap.PermissionAdmin})
 	server := httptest.NewTLSServer(console.NewHandler(console.Config{
 		Sync:        func(context.Context) error { return nil },
 		ConfirmKey:  func(context.Context, string, time.Duration) error { return nil },
-		GetSettings: func() *clustermap.Settings { return settings },
+		GetSettings: func() *settings.Settings { return keys },
 		GetStatus: func(context.Context) (control.ClusterStatus, error) {
 			if isLeaderLost.Load() {
 				return control.ClusterStatus{}, control.ErrUnavailable

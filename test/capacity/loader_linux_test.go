@@ -57,7 +57,7 @@ func (s *largeSet) startLoader() *loader {
 	s.waitUntilHealthy()
 	agent := l.node.GetAgent()
 	require.NoError(s.t, agent.CreateBucket(s.t.Context(), clustermap.Bucket{Name: "archive"}))
-	l.bucket = agent.GetSettings().Buckets["archive"].ID
+	l.bucket = agent.GetSettings().GetBucket("archive").ID
 	for _, member := range agent.GetMap().GetSet(testSet).Members {
 		l.drives = append(l.drives, s.openFS(agent.GetMap().GetDrive(member.Drive).Path))
 	}

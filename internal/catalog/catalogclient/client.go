@@ -22,6 +22,7 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/replica"
 	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/settings"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
@@ -40,7 +41,7 @@ const (
 // ClientConfig configures a Client.
 type ClientConfig struct {
 	Transport  *rpc.Transport
-	View       clustermap.View
+	View       settings.View
 	Faults     *fault.Registry       // may be nil
 	Logger     *slog.Logger          // may be nil
 	Registerer prometheus.Registerer // may be nil
@@ -80,7 +81,7 @@ type PeerClient struct{ *router }
 // handoffs. After 10 seconds of failures, it returns ErrUnavailable or ErrOutcomeUnknown.
 type router struct {
 	transport *rpc.Transport
-	view      clustermap.View
+	view      settings.View
 	logger    *slog.Logger
 	routes    sync.Map // of *route by clustermap.SetID
 	leaders   clustermap.LeaderCache

@@ -12,11 +12,12 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 // ApplySettings applies settings unless the set has an equal or later revision.
-func (c *ControlClient) ApplySettings(ctx context.Context, set clustermap.SetID, settings *clustermap.Settings) error {
-	_, err := callSetJSON[struct{}](ctx, c.router, set, catalog.OpApplySettings, catalog.NewSetSettings(settings))
+func (c *ControlClient) ApplySettings(ctx context.Context, set clustermap.SetID, current *settings.Settings) error {
+	_, err := callSetJSON[struct{}](ctx, c.router, set, catalog.OpApplySettings, current.BuildSetDocument())
 	return err
 }
 

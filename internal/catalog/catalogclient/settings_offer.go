@@ -39,7 +39,7 @@ func (c *router) offerSettings(ctx context.Context, set clustermap.SetID, callEr
 	if !errors.Is(callErr, catalog.ErrStaleSettings) || !c.getRoute(set).settingsOffer.recordRefusal() {
 		return
 	}
-	if _, err := callSetJSON[struct{}](ctx, c, set, catalog.OpApplySettings, catalog.NewSetSettings(c.view.GetSettings())); err != nil {
+	if _, err := callSetJSON[struct{}](ctx, c, set, catalog.OpApplySettings, c.view.GetSettings().BuildSetDocument()); err != nil {
 		c.logger.Debug("cannot give a set this node's settings", "set", set, "error", err)
 	}
 }

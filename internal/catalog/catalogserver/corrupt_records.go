@@ -59,9 +59,9 @@ func (s *Set) repairCorruptRecord(report statemachine.CorruptReport) (err error)
 	}
 	slot, _ := config.Client.GetOwner(report.Key.Bucket(), report.Key.ObjectKey())
 	settings := config.View.GetSettings()
-	hasObjectLock := catalog.NewSetSettings(settings).Buckets[report.Key.Bucket()].ObjectLock.Enabled
+	hasObjectLock := settings.GetBucketSummary(report.Key.Bucket()).ObjectLock.Enabled
 	salvaged := record.SalvageMutable(report.Value, hasObjectLock, func(name string) bool {
-		return settings.Tiers[name] != nil
+		return settings.GetTier(name) != nil
 	})
 	command := catalog.PlaceholderCommand{
 		Key: report.Key, Value: salvaged.Bytes(), Slot: slot, Now: config.Now().UnixNano(),

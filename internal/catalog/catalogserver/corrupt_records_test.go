@@ -14,6 +14,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 // Offsets into the value of a small version with a tag.
@@ -192,7 +193,7 @@ func TestDeletingAPlaceholderDeletesItsRemoteObject(t *testing.T) {
 		"two other bytes": {findOffset("name"), findOffset("value")},
 	} {
 		runWithFixture(t, 1, func(t *testing.T, f *fixture) {
-			f.UpdateSettings(func(settings *clustermap.Settings) { settings.Tiers["COLD"] = &clustermap.Tier{} })
+			f.UpdateSettings(func(change *settings.Change) { change.PutTier(clustermap.Tier{Name: "COLD"}) })
 			written, err := f.client.PutVersion(t.Context(), &catalog.PutRequest{
 				Target: newTarget("key"), Mutable: version.Mutable,
 			})

@@ -9,6 +9,8 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/settings"
+	"github.com/poolstore/poolstore/internal/settings/settingstest"
 )
 
 // Only ErrNoSuchBucket makes a gateway look for a new bucket of the same name.
@@ -16,9 +18,9 @@ func TestOnlyTheCleanupReachesTheUploadsOfADeletedBucket(t *testing.T) {
 	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
 		upload, err := f.client.CreateUpload(t.Context(), newTarget("key"), catalog.Attributes{}, record.Checksum{})
 		require.NoError(t, err)
-		f.UpdateSettings(func(settings *clustermap.Settings) {
-			clear(settings.Buckets)
-			settings.Keys["client"] = &clustermap.AccessKey{ID: "client"}
+		f.UpdateSettings(func(change *settings.Change) {
+			settingstest.DeleteBuckets(change)
+			change.PutKey(clustermap.AccessKey{ID: "client"})
 		})
 		target := catalog.Target{Bucket: testBucket, Key: "key", AccessKey: "client"}
 		_, err = f.client.ListParts(t.Context(), &catalog.ListPartsRequest{Target: target, Upload: upload})

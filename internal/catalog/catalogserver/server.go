@@ -25,6 +25,7 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/replica"
 	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 // defaultCacheBytes holds the filters and indexes of about 100 million records.
@@ -48,7 +49,7 @@ type BodyReader interface {
 type ServerConfig struct {
 	Transport *rpc.Transport
 	Host      *replica.Host
-	View      clustermap.View
+	View      settings.View
 	Client    *catalogclient.PeerClient
 	Packer    Packer
 	Bodies    BodyReader

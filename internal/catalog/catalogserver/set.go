@@ -267,7 +267,7 @@ func (s *Set) runMaintenance(ctx context.Context) error {
 	if settings := s.server.config.View.GetSettings(); settings != nil &&
 		settings.Revision > s.store.GetSettingsRevision() {
 		if _, err := proposeJSON[struct{}](ctx, s, catalog.OpApplySettings,
-			catalog.NewSetSettings(settings)); err != nil {
+			settings.BuildSetDocument()); err != nil {
 			return err
 		}
 	}

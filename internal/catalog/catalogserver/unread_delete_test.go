@@ -15,6 +15,7 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 func (f *fixture) putMarker(key string) catalog.Selector {
@@ -130,11 +131,11 @@ func TestUnreadDeleteTakesNoFurtherRoundTripInAMove(t *testing.T) {
 func TestUnreadDeleteIsNotUsedWhereTheRecordCanRefuse(t *testing.T) {
 	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
 		const lockedBucket, appendKey = testBucket + 1, "append"
-		f.UpdateSettings(func(settings *clustermap.Settings) {
-			settings.Buckets["locked"] = &clustermap.Bucket{
-				ID: lockedBucket, Versioning: clustermap.VersioningEnabled, ObjectLock: clustermap.ObjectLock{Enabled: true},
-			}
-			settings.Keys[appendKey] = &clustermap.AccessKey{Permission: clustermap.PermissionAppend}
+		f.UpdateSettings(func(change *settings.Change) {
+			change.PutBucket(clustermap.Bucket{
+				Name: "locked", ID: lockedBucket, Versioning: clustermap.VersioningEnabled, ObjectLock: clustermap.ObjectLock{Enabled: true},
+			})
+			change.PutKey(clustermap.AccessKey{ID: appendKey, Permission: clustermap.PermissionAppend})
 		})
 		held := &catalog.PutRequest{Target: catalog.Target{Bucket: lockedBucket, Key: "key"}, Mutable: record.Mutable{LegalHold: true}}
 		result, err := f.client.PutVersion(t.Context(), held)

@@ -10,6 +10,8 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/settings"
+	"github.com/poolstore/poolstore/internal/settings/settingstest"
 )
 
 func TestObjectLockProtectsVersionOnSource(t *testing.T) {
@@ -54,26 +56,25 @@ func TestObjectLockProtectsVersionOnSource(t *testing.T) {
 
 func TestSetSettingsDecideAuthorization(t *testing.T) {
 	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
-		f.UpdateSettings(func(settings *clustermap.Settings) {
-			settings.Keys["user"] = &clustermap.AccessKey{ID: "user"}
+		f.UpdateSettings(func(change *settings.Change) {
+			change.PutKey(clustermap.AccessKey{ID: "user"})
 		})
 		request := newPutRequest("key", "body")
 		request.AccessKey = "user"
 		// The gateway's view keeps the revision above.
-		settings := *f.View.GetSettings()
-		putWithSettings := func() error {
-			settings.Revision++
-			require.NoError(t, f.client.ApplySettings(t.Context(), 1, &settings))
+		current := f.View.GetSettings()
+		putAfterChange := func(update func(*settings.Change)) error {
+			current = settingstest.Update(current, clustermap.FormatVersion4, update)
+			require.NoError(t, f.client.ApplySettings(t.Context(), 1, current))
 			_, err := f.client.PutVersion(t.Context(), request)
 			return err
 		}
-		require.NoError(t, putWithSettings())
-		settings.Buckets = map[string]*clustermap.Bucket{"bucket": {ID: testBucket, Frozen: true}}
-		require.ErrorContains(t, putWithSettings(), catalog.ErrBucketFrozen.Error())
-		settings.Buckets = nil
-		require.ErrorIs(t, putWithSettings(), catalog.ErrNoSuchBucket)
-		settings.Keys = nil
-		require.ErrorIs(t, putWithSettings(), catalog.ErrAccessKeyRevoked)
+		require.NoError(t, putAfterChange(func(*settings.Change) {}))
+		require.ErrorContains(t, putAfterChange(func(change *settings.Change) {
+			change.PutBucket(clustermap.Bucket{ID: testBucket, Name: "bucket", Frozen: true})
+		}), catalog.ErrBucketFrozen.Error())
+		require.ErrorIs(t, putAfterChange(settingstest.DeleteBuckets), catalog.ErrNoSuchBucket)
+		require.ErrorIs(t, putAfterChange(func(change *settings.Change) { settings.Keys.Delete(change, "user") }), catalog.ErrAccessKeyRevoked)
 		require.Equal(t, clustermap.Tally{Versions: 1, Bytes: 4}, f.getTally(1))
 	})
 }

@@ -3,7 +3,6 @@
 package catalogtest
 
 import (
-	"maps"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -20,6 +19,8 @@ import (
 	"github.com/poolstore/poolstore/internal/replica"
 	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
+	"github.com/poolstore/poolstore/internal/settings"
+	"github.com/poolstore/poolstore/internal/settings/settingstest"
 )
 
 // SetSize is the number of nodes of each set of NewCluster, whose erasure code is 2+1.
@@ -74,10 +75,7 @@ func startCluster(test testing.TB, setCount, setSize int, format clustermap.Form
 	}
 	clusterMap := buildMap(setCount, setSize)
 	clusterMap.FormatVersion = format
-	c.View.Publish(clusterMap, &clustermap.Settings{
-		Buckets: map[string]*clustermap.Bucket{}, Keys: map[string]*clustermap.AccessKey{},
-		Tiers: map[string]*clustermap.Tier{},
-	})
+	c.View.Publish(clusterMap, &settings.Settings{})
 	test.Cleanup(func() {
 		for id := range c.Nodes {
 			c.CrashNode(id)
@@ -180,17 +178,13 @@ func (c *Cluster) WaitForLeader(set clustermap.SetID) *Node {
 	return nil
 }
 
-// UpdateSettings applies a new revision in every set. update may change the maps, but not their values.
-func (c *Cluster) UpdateSettings(update func(*clustermap.Settings)) {
-	settings := *c.View.GetSettings()
-	settings.Buckets, settings.Keys, settings.Tiers = maps.Clone(settings.Buckets), maps.Clone(
-		settings.Keys), maps.Clone(settings.Tiers)
-	settings.Revision++
-	update(&settings)
+// UpdateSettings applies a new revision in every set.
+func (c *Cluster) UpdateSettings(update func(*settings.Change)) {
+	next := settingstest.Update(c.View.GetSettings(), clustermap.FormatVersion4, update)
 	for _, set := range c.View.GetMap().Sets {
-		require.NoError(c.test, c.Gateway.Client.ApplySettings(c.test.Context(), set.ID, &settings))
+		require.NoError(c.test, c.Gateway.Client.ApplySettings(c.test.Context(), set.ID, next))
 	}
-	c.View.Publish(c.View.GetMap(), &settings)
+	c.View.Publish(c.View.GetMap(), next)
 }
 
 // UpgradeFormat publishes a map with the newest format version.
@@ -202,7 +196,7 @@ func (c *Cluster) UpgradeFormat() {
 
 // PutBucket creates or replaces a bucket's settings.
 func (c *Cluster) PutBucket(bucket clustermap.Bucket) {
-	c.UpdateSettings(func(settings *clustermap.Settings) { settings.Buckets[bucket.Name] = &bucket })
+	c.UpdateSettings(func(change *settings.Change) { change.PutBucket(bucket) })
 }
 
 // HandOff gives slots to a set in a new epoch. It moves no records.

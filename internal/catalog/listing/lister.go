@@ -13,6 +13,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 // pageGrowth multiplies the sets' page sizes after a round that did not fill the
@@ -21,7 +22,7 @@ const pageGrowth = 8
 
 // Config connects a Lister to the sets.
 type Config struct {
-	View clustermap.View
+	View settings.View
 	// QuerySet runs a list query on a set. The reply must come from rpc.GetBuffer.
 	QuerySet   func(ctx context.Context, set clustermap.SetID, op catalog.Opcode, query []byte) ([]byte, error)
 	GetVersion func(context.Context, *catalog.GetRequest) (*catalog.Version, error)

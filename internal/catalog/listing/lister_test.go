@@ -15,13 +15,14 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 const testSetCount = 4
 
 // testSets are sets with equal shares of the slots, in one database.
 type testSets struct {
-	clustermap.View
+	settings.View
 	clusterMap      clustermap.Map
 	db              *pebble.DB
 	scanNanoseconds atomic.Int64
@@ -29,7 +30,7 @@ type testSets struct {
 
 func (s *testSets) GetMap() *clustermap.Map { return &s.clusterMap }
 
-func (*testSets) GetSettings() *clustermap.Settings { return &clustermap.Settings{} }
+func (*testSets) GetSettings() *settings.Settings { return &settings.Settings{} }
 
 func (*testSets) Changed() <-chan struct{} { return nil }
 

@@ -62,7 +62,7 @@ func applyStorePlaceholder(a *applyContext, command catalog.PlaceholderCommand) 
 		placeholder := record.NewPlaceholder(proposed.WithLocation(stored.Location()), record.PlaceholderFields{
 			Slot: command.Slot, Now: command.Now,
 			Null:          key.Kind() == record.KindVersion && a.getNullSequence(key.Prefix()) == key.Sequence(),
-			HasObjectLock: a.state.settings.Buckets[key.Bucket()].ObjectLock.Enabled,
+			HasObjectLock: a.state.settings.GetBucketSummary(key.Bucket()).ObjectLock.Enabled,
 		})
 		// The counters and indexes hold the record as it was written, not its corrupt fields.
 		a.set(key, placeholder.Bytes())

@@ -34,7 +34,7 @@ func TestGuardsOfLifecycleActionsHoldAtApply(t *testing.T) {
 	results := s.applyAll(s.encodeDelete("key", newer.Position), encodeExpiration(catalog.Guard{SettingsRevision: 1, NewerVersion: newer}))
 	require.ErrorIs(t, results[1].err, catalog.ErrPreconditionFailed)
 
-	entry, settings := encodeExpiration(catalog.Guard{SettingsRevision: 1}), *s.state.Load().settings
+	entry, settings := encodeExpiration(catalog.Guard{SettingsRevision: 1}), s.state.Load().settings.BuildSetDocument()
 	settings.Revision = 2
 	require.NoError(t, s.applyJSON(catalog.OpApplySettings, settings).err)
 	require.ErrorIs(t, s.applyAll(entry)[0].err, catalog.ErrSettingsChanged)

@@ -8,14 +8,6 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
-func applySettings(a *applyContext, settings catalog.SetSettings) (struct{}, error) {
-	if settings.Revision > a.state.settings.Revision {
-		a.updateState(func(state *setState) { state.settings = &settings })
-		a.setJSON([]byte{prefixSettings}, &settings)
-	}
-	return struct{}{}, nil
-}
-
 func applyEpoch(a *applyContext, command catalog.EpochCommand) (struct{}, error) {
 	for _, slots := range command.KeptSlots {
 		if err := catalog.ValidateSlotRange(slots); err != nil {
@@ -74,7 +66,7 @@ func applyAcquire(a *applyContext, command catalog.AcquireCommand) (struct{}, er
 		if err := catalog.ValidateSlotRange(handoff.Slots); err != nil {
 			return struct{}{}, err
 		}
-		if err := a.state.settings.CheckRevision(handoff.SettingsRevision); err != nil {
+		if err := a.state.checkSettingsRevision(handoff.SettingsRevision); err != nil {
 			return struct{}{}, err
 		}
 		if handoff.FormatVersion > a.formatVersion {

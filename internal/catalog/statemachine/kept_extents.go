@@ -88,7 +88,7 @@ func applyReleaseKeptExtents(a *applyContext, _ struct{}) ([]byte, error) {
 }
 
 func applyReleaseKeptExtentsForKey(a *applyContext, accessKey string) (struct{}, error) {
-	if !a.state.settings.AccessKeys[accessKey] {
+	if !a.state.settings.HasKey(accessKey) {
 		return struct{}{}, catalog.ErrAccessKeyRevoked
 	}
 	_, err := applyReleaseKeptExtents(a, struct{}{})
@@ -100,5 +100,5 @@ func (s LocalReader) GetKeptExtents() catalog.KeptExtents { return s.store.state
 
 // HasAccessKey reports whether the locally applied settings have the access key with the given ID.
 func (s LocalReader) HasAccessKey(id string) bool {
-	return s.store.state.Load().settings.AccessKeys[id]
+	return s.store.state.Load().settings.HasKey(id)
 }

@@ -8,20 +8,21 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 // authorize checks that a set in this state may run a key operation.
 func (s *setState) authorize(
 	header *catalog.KeyHeader, op operation,
-) (*catalog.SlotState, catalog.BucketSettings, error) {
+) (*catalog.SlotState, settings.BucketSummary, error) {
 	slot := s.Slots.GetState(header.Slot)
-	bucket, bucketExists := s.settings.Buckets[header.Bucket]
-	err := s.settings.CheckRevision(header.SettingsRevision)
+	bucket, bucketExists := s.settings.FindBucketSummary(header.Bucket)
+	err := s.checkSettingsRevision(header.SettingsRevision)
 	switch {
 	case slot.Status != catalog.SlotOwned:
 		err = fmt.Errorf("%w: slot %d", catalog.ErrNotOwner, header.Slot)
 	case err != nil:
-	case header.AccessKey != "" && !s.settings.AccessKeys[header.AccessKey]:
+	case header.AccessKey != "" && !s.settings.HasKey(header.AccessKey):
 		err = catalog.ErrAccessKeyRevoked
 	case op.ignoresBucket:
 	case !bucketExists:
@@ -40,7 +41,7 @@ func (s *setState) authorize(
 type keyContext struct {
 	catalog.Target
 	slot     clustermap.Slot
-	bucket   catalog.BucketSettings
+	bucket   settings.BucketSummary
 	sequence record.Sequence // for the records and revisions that this operation creates
 	now      int64           // the leader's clock, in Unix nanoseconds
 	location record.Location // the request's body, in this set's extents

@@ -47,7 +47,7 @@ func (s *Store) CheckAdmission(q *KeyOperation) error {
 	operation := getOperation(q.Op)
 	state := s.state.Load()
 	_, _, err := state.authorize(&q.Header, operation)
-	_, bucketExists := state.settings.Buckets[q.Header.Bucket]
+	_, bucketExists := state.settings.FindBucketSummary(q.Header.Bucket)
 	switch {
 	case err == nil && !bucketExists && q.Header.AccessKey != "": // ignoresBucket is for background work
 		return catalog.ErrNoSuchBucket
@@ -66,7 +66,7 @@ func (s *Store) NeedsDryRun(q *KeyOperation, oldestEpoch clustermap.Epoch) bool 
 	slot := state.Slots.GetState(q.Header.Slot)
 	switch {
 	case oldestEpoch == catalog.ReadsNoVersion:
-		return state.settings.Buckets[q.Header.Bucket].Versioning != clustermap.VersioningEnabled
+		return state.settings.GetBucketSummary(q.Header.Bucket).Versioning != clustermap.VersioningEnabled
 	case getOperation(q.Op).keyWrite != nil:
 		return true
 	}

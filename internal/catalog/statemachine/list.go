@@ -37,7 +37,7 @@ func serveListSealed(s *Store, payload []byte) ([]byte, error) {
 func (s *Store) scanListPages(query listing.Query) (reply []byte, scope listing.Scope, err error) {
 	position := s.getComparablePosition()
 	err = s.readView(func(view *reader) error {
-		if err := cmp.Or(authorizeList(view.state.settings, &query), query.CheckSeal(view.state.Slots)); err != nil {
+		if err := cmp.Or(authorizeList(view.state, &query), query.CheckSeal(view.state.Slots)); err != nil {
 			return err
 		}
 		reply, scope = listing.ScanPages(listedView{view}, view.state.Slots, position, query)
@@ -69,17 +69,17 @@ func (v listedView) FindReceiptBounds(isRelevant func(lower, upper []byte) bool)
 
 func (v listedView) Err() error { return v.view.err }
 
-func authorizeList(s *catalog.SetSettings, query *listing.Query) error {
+func authorizeList(s *setState, query *listing.Query) error {
 	if !query.IsForOwner() {
 		return nil // the owners decide
 	}
-	if err := s.CheckRevision(query.SettingsRevision); err != nil {
+	if err := s.checkSettingsRevision(query.SettingsRevision); err != nil {
 		return err
 	}
-	if query.AccessKey != "" && !s.AccessKeys[query.AccessKey] {
+	if query.AccessKey != "" && !s.settings.HasKey(query.AccessKey) {
 		return catalog.ErrAccessKeyRevoked
 	}
-	if _, exists := s.Buckets[query.Bucket]; !exists {
+	if _, exists := s.settings.FindBucketSummary(query.Bucket); !exists {
 		return catalog.ErrNoSuchBucket
 	}
 	return nil

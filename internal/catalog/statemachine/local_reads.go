@@ -78,7 +78,7 @@ func (s LocalReader) GetSettingsRevision() uint64 { return s.store.GetSettingsRe
 // HasBucket reports whether a bucket exists in this replica's settings. Unlike a node's
 // settings, these are never older than a stored record of the bucket.
 func (s LocalReader) HasBucket(id clustermap.BucketID) bool {
-	_, exists := s.store.state.Load().settings.Buckets[id]
+	_, exists := s.store.state.Load().settings.FindBucketSummary(id)
 	return exists
 }
 

@@ -110,7 +110,7 @@ func (s *Store) RunQuery(op catalog.Opcode, payload []byte) ([]byte, error) {
 func getCoreOperation(op catalog.Opcode) operation {
 	switch op {
 	case catalog.OpApplySettings:
-		return operation{command: newJSONCommand(applySettings)}
+		return operation{command: newJSONCommand(applySettingsDocument)}
 	case catalog.OpRaiseFormat:
 		return operation{command: newEntryHandler(decodeRaiseFormat, applyRaiseFormat), minFormat: 2}
 	case catalog.OpApplyEpoch:

@@ -3,6 +3,7 @@ package statemachine
 import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 // setState is the rarely changing part of a set's state. A published value is immutable.
@@ -17,7 +18,7 @@ type setState struct {
 
 	PositionSkips clustermap.PositionSkips `json:"PositionSkips,omitempty"`
 
-	settings *catalog.SetSettings
+	settings *settings.Settings
 	// committed is non-nil while the batch that produced this state is being
 	// written, and is closed afterwards.
 	committed chan struct{}

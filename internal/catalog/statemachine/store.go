@@ -210,9 +210,9 @@ func (s *Store) load() error {
 	if err != nil {
 		return errors.Join(err, r.base.Close())
 	}
-	state := &setState{Slots: catalog.SlotTable{{Slots: catalog.GetAllSlots()}}, settings: &catalog.SetSettings{}}
+	state := &setState{Slots: catalog.SlotTable{{Slots: catalog.GetAllSlots()}}}
 	r.getJSON([]byte{prefixOwnership}, state)
-	r.getJSON([]byte{prefixSettings}, state.settings)
+	state.settings = r.loadSettings()
 	s.counters.load(r)
 	r.createUsageCounters()
 	s.applier = newApplyContext(s, loaded, loadCancelledRequests(r))

@@ -221,7 +221,7 @@ func (s *Store) GetRefusalLevel(q *KeyOperation) reserve.Level {
 	}
 	switch q.Op {
 	case catalog.OpDeleteVersion:
-		isVersioned := s.state.Load().settings.Buckets[q.Header.Bucket].Versioning != clustermap.VersioningOff
+		isVersioned := s.state.Load().settings.GetBucketSummary(q.Header.Bucket).Versioning != clustermap.VersioningOff
 		if isVersioned && catalog.ReadSelector(codec.NewReader(q.Header.Payload)).IsLatest() {
 			return reserve.LevelCritical // a marker is a new record, but clients and lifecycle rules delete with it
 		}

@@ -19,6 +19,7 @@ import (
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/replica"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 const testCacheBytes = 192 << 20
@@ -48,8 +49,8 @@ func openTestStore(t testing.TB, fs *drivetest.FS) *testStore {
 // newOwnerStore returns a store that owns every slot and has the versioned bucket 1.
 func newOwnerStore(t testing.TB, sources ...clustermap.Source) *testStore {
 	s := openTestStore(t, drivetest.NewFS())
-	buckets := map[clustermap.BucketID]catalog.BucketSettings{1: {Versioning: clustermap.VersioningEnabled}}
-	require.NoError(t, s.applyJSON(catalog.OpApplySettings, catalog.SetSettings{Revision: 1, Buckets: buckets}).err)
+	buckets := map[clustermap.BucketID]settings.BucketSummary{1: {Versioning: clustermap.VersioningEnabled}}
+	require.NoError(t, s.applyJSON(catalog.OpApplySettings, settings.SetDocument{Revision: 1, Buckets: buckets}).err)
 	require.NoError(t, s.applyJSON(catalog.OpAcquire, catalog.AcquireCommand{
 		Epoch: 2, Handoffs: []catalog.Handoff{{Slots: catalog.GetAllSlots(), Sources: sources}},
 	}).err)

@@ -2,7 +2,6 @@ package statemachine
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/codec"
@@ -22,7 +21,7 @@ func evaluateBeginTransition(k *keyContext, transition catalog.Transition) ([]by
 	if _, _, err := k.checkTransition(&transition); err != nil {
 		return nil, err
 	}
-	if !slices.Contains(k.reader.state.settings.TransitionTiers, intent.Remote.Tier) {
+	if !k.reader.state.settings.AllowsTransition(intent.Remote.Tier) {
 		return nil, fmt.Errorf("%w: no lifecycle rule names tier %q", catalog.ErrPreconditionFailed, intent.Remote.Tier)
 	}
 	k.insertTask(&intent)

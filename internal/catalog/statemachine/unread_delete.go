@@ -40,7 +40,7 @@ func decodeDeleteByID(payload []byte) (deleteByIDRequest, error) {
 // With a second source, a tombstone could move from it between the delete and the read.
 func (k *keyContext) mayDeleteUnread(version record.Sequence) bool {
 	return k.mayBeOnSource(version) && len(k.slotState.Sources) == 1 && !k.bucket.ObjectLock.Enabled &&
-		k.bucket.SequenceBase == 0 && !k.reader.state.settings.AppendOnlyKeys[k.AccessKey]
+		k.bucket.SequenceBase == 0 && !k.reader.state.settings.IsAppendOnlyKey(k.AccessKey)
 }
 
 func evaluateDeleteByID(k *keyContext, request deleteByIDRequest) ([]byte, error) {

@@ -6,14 +6,15 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 // DescribeCluster returns the status without the waiting servers.
 func (s *Snapshot) DescribeCluster() ClusterStatus {
 	sets := s.AssessSets()
 	status := ClusterStatus{ClusterID: s.Map.ClusterID, Epoch: s.Map.Epoch, ControlLeader: s.LeaderName, Run: s.Run,
-		BucketCount: len(s.Settings.Buckets), Throttle: s.Settings.Throttle.String(), FormatVersion: s.GetFormatVersion(),
-		Paused: s.Settings.Paused, Window: s.Settings.Window.String(),
+		BucketCount: settings.Buckets.Count(s.Settings), Throttle: s.Settings.GetMigration().Throttle.String(), FormatVersion: s.GetFormatVersion(),
+		Paused: s.Settings.GetMigration().IsPaused, Window: s.Settings.GetMigration().Window.String(),
 		AgeSeconds: math.Floor(s.PollAge.Seconds()), ControlFailuresTolerated: s.countToleratedControlFailures(),
 		Nodes: s.DescribeNodes(), Drives: s.describeDrives(sets), Pools: s.describePools(sets)}
 	for _, set := range sets {

@@ -19,11 +19,10 @@ func (s *State) applyImportUpdate(update *ImportUpdate) {
 	if previous.Pass == progress.Pass {
 		progress.Failures = slices.Concat(previous.Failures, progress.Failures)
 	}
-	exists := map[clustermap.BucketID]bool{}
-	for _, bucket := range s.Settings.Buckets {
-		exists[bucket.ID] = true
-	}
 	s.Imports = maps.Collect(maps.All(s.Imports))
 	s.Imports[update.Bucket] = progress
-	maps.DeleteFunc(s.Imports, func(id clustermap.BucketID, _ clustermap.ImportProgress) bool { return !exists[id] })
+	maps.DeleteFunc(s.Imports, func(id clustermap.BucketID, _ clustermap.ImportProgress) bool {
+		_, exists := s.Settings.FindBucketSummary(id)
+		return !exists
+	})
 }

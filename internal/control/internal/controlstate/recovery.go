@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 // maxUnseenChanges is how far a restoration advances every counter, so that none of its
@@ -14,10 +15,10 @@ const lostMessage = "its outcome was lost with the control group's log; `poolsto
 
 // Restoration replaces the map and the settings of a state that has lost changes.
 type Restoration struct {
-	Stamp    Stamp                `json:"Stamp"`
-	Map      *clustermap.Map      `json:"Map"`
-	Settings *clustermap.Settings `json:"Settings"`
-	Time     time.Time            `json:"Time"`
+	Stamp    Stamp              `json:"Stamp"`
+	Map      *clustermap.Map    `json:"Map"`
+	Settings *settings.Settings `json:"Settings"`
+	Time     time.Time          `json:"Time"`
 }
 
 // RebuiltHandoffs logs the handoffs that were derived from the sets after a Restoration.
@@ -62,8 +63,7 @@ func (s *State) applyRestoration(r *Restoration) {
 	s.LastBucketID += clustermap.BucketID(r.Stamp.Version - s.Version + maxUnseenChanges) // a change creates at most one bucket
 	s.Version = r.Stamp.Version + maxUnseenChanges
 	s.LastEpoch = max(s.LastEpoch, r.Stamp.MapEpoch, r.Stamp.PendingEpoch) + maxUnseenChanges
-	s.Map, s.Settings = r.Map.Derive(s.LastEpoch), r.Settings.Derive()
-	s.Settings.Revision += maxUnseenChanges
+	s.Map, s.Settings = r.Map.Derive(s.LastEpoch), r.Settings.SkipRevisions(1+maxUnseenChanges)
 	s.Pending, s.Handoffs, s.AreHandoffsLost = nil, nil, true
 
 	active, last := s.Map.Run, s.GetLastRun()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 // Retention limits of the replicated state. The oldest entries are dropped first.
@@ -22,14 +23,14 @@ type State struct {
 	// a command of a deposed one must have no effect.
 	Coordinator string `json:"Coordinator"`
 	// Version increases whenever Map, Pending or Settings changes.
-	Version      uint64               `json:"Version"`
-	Map          *clustermap.Map      `json:"Map"`
-	Pending      *MapChange           `json:"Pending"`   // logged, and neither activated nor aborted
-	LastEpoch    clustermap.Epoch     `json:"LastEpoch"` // includes aborted epochs, which are never reused
-	Handoffs     []Handoff            `json:"Handoffs"`  // unfinished
-	Settings     *clustermap.Settings `json:"Settings"`
-	LastBucketID clustermap.BucketID  `json:"LastBucketID"`
-	Operations   []Operation          `json:"Operations"` // operator commands and automatic changes
+	Version      uint64              `json:"Version"`
+	Map          *clustermap.Map     `json:"Map"`
+	Pending      *MapChange          `json:"Pending"`   // logged, and neither activated nor aborted
+	LastEpoch    clustermap.Epoch    `json:"LastEpoch"` // includes aborted epochs, which are never reused
+	Handoffs     []Handoff           `json:"Handoffs"`  // unfinished
+	Settings     *settings.Settings  `json:"Settings"`
+	LastBucketID clustermap.BucketID `json:"LastBucketID"`
+	Operations   []Operation         `json:"Operations"` // operator commands and automatic changes
 	// BucketOperations only deduplicates retries. It is separate so that S3
 	// traffic cannot push operator commands out of the history.
 	BucketOperations []Operation `json:"BucketOperations"`
@@ -69,7 +70,7 @@ type Command struct {
 	Abort       bool                                       `json:"Abort,omitempty"`
 	Sealed      *SealOutcome                               `json:"Sealed,omitempty"`
 	Acquired    *AcquireOutcome                            `json:"Acquired,omitempty"`
-	Settings    *clustermap.Settings                       `json:"Settings,omitempty"`
+	Settings    *settings.Settings                         `json:"Settings,omitempty"`
 	Operation   *Operation                                 `json:"Operation,omitempty"`
 	Progress    map[clustermap.SetID]clustermap.WalkReport `json:"Progress,omitempty"`
 	Measurement *RunMeasurement                            `json:"Measurement,omitempty"`
@@ -106,7 +107,7 @@ func (s *State) ApplyCommand(c *Command) (*State, bool) {
 	}
 	if c.Settings != nil {
 		next.Settings = c.Settings
-		for _, bucket := range c.Settings.Buckets {
+		for _, bucket := range settings.Buckets.ListChanged(c.Settings, s.Settings) {
 			next.LastBucketID = max(next.LastBucketID, bucket.ID)
 		}
 	}

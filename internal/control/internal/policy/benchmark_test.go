@@ -12,6 +12,7 @@ import (
 	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/replica"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 // buildSnapshot returns 5 pools of nodeCount nodes with 4 drives each, in 16 racks, of which downRackCount are down.
@@ -36,7 +37,7 @@ func buildSnapshot(test testing.TB, nodeCount, downRackCount int) *clusterhealth
 		}
 		require.NoError(test, err)
 	}
-	s := &clusterhealth.Snapshot{State: &controlstate.State{Map: m, Settings: &clustermap.Settings{}}, Now: time.Now(),
+	s := &clusterhealth.Snapshot{State: &controlstate.State{Map: m, Settings: &settings.Settings{}}, Now: time.Now(),
 		ControlVoters: clusterhealth.ListVoterNodes(m), Nodes: map[clustermap.NodeID]clusterhealth.NodeObservation{},
 		Checks: map[clustermap.SetID]clusterhealth.SetCheck{}}
 	for _, set := range m.Sets {

@@ -17,6 +17,7 @@ import (
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/control/internal/phrase"
 	"github.com/poolstore/poolstore/internal/extent/format"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 // CommandInput is what a map command needs from the cluster. Gathering it can take many
@@ -32,7 +33,7 @@ type CommandInput struct {
 type mapCommand struct {
 	controlstate.Request
 	CommandInput
-	settings *clustermap.Settings
+	settings *settings.Settings
 	change   *controlstate.MapChange // the result
 }
 
@@ -112,7 +113,7 @@ func (c *mapCommand) startRun() error {
 		return err
 	}
 	change.Run = &controlstate.RunRecord{Run: *change.Map.Run, State: controlstate.RunRunning, StartedBy: c.Actor}
-	if c.settings.Throttle.BytesPerSecond == 0 {
+	if c.settings.GetMigration().Throttle.BytesPerSecond == 0 {
 		change.Run.ModelSeconds = ComputeModelSeconds(change.Map, plan)
 	}
 	if pool := change.Map.GetPool(change.Run.Pool); pool != nil {
@@ -122,7 +123,7 @@ func (c *mapCommand) startRun() error {
 		}
 	}
 	change.Operation.Subject, change.Operation.RunID = change.Run.PoolName, change.Run.ID
-	change.Operation.Message = c.settings.DescribePause(change.Operation.Time)
+	change.Operation.Message = c.settings.GetMigration().DescribePause(change.Operation.Time)
 	return nil
 }
 

@@ -15,8 +15,6 @@ const (
 	// of a machine, because the new voter needs a copy of the whole catalog.
 	catalogVoterDownTimeout = 10 * time.Minute
 
-	// MaxBuckets is the largest number of buckets in a cluster, and S3's default quota.
-	MaxBuckets = 10000
 	// MaxSettingsBytes keeps one revision within one log entry.
 	MaxSettingsBytes = 8 << 20
 	// operatorReserveBytes lies beyond MaxSettingsBytes, so that S3 requests cannot take the room for keys, tiers and imports.

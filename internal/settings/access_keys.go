@@ -1,0 +1,104 @@
+package settings
+
+import (
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+var (
+	// Keys has the access keys by ID.
+	Keys = DefineKind(Definition{Number: 3, Name: "access key"}, deriveFromKey)
+	// keySummaries has an entry for each access key, with the key's revision.
+	keySummaries = DefineKind[KeySummary](Definition{Number: 4, Name: "set's access key", IsSentToSets: true}, nil)
+	// revokedKeys has the IDs that are never reused. A set checks only a key's ID, so it would accept
+	// the old secret in a request that was authenticated earlier, or by a gateway whose settings are stale.
+	revokedKeys = DefineKind[struct{}](Definition{Number: 5, Name: "revoked access key"}, nil)
+)
+
+// KeySummary is the part of an access key that decides key operations.
+type KeySummary struct {
+	// IsAppendOnly means that the key's writes must not destroy a version's data.
+	IsAppendOnly bool `json:"is_append_only,omitempty"`
+}
+
+func deriveFromKey(c *Change, previous, next *clustermap.AccessKey) {
+	if next == nil {
+		keySummaries.Delete(c, previous.ID)
+	} else {
+		keySummaries.Put(c, next.ID, KeySummary{IsAppendOnly: next.Permission == clustermap.PermissionAppend})
+	}
+}
+
+// GetKey returns the access key with the given ID, or nil.
+func (s *Settings) GetKey(id string) *clustermap.AccessKey { return Keys.Get(s, id) }
+
+// ListKeys returns the access keys in the order of their IDs.
+func (s *Settings) ListKeys() iter.Seq2[string, *clustermap.AccessKey] { return Keys.List(s) }
+
+// HasKey also works on a set's copy of the settings.
+func (s *Settings) HasKey(id string) bool { return keySummaries.Get(s, id) != nil }
+
+// IsAppendOnlyKey also works on a set's copy of the settings.
+func (s *Settings) IsAppendOnlyKey(id string) bool { return keySummaries.GetOrZero(s, id).IsAppendOnly }
+
+// CheckNotRevoked returns an error if the access key with the given ID was revoked.
+func (s *Settings) CheckNotRevoked(id string) error {
+	if revokedKeys.Get(s, id) != nil {
+		return fmt.Errorf("access key %s was revoked", id)
+	}
+	return nil
+}
+
+// PutKey creates or replaces an access key without any check.
+func (c *Change) PutKey(key clustermap.AccessKey) { Keys.Put(c, key.ID, key) }
+
+// CreateKey validates and adds an access key.
+type CreateKey struct{ Key clustermap.AccessKey }
+
+// Apply implements Command.
+func (command CreateKey) Apply(c *Change) error {
+	key := command.Key
+	c.Subject, key.CreationTime = key.ID, c.Time
+	switch err := key.Validate(); {
+	case err != nil:
+		return err
+	case key.IsExpired(key.CreationTime):
+		return fmt.Errorf("the expiry time %s is not in the future", key.ExpiryTime.Format(time.RFC3339))
+	case c.GetKey(key.ID) != nil:
+		return fmt.Errorf("access key %s already exists", key.ID)
+	case c.CheckNotRevoked(key.ID) != nil:
+		return fmt.Errorf("access key %s was revoked and its ID cannot be reused; choose another", key.ID)
+	}
+	c.PutKey(key)
+	return nil
+}
+
+// RevokeKey removes an access key, unless no permanent cluster administrator would remain.
+type RevokeKey struct{ ID string }
+
+// Apply implements Command.
+func (command RevokeKey) Apply(c *Change) error {
+	revoked := c.GetKey(command.ID)
+	if revoked == nil {
+		return fmt.Errorf("access key %q does not exist; `poolstore key list` shows the keys", command.ID)
+	}
+	Keys.Delete(c, command.ID)
+	revokedKeys.Put(c, command.ID, struct{}{})
+	if c.NeedsEverySet = true; !isPermanentAdministrator(revoked) {
+		return nil
+	}
+	for _, key := range c.ListKeys() {
+		if isPermanentAdministrator(key) {
+			return nil
+		}
+	}
+	return fmt.Errorf("%s is the last key that can administer the cluster and does not expire; "+
+		"run `poolstore key create --permission admin` first", command.ID)
+}
+
+func isPermanentAdministrator(key *clustermap.AccessKey) bool {
+	return key.Permission == clustermap.PermissionAdmin && !key.IsScoped() && key.ExpiryTime.IsZero()
+}

@@ -1,0 +1,135 @@
+package settings
+
+import (
+	"fmt"
+	"iter"
+	"reflect"
+	"strconv"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+// MaxBuckets is the largest number of buckets in a cluster, and S3's default quota.
+const MaxBuckets = 10000
+
+// The refusals of a bucket's commands.
+var (
+	ErrBucketExists   = rpc.NewError("control.bucket_exists", "bucket already exists")
+	ErrNoSuchBucket   = rpc.NewError("control.no_such_bucket", "bucket does not exist")
+	ErrTooManyBuckets = rpc.NewError("control.too_many_buckets", "cluster has the maximum number of buckets")
+	ErrBucketChanged  = rpc.NewError("control.bucket_changed", "bucket was changed concurrently")
+)
+
+var (
+	// Buckets has the buckets by name.
+	Buckets = DefineKind(Definition{Number: 1, Name: "bucket"}, deriveFromBucket)
+	// bucketSummaries has an entry for each bucket, with the bucket's revision, by its ID in decimal.
+	bucketSummaries = DefineKind[BucketSummary](Definition{Number: 2, Name: "set's bucket", IsSentToSets: true}, nil)
+)
+
+// BucketSummary is the part of a bucket's settings that decides key operations.
+type BucketSummary struct {
+	Versioning clustermap.Versioning `json:"Versioning"`
+	Frozen     bool                  `json:"Frozen"`
+	ObjectLock clustermap.ObjectLock `json:"ObjectLock"`
+	// While IsImporting is set, only ImportPass, if it is not zero, may write.
+	IsImporting  bool   `json:"IsImporting,omitempty"`
+	ImportPass   uint32 `json:"ImportPass,omitempty"`
+	SequenceBase uint64 `json:"SequenceBase,omitempty"`
+}
+
+func formatBucketID(id clustermap.BucketID) string { return strconv.FormatUint(uint64(id), 10) }
+
+func deriveFromBucket(c *Change, previous, next *clustermap.Bucket) {
+	if previous != nil {
+		bucketSummaries.Delete(c, formatBucketID(previous.ID))
+		c.countTierUsers(previous, -1)
+	}
+	if next == nil {
+		return
+	}
+	derived := BucketSummary{Versioning: next.Versioning, Frozen: next.Frozen, ObjectLock: next.ObjectLock,
+		IsImporting: next.IsImporting(), ImportPass: next.GetActivePass()}
+	if next.Import != nil {
+		derived.SequenceBase = next.Import.SequenceBase
+	}
+	bucketSummaries.Put(c, formatBucketID(next.ID), derived)
+	c.countTierUsers(next, 1)
+}
+
+// GetBucket returns the named bucket, or nil.
+func (s *Settings) GetBucket(name string) *clustermap.Bucket { return Buckets.Get(s, name) }
+
+// ListBuckets returns the buckets in the order of their names.
+func (s *Settings) ListBuckets() iter.Seq2[string, *clustermap.Bucket] { return Buckets.List(s) }
+
+// FindBucketSummary also works on a set's copy of the settings.
+func (s *Settings) FindBucketSummary(id clustermap.BucketID) (_ BucketSummary, exists bool) {
+	if found := bucketSummaries.Get(s, formatBucketID(id)); found != nil {
+		return *found, true
+	}
+	return BucketSummary{}, false
+}
+
+// GetBucketSummary is FindBucketSummary with the zero value for a bucket that does not exist.
+func (s *Settings) GetBucketSummary(id clustermap.BucketID) BucketSummary {
+	return bucketSummaries.GetOrZero(s, formatBucketID(id))
+}
+
+// PutBucket creates or replaces a bucket without any check.
+func (c *Change) PutBucket(bucket clustermap.Bucket) { Buckets.Put(c, bucket.Name, bucket) }
+
+// SetBucketFrozen freezes or unfreezes an existing bucket.
+func (c *Change) SetBucketFrozen(name string, isFrozen bool) {
+	bucket := *c.GetBucket(name)
+	bucket.Frozen = isFrozen
+	c.PutBucket(bucket)
+}
+
+// CreateBucket gives a new bucket an ID that no other has had.
+type CreateBucket struct {
+	Bucket clustermap.Bucket
+	ID     clustermap.BucketID
+}
+
+// Apply implements Command.
+func (command CreateBucket) Apply(c *Change) error {
+	bucket := command.Bucket
+	if c.GetBucket(bucket.Name) != nil {
+		return ErrBucketExists
+	}
+	if Buckets.Count(c.Settings) >= MaxBuckets {
+		return ErrTooManyBuckets
+	}
+	bucket.ID, bucket.CreationTime, bucket.Frozen = command.ID, c.Time, false
+	c.PutBucket(bucket)
+	return nil
+}
+
+// UpdateBucket replaces the named bucket if it equals Expected.
+type UpdateBucket struct {
+	Name             string
+	Bucket, Expected *clustermap.Bucket
+}
+
+// Apply implements Command.
+func (command UpdateBucket) Apply(c *Change) error {
+	current := c.GetBucket(command.Name)
+	if current == nil {
+		return ErrNoSuchBucket
+	}
+	if !reflect.DeepEqual(current, command.Expected) { // both were decoded from JSON
+		return ErrBucketChanged
+	}
+	updated := *command.Bucket
+	updated.ID, updated.Name, updated.CreationTime, updated.Frozen = current.ID, current.Name, current.CreationTime, false
+	for _, name := range updated.ListTransitionTiers() {
+		if c.GetTier(name) == nil {
+			return fmt.Errorf("%w: %s", ErrNoSuchTier, name)
+		}
+	}
+	c.PutBucket(updated)
+	c.NeedsEverySet = true
+	return nil
+}

@@ -1,0 +1,37 @@
+package settings
+
+import (
+	"fmt"
+	"reflect"
+
+	"github.com/poolstore/poolstore/internal/codec"
+)
+
+// Command is a request to change the settings. The control leader applies it, and logs the resulting entries.
+type Command interface {
+	// Apply modifies c, or returns the reason to refuse the command.
+	Apply(c *Change) error
+}
+
+var commandTypes = map[string]reflect.Type{}
+
+// DefineCommand lets a request carry a T as JSON, under name. It must be called during initialization, and returns name.
+func DefineCommand[T Command](name string) string {
+	if commandTypes[name] != nil {
+		panic(fmt.Sprintf("settings: command %q is already defined", name))
+	}
+	commandTypes[name] = reflect.TypeFor[T]()
+	return name
+}
+
+// DecodeCommand returns the named command with its arguments, and rejects unknown ones.
+func DecodeCommand(name string, arguments []byte) (Command, error) {
+	if commandTypes[name] == nil {
+		return nil, fmt.Errorf("command %q is unknown, or takes no `arguments`", name)
+	}
+	command := reflect.New(commandTypes[name]).Interface().(Command)
+	if err := codec.DecodeJSON(arguments, command); err != nil {
+		return nil, fmt.Errorf("arguments of command %q: %w", name, err)
+	}
+	return command, nil
+}

@@ -1,0 +1,155 @@
+package settings
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"unicode/utf8"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
+)
+
+// A delta is | version(1) = 5 | S2 block of its body |. See docs/formats/settings.md.
+//
+//	body      base target count { key value }...
+//	position  revision digest(8) key
+//	key       kind(1) name
+//	value     00, which deletes the key, or 01 revision JSON
+
+// maxBodyBytes adds room for the positions.
+const maxBodyBytes = maxDeltaBytes + 1<<20
+
+// Encode returns the form of d in logs, files and messages.
+func (d *Delta) Encode() []byte {
+	return append([]byte{byte(clustermap.FormatVersion5)}, s2.Encode(nil, d.appendBody(nil))...)
+}
+
+func (d *Delta) appendBody(dst []byte) []byte {
+	dst = codec.AppendUvarint(appendPosition(appendPosition(dst, d.Base), d.Target), len(d.entries))
+	for _, changed := range d.entries {
+		dst = appendValue(appendKey(dst, changed.key), changed.entry)
+	}
+	return dst
+}
+
+func appendPosition(dst []byte, p Position) []byte {
+	return appendKey(codec.AppendUint64(codec.AppendUvarint(dst, p.Revision), p.Digest), p.Cursor)
+}
+
+func appendKey(dst []byte, key entryKey) []byte {
+	return codec.AppendString(append(dst, key.Kind), key.Name)
+}
+
+func appendValue(dst []byte, e *entry) []byte {
+	if dst = codec.AppendBool(dst, e != nil); e == nil {
+		return dst
+	}
+	return codec.AppendBytes(codec.AppendUvarint(dst, e.revision), e.encoded)
+}
+
+// DecodeDelta rejects every version, kind, field and byte that this build does not know. Its error matches codec.ErrMalformed.
+func DecodeDelta(encoded []byte) (*Delta, error) {
+	r := codec.NewReader(encoded)
+	r.ExpectVersion("settings delta", byte(clustermap.FormatVersion5))
+	block := r.Rest()
+	if byteCount, err := s2.DecodedLen(block); err == nil && byteCount > maxBodyBytes {
+		r.Failf("settings delta of %d bytes exceeds %d", byteCount, maxBodyBytes)
+	}
+	if r.Err() != nil {
+		return nil, r.Err()
+	}
+	body, err := s2.Decode(nil, block)
+	if err != nil {
+		return nil, fmt.Errorf("%w: settings delta: %w", codec.ErrMalformed, err)
+	}
+	return decodeBody(body)
+}
+
+func decodeBody(body []byte) (*Delta, error) {
+	r := codec.NewReader(body)
+	d := &Delta{Base: readPosition(r), Target: readPosition(r)}
+	if d.Target.Digest == 0 || d.Target.Revision < d.Base.Revision || !d.ReplacesAll() && d.Base.IsComplete() && !d.Target.IsComplete() {
+		r.Failf("no settings delta leads from %+v to %+v", d.Base, d.Target)
+	}
+	var previous entryKey
+	for count := r.Count(); count > 0 && r.Err() == nil; count-- {
+		key := readKey(r)
+		if compareKeys(key, previous) <= 0 || !d.Target.coversKey(key) {
+			r.Failf("settings entry %+v is out of order", key)
+		}
+		d.entries, previous = append(d.entries, keyedEntry{key, readValue(r, key)}), key
+	}
+	if err := r.Finish(); err != nil {
+		return nil, err
+	}
+	return d, nil
+}
+
+func readPosition(r *codec.Reader) Position {
+	return Position{Version{r.Uvarint(), r.Uint64()}, readKey(r)}
+}
+
+func readKey(r *codec.Reader) entryKey {
+	key := entryKey{r.Byte(), r.String()}
+	if !utf8.ValidString(key.Name) {
+		r.Failf("name %q of a settings entry is not UTF-8", key.Name)
+	}
+	return key
+}
+
+func readValue(r *codec.Reader, key entryKey) *entry {
+	if key.Kind > maxKindNumber || kinds[key.Kind] == nil {
+		r.Failf("kind %d of settings entry %q is unknown", key.Kind, key.Name)
+	}
+	if !r.Bool() || r.Err() != nil {
+		return nil
+	}
+	decoded := &entry{revision: r.Uvarint(), encoded: bytes.Clone(r.Bytes())} // A slice would retain the whole page.
+	var err error
+	if decoded.value, err = kinds[key.Kind].decodeValue(decoded.encoded); err != nil {
+		r.Failf("%s %q: %v", kinds[key.Kind].Name, key.Name, err)
+	}
+	return decoded
+}
+
+// ApplyEncoded is DecodeDelta and ApplyDelta.
+func (s *Settings) ApplyEncoded(encoded []byte) (*Settings, error) {
+	d, err := DecodeDelta(encoded)
+	if err != nil {
+		return nil, err
+	}
+	return s.ApplyDelta(d)
+}
+
+// MarshalJSON returns an array of the pages of s or, if it has no digest, the document of format version 4.
+func (s *Settings) MarshalJSON() ([]byte, error) {
+	if !s.HasDigest() {
+		return json.Marshal(newDocument(s))
+	}
+	var pages [][]byte
+	for d := range s.ListDeltas(Position{}) {
+		pages = append(pages, d.Encode())
+	}
+	return json.Marshal(pages)
+}
+
+// UnmarshalJSON reads both forms of MarshalJSON strictly.
+func (s *Settings) UnmarshalJSON(data []byte) (err error) {
+	decoded := &Settings{}
+	if bytes.HasPrefix(data, []byte("[")) {
+		var pages [][]byte
+		err = codec.DecodeJSON(data, &pages)
+		for index := 0; index < len(pages) && err == nil; index++ {
+			decoded, err = decoded.ApplyEncoded(pages[index])
+		}
+	} else {
+		decoded, err = decodeDocument(data)
+	}
+	if err == nil {
+		*s = *decoded
+	}
+	return err
+}

@@ -1,0 +1,68 @@
+package settings
+
+import "slices"
+
+// minHistoryWeight is how many changes and changed keys, together, are remembered at least. At most twice as
+// many are. That is about 1,400 changes of buckets in 500 KiB. A holder that has missed more gets all entries.
+const minHistoryWeight = 4096
+
+// step is one element of an immutable list of the recent changes, newest first.
+type step struct {
+	base     Version
+	keys     []entryKey // sorted; they differ between base and its successor
+	previous *step
+	weight   int // of this step and the previous ones
+}
+
+// appendStep returns the list with a further step. s may be nil.
+func (s *step) appendStep(base Version, keys []entryKey) *step {
+	if s != nil && s.weight > 2*minHistoryWeight {
+		s = s.truncate()
+	}
+	return s.link(base, keys)
+}
+
+func (s *step) link(base Version, keys []entryKey) *step {
+	next := &step{base: base, keys: keys, previous: s, weight: 1 + len(keys)}
+	if s != nil {
+		next.weight += s.weight
+	}
+	return next
+}
+
+// truncate returns a copy of the newest steps that have at most minHistoryWeight.
+func (s *step) truncate() (truncated *step) {
+	var kept []*step
+	for current, weight := s, 0; current != nil; current = current.previous {
+		if weight += 1 + len(current.keys); weight > minHistoryWeight {
+			break
+		}
+		kept = append(kept, current)
+	}
+	for _, current := range slices.Backward(kept) {
+		truncated = truncated.link(current.base, current.keys)
+	}
+	return truncated
+}
+
+// listChangedKeys returns the sorted keys that have changed since base, if s is known to descend from it.
+func (s *Settings) listChangedKeys(base Version) (keys []entryKey, isKnown bool) {
+	if base.Digest == 0 || base == s.Version {
+		return nil, base.Digest != 0
+	}
+	for current := s.history; current != nil && current.base.Revision >= base.Revision; current = current.previous {
+		if keys = append(keys, current.keys...); current.base == base {
+			return sortKeys(keys), true
+		}
+	}
+	return nil, false
+}
+
+// IsOtherHistory reports whether version has the revision of s, or of a recent predecessor, with other content.
+func (s *Settings) IsOtherHistory(version Version) bool {
+	own := s.Version
+	for current := s.history; current != nil && own.Revision > version.Revision; current = current.previous {
+		own = current.base
+	}
+	return own.Revision == version.Revision && own.Digest != version.Digest
+}
