@@ -16,6 +16,9 @@ const RequestVersion = 2
 // RequestVersionWithRevision replaces it in a key operation from format version 4. The reply then has the set's settings revision.
 const RequestVersionWithRevision = 3
 
+// RequestVersionWithConfirmation replaces it from format version 5. The reply then ends with a ReplyKind.
+const RequestVersionWithConfirmation = 4
+
 // The catalog's RPC methods.
 const (
 	MethodSetOperation = rpc.MethodBaseCatalog + iota // a command or a query

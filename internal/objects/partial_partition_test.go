@@ -3,7 +3,6 @@ package objects_test
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -14,7 +13,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/knownissue"
+	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
 
@@ -77,7 +76,7 @@ func TestReadLeaseReachesTheLeaderThroughARelay(t *testing.T) {
 
 func TestAbandonedPutDoesNotCommitWhenItsRelayForwardsItLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newTestCluster(t)
+		c := newTestClusterAtFormat(t, clustermap.FormatVersion4)
 		gateway, relay := c.Gateway.Transport.GetAddress(), rpctest.GetAddress(4)
 		for node := range c.Nodes {
 			c.Network.Block(gateway, rpctest.GetAddress(node))
@@ -122,8 +121,8 @@ func TestGatewayKeepsItsRelayIfFewNodesReachTheLeader(t *testing.T) {
 	})
 }
 
-// The gateway cannot cancel the request, because it is cut off once it has sent it. A client's later write would be replaced.
-func TestKnownIssueDelayedPutCommitsAfterItsClientHasLeft(t *testing.T) {
+// The gateway cannot cancel the request, because it is cut off once it has sent it.
+func TestDelayedPutDoesNotReplaceItsClientsLaterWrite(t *testing.T) {
 	for _, path := range []string{"direct", "relayed"} {
 		t.Run(path, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -144,17 +143,16 @@ func TestKnownIssueDelayedPutCommitsAfterItsClientHasLeft(t *testing.T) {
 				time.AfterFunc(100*time.Millisecond, func() { c.Network.Pause(gateway) })
 				_, err := c.Put(ctx, newPutRequest("key", nil))
 				require.ErrorIs(t, err, catalog.ErrOutcomeUnknown)
+				later, err := c.Nodes[5].Client.PutVersion(t.Context(), &catalog.PutRequest{Target: newTarget("key")})
+				require.NoError(t, err)
 				time.Sleep(time.Second)
 				c.Network.Resume(gateway)
 				c.Network.Heal()
 				time.Sleep(time.Minute)
-				var violation error
-				if _, err = c.GetVersion(t.Context(), &catalog.GetRequest{Target: newTarget("key")}); err == nil {
-					violation = errors.New("the PUT committed 1 s after its client had abandoned it")
-				} else {
-					require.ErrorIs(t, err, catalog.ErrNoSuchKey)
-				}
-				knownissue.ExpectFailure(t, "bug-delayed-put-commits-after-its-client-has-left.md", violation)
+				versions, err := c.ListHistory(t.Context(), newTarget("key"), record.Sequence{}, 2)
+				require.NoError(t, err)
+				require.Len(t, versions, 1)
+				require.Equal(t, later.Sequence, versions[0].Sequence)
 			})
 		})
 	}

@@ -158,6 +158,14 @@ func (g *Group) GetLeader() clustermap.NodeID { return g.published.Load().Leader
 // A deposed leader may not know it yet: only ReadBarrier makes a read linearizable.
 func (g *Group) IsLeader() bool { return g.published.Load().Role == RoleLeader && !g.HasDiverged() }
 
+// GetLeaderTerm returns the replica's term if it leads and has applied all earlier terms, and otherwise zero.
+func (g *Group) GetLeaderTerm() uint64 {
+	if status := g.published.Load(); status.Role == RoleLeader {
+		return status.Term
+	}
+	return 0
+}
+
 // HasColdStarted reports whether the replica has recovered by the cold rule, which a rollback of every voter can pass.
 func (g *Group) HasColdStarted() bool { return g.GetColdStartIndex() != 0 }
 

@@ -44,7 +44,7 @@ func (l *raftLoop) updateLeader(state *raft.SoftState) {
 		}
 		l.publishStatus() // before callers ask for the new leader
 		failBatches(old.proposed, ErrOutcomeUnknown)
-		failBatches(l.group.proposals.setOpen(false), ErrNotLeader)
+		failBatches(l.group.proposals.setTerm(0), ErrNotLeader)
 	}
 	if state.RaftState == raft.StateLeader {
 		l.leadership = &leadership{
@@ -53,7 +53,7 @@ func (l *raftLoop) updateLeader(state *raft.SoftState) {
 			appends:      newAppendHolder(l.transmitAppend),
 			references:   payloadReferences{},
 		}
-		l.group.proposals.setOpen(true)
+		l.group.proposals.setTerm(l.state.term)
 		l.group.host.metrics.elections.Inc()
 		l.group.logger.Info("replica became leader", "term", l.state.term)
 	}

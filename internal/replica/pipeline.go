@@ -62,11 +62,19 @@ func awaitOutcome(ctx context.Context, propose func(done func(any, error))) (any
 // ProposeAsync is Propose with a callback. It copies data and does not block.
 // done is called exactly once, possibly before ProposeAsync returns, and must not block.
 func (g *Group) ProposeAsync(data []byte, done func(result any, err error)) {
-	if isFirst, err := g.proposals.push(data, done); err != nil {
+	if err := g.ProposeInTerm(0, data, done); err != nil {
 		done(nil, err)
-	} else if isFirst {
+	}
+}
+
+// ProposeInTerm is ProposeAsync that fails with ErrNotLeader unless the replica leads in term. A term of zero accepts any.
+// The caller may hold a lock that done takes: done runs on another goroutine, and only if the result is nil.
+func (g *Group) ProposeInTerm(term uint64, data []byte, done func(result any, err error)) error {
+	isFirst, err := g.proposals.push(term, data, done)
+	if isFirst {
 		g.events.wakeConsumer()
 	}
+	return err
 }
 
 // EndBurst reports that the caller has proposed a batch of its own. Paced entries then

@@ -47,7 +47,7 @@ func failBatches(batches []*proposalBatch, err error) {
 // proposalQueue holds commands that are not in the log yet.
 type proposalQueue struct {
 	mutex           sync.Mutex
-	open            bool // the replica leads
+	term            uint64 // in which the replica leads, or zero
 	batches         []*proposalBatch
 	size            int
 	background      []*proposalBatch
@@ -56,14 +56,14 @@ type proposalQueue struct {
 	hasBurstEnded   atomic.Bool // since the last entry
 }
 
-// push reports whether the command has started a new batch.
-func (q *proposalQueue) push(data []byte, done func(any, error)) (isFirst bool, err error) {
+// push reports whether the command has started a new batch. A requiredTerm of zero accepts any term.
+func (q *proposalQueue) push(requiredTerm uint64, data []byte, done func(any, error)) (isFirst bool, err error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	switch {
 	case len(data) > MaxProposalBytes:
 		return false, ErrTooLarge
-	case !q.open:
+	case q.term == 0 || requiredTerm != 0 && requiredTerm != q.term:
 		return false, ErrNotLeader
 	case q.size+len(data) > maxQueuedBytes:
 		return false, ErrOverloaded
@@ -96,7 +96,7 @@ func (q *proposalQueue) pushBackground(batch *proposalBatch) (isFirst bool, err 
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	switch {
-	case !q.open:
+	case q.term == 0:
 		return false, ErrNotLeader
 	case q.backgroundBytes+batch.size > maxQueuedBytes:
 		return false, ErrOverloaded
@@ -133,12 +133,12 @@ func (q *proposalQueue) recycleBuffer(buffer []byte) {
 	}
 }
 
-// setOpen returns the batches that were queued.
-func (q *proposalQueue) setOpen(open bool) []*proposalBatch {
+// setTerm returns the batches that were queued. A term of zero closes the queue.
+func (q *proposalQueue) setTerm(term uint64) []*proposalBatch {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	batches := append(q.batches, q.background...)
 	q.background, q.backgroundBytes = nil, 0
-	q.open, q.batches, q.size, q.spareBuffer = open, nil, 0, nil
+	q.term, q.batches, q.size, q.spareBuffer = term, nil, 0, nil
 	return batches
 }

@@ -127,7 +127,7 @@ func (t *Transport) relayRequest(from clustermap.NodeID, request []byte, isTooSl
 	node, method := clustermap.NodeID(binary.LittleEndian.Uint32(request)), Method(binary.LittleEndian.Uint16(request[4:]))
 	t.fanIn.relayedCount.Add(1)
 	if method != methodProbe && (!t.getHandler(method).allowsRelay ||
-		from != t.GetNodeID() && (isTooSlow || t.fanIn.stalls.hasRecentStall())) {
+		from != t.GetNodeID() && (isTooSlow || t.mayHoldAbandonedWrites())) {
 		respond(nil, errNotRelayed)
 		return
 	}

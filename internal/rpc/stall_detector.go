@@ -3,6 +3,8 @@ package rpc
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
 const (
@@ -37,4 +39,11 @@ func (d *stallDetector) hasRecentStall() bool {
 	}
 	drainEndTime := d.drainEndTime.Load()
 	return drainEndTime != nil && time.Now().Before(*drainEndTime)
+}
+
+// mayHoldAbandonedWrites is false from format version 5, at which a leader has a late write confirmed by its gateway.
+// This file is needed only while format version 4 can be active.
+func (t *Transport) mayHoldAbandonedWrites() bool {
+	current := t.identity.Load().getMap()
+	return (current == nil || current.GetFormatVersion() < clustermap.FormatVersion5) && t.fanIn.stalls.hasRecentStall()
 }

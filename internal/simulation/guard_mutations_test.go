@@ -63,6 +63,16 @@ func listGuardGroups() []guardGroup {
 			{"decided.newerVersion = h.keptVersion", ""},
 			{"d.bucket != nil && !hasSameRules", "false && !hasSameRules"},
 		}},
+		{"catalog/catalogserver", "ALaterWrite|NotAppliedYet|QueuedWrites", [][2]string{
+			{"m.inFlightCount == 0 && ", ""},
+			{" && m.position <= position", ""},
+			{" && t.queues[keyHash] == nil", ""},
+			{"allKeys: writeMark{position: s.set.store.GetPosition()},", ""},
+			{"s.proposeEntry(&t.allKeys, entry, done)", "s.proposeEntry(&writeMark{}, entry, done)"},
+			{"s.dropQueuedWrites(catalog.ErrRequestExpired)", ""},
+			{"term := s.set.group.GetLeaderTerm()", "term := s.set.group.GetLeaderTerm()\nif s.current != nil && term != 0 { s.current.term = term }"},
+			{"statemachine.SetKeyWriteTime(w.entry, s.set.server.config.Now().UnixNano())", "_ = statemachine.SetKeyWriteTime"},
+		}},
 		{"replica", "OverlappedRead", [][2]string{
 			{" && g.published.Load().Term == sample.term", ""},
 			{"index < l.state.commit; index++", "false; index++"},

@@ -324,6 +324,7 @@ func (c *router) attemptKeyCall(
 			return nil, err
 		}
 	}
+	// The position is read before callLeader checks the client, so the client has outlasted every write up to it.
 	header := catalog.KeyHeader{
 		Target: call.target, Slot: slot, SettingsRevision: c.view.GetSettings().Revision,
 		ID: catalog.RequestID{Nonce: rand.Uint64(), Position: route.position.Load()}, Payload: call.payload,
@@ -334,9 +335,16 @@ func (c *router) attemptKeyCall(
 	if c.hasFormatVersion4() {
 		request[0], trailerBytes = catalog.RequestVersionWithRevision, revisionBytes+positionBytes
 	}
+	hasConfirmations := c.view.GetMap().GetFormatVersion() >= clustermap.FormatVersion5
+	if hasConfirmations {
+		request[0], trailerBytes = catalog.RequestVersionWithConfirmation, revisionBytes+positionBytes
+	}
 	relayedCallCount := route.relayedCallCount.Load()
 	reply, err := route.callLeader(ctx, leaderCall{rpc.ClassInteractive, catalog.MethodKeyOperation, isRead}, request,
 		call.body.Data)
+	if err == nil && hasConfirmations {
+		reply, err = route.confirmWhileQueued(ctx, reply)
+	}
 	switch {
 	case err == nil && len(reply) >= trailerBytes:
 		end := len(reply) - trailerBytes
@@ -350,8 +358,9 @@ func (c *router) attemptKeyCall(
 	case isRead:
 		return nil, err
 	case ctx.Err() != nil:
-		if route.relayedCallCount.Load() != relayedCallCount {
-			// A paused relay would forward the request when it resumes. Resolving it makes the leader refuse it.
+		if !hasConfirmations && route.relayedCallCount.Load() != relayedCallCount {
+			// At format version 4, a paused relay would forward the request when it resumes, and the leader would
+			// propose it after a later write. Resolving it makes the leader refuse it.
 			go func() { _, _ = c.resolveRequest(context.Background(), route.set, header.ID) }()
 		}
 		return nil, fmt.Errorf("%w: %w", catalog.ErrOutcomeUnknown, ctx.Err())

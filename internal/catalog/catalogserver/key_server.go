@@ -25,7 +25,7 @@ const (
 // keyRequest is a key operation in progress on the owner's leader. Its steps run one
 // after another as callbacks, so it needs a goroutine only for a handoff, a dry run or a body.
 //
-//	write:  append the body -> [dry run <-> read sources] -> propose
+//	write:  append the body -> [dry run <-> read sources] -> [queue, until confirmed] -> propose
 //	delete: dry run -> propose, beside [read sources]; or as a write, if the record could refuse it
 //	read:   read barrier, beside [dry run <-> read sources] -> evaluate -> read the body
 //
@@ -39,7 +39,7 @@ type keyRequest struct {
 	data        []byte // the body that this leader appends to an extent
 	respond     func([]byte, error)
 
-	repliesWithRevision bool
+	requestVersion byte
 
 	admittedBytes  int64
 	sourceRounds   int
@@ -49,7 +49,7 @@ type keyRequest struct {
 
 func (s *Server) handleKeyOperation(_ clustermap.NodeID, request []byte, respond func([]byte, error)) {
 	r, version := codec.NewReader(request), byte(catalog.RequestVersion)
-	if len(request) > 0 && request[0] == catalog.RequestVersionWithRevision {
+	if len(request) > 0 && (request[0] == catalog.RequestVersionWithRevision || request[0] == catalog.RequestVersionWithConfirmation) {
 		version = request[0]
 	}
 	set, op, err := s.enterSet(r, version)
@@ -57,9 +57,12 @@ func (s *Server) handleKeyOperation(_ clustermap.NodeID, request []byte, respond
 		respond(nil, err)
 		return
 	}
+	if op == catalog.OpConfirmWrite {
+		set.handleConfirmation(r, respond)
+		return
+	}
 	s.config.Transport.GetLink().RecordClient()
-	q := &keyRequest{set: set, kind: statemachine.GetOperationKind(op), respond: respond}
-	q.repliesWithRevision = version == catalog.RequestVersionWithRevision
+	q := &keyRequest{set: set, kind: statemachine.GetOperationKind(op), respond: respond, requestVersion: version}
 	q.Op, q.Header, q.oldestEpoch = op, catalog.ReadKeyHeader(r), clustermap.Epoch(r.Uvarint())
 	q.Location, q.data = record.ReadLocation(r), r.Rest()
 	if q.Header.ID.Nonce%stageSampleDivisor == 0 {
@@ -172,10 +175,14 @@ func (q *keyRequest) finish(reply []byte, err error) {
 	if err != nil {
 		q.respond(nil, err)
 	} else {
-		if q.repliesWithRevision {
+		if q.requestVersion >= catalog.RequestVersionWithRevision {
 			reply = codec.AppendUint64(reply, q.set.store.GetSettingsRevision())
 		}
-		q.respond(codec.AppendUint64(reply, q.set.store.GetPosition()), nil)
+		reply = codec.AppendUint64(reply, q.set.store.GetPosition())
+		if q.requestVersion >= catalog.RequestVersionWithConfirmation {
+			reply = append(reply, byte(catalog.ReplyResult))
+		}
+		q.respond(reply, nil)
 	}
 	if !q.startTime.IsZero() && !errors.Is(err, catalog.ErrOverloaded) {
 		q.set.load.recordSample(time.Now(), time.Since(q.startTime))

@@ -8,8 +8,10 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/statemachine"
+	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/replica"
 )
 
 func (q *keyRequest) appendBody() {
@@ -72,8 +74,29 @@ func (q *keyRequest) proposeWrite(done func(result any, err error)) {
 		return
 	}
 	now := q.set.server.config.Now().UnixNano()
-	var buffer [512]byte // stays on the stack, because ProposeAsync copies the command
-	q.set.group.ProposeAsync(q.set.store.EncodeKeyWrite(buffer[:0], &q.KeyOperation, now), done)
+	var buffer [512]byte // stays on the stack, because submitWrite copies the entry
+	if err := q.set.writes.submitWrite(q, q.set.store.EncodeKeyWrite(buffer[:0], &q.KeyOperation, now), done); err != nil {
+		done(nil, err)
+	}
+}
+
+// requestConfirmation answers the request with ticket. The write's result is the reply to the confirmation.
+func (q *keyRequest) requestConfirmation(ticket uint64) {
+	q.set.server.queuedWrites.Inc()
+	q.respond(append(codec.AppendUint64(nil, ticket), byte(catalog.ReplyTicket)), nil)
+	q.respond = func([]byte, error) {}
+	q.startTime, q.stageStartTime = time.Time{}, time.Time{} // the wait says nothing about the leader's load
+}
+
+func (s *Set) handleConfirmation(r *codec.Reader, respond func([]byte, error)) {
+	defer s.requests.Leave()
+	ticket := r.Uint64()
+	if err := r.Finish(); err != nil {
+		respond(nil, err)
+	} else if !s.writes.confirmWrite(ticket, respond) {
+		// The write was dropped, or the network has delivered its confirmation twice.
+		respond(nil, fmt.Errorf("%w: no write waits for the confirmation of ticket %016x", replica.ErrOutcomeUnknown, ticket))
+	}
 }
 
 // deleteBesideSourceRead commits an OpDeleteByID, and meanwhile reads the source's record for its reply.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
@@ -65,7 +66,7 @@ func TestRelayThatCannotReachTheLeaderIsAvoided(t *testing.T) {
 }
 
 func TestAbandonedWriteIsRefusedAfterARequestedRelayResumes(t *testing.T) {
-	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+	runAtFormat(t, 1, clustermap.FormatVersion4, func(t *testing.T, f *fixture) {
 		relayAddress := f.writeThroughRelay()
 		f.Network.Pause(relayAddress)
 		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)

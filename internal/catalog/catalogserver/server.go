@@ -76,6 +76,8 @@ type Server struct {
 
 	refusedRequests prometheus.Counter
 	sourceReads     prometheus.Counter
+	queuedWrites    prometheus.Counter
+	droppedWrites   prometheus.Counter
 	stageSeconds    stageMetrics
 
 	mu   sync.RWMutex
@@ -103,6 +105,10 @@ func NewServer(config ServerConfig) *Server {
 			"Key operations refused because of overload."),
 		sourceReads: catalog.NewCounter(config.Registerer, "source_reads_total",
 			"Reads of a slot's sources for key operations."),
+		queuedWrites: catalog.NewCounter(config.Registerer, "queued_writes_total",
+			"Writes of recently written keys that had to wait for their gateway's confirmation."),
+		droppedWrites: catalog.NewCounter(config.Registerer, "dropped_writes_total",
+			"Queued writes that were dropped without effect."),
 		stageSeconds: newStageMetrics(config.Registerer),
 	}
 	s.registerDatabaseMetrics()

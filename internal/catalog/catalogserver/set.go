@@ -57,6 +57,7 @@ type Set struct {
 	leases    leaseTable
 	pins      pinTable
 	nonces    nonceFilter
+	writes    writeSequencer
 	load      loadMeter
 	bodyReads bodyReadQueue
 	idCheck   extentIDCheck
@@ -100,7 +101,7 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 	}
 	set.idCheck.lock, set.override = make(chan struct{}, 1), loadOverrideMarker(config)
 	set.LocalReader = set.store.GetLocalReader()
-	set.node = config.Node
+	set.node, set.writes.set = config.Node, set
 	set.comparison.Store(&voterComparison{replaced: make(chan struct{})})
 	started := make(chan struct{})
 	defer close(started)
@@ -163,6 +164,7 @@ func (s *Set) stop() error {
 	s.server.mu.Unlock()
 	err := s.group.Close()
 	s.supervisor.Wait()
+	s.writes.close()
 	s.requests.CloseAndWait()
 	return errors.Join(err, s.closeStore())
 }
@@ -198,6 +200,9 @@ func (s *Set) propose(ctx context.Context, op catalog.Opcode, payload []byte) ([
 	entry, err := s.store.EncodeCommand(op, payload)
 	if err != nil {
 		return nil, err
+	}
+	if op == catalog.OpAcquire {
+		return statemachine.UnpackResult(s.writes.proposeAcquire(ctx, entry))
 	}
 	return statemachine.UnpackResult(s.group.Propose(ctx, entry))
 }

@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"encoding/binary"
 	"fmt"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -101,6 +102,12 @@ func (s *Store) EncodeKeyWrite(buffer []byte, q *KeyOperation, now int64) []byte
 		}
 	}
 	return s.finishEntry(entry)
+}
+
+// SetKeyWriteTime replaces the leader's clock in an entry of EncodeKeyWrite.
+func SetKeyWriteTime(entry []byte, now int64) {
+	const timeOffset = 2 // after the version and the opcode
+	binary.BigEndian.PutUint64(entry[timeOffset:], uint64(now))
 }
 
 // EncodeCommandHeader returns the start of an entry at the base format version, with capacity for payloadBytes more.

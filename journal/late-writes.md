@@ -1,0 +1,43 @@
+# Late writes: the leader has them confirmed
+
+**Problem.** A request that has timed out may take effect at any later time, and linearizability allows that. But SDKs hide the timeout:
+boto3 returned 200 for a PUT of A, after a retry, and 200 for a PUT of B. Then the first attempt of A replaced B.
+This entry covers a client whose close reaches its gateway.
+
+**The promise.** A write is never applied after a write of the same key that began after its client had closed the connection.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A deadline in the request | The client can give up and write again within it. It also needs clocks. |
+| The gateway cancels an abandoned request | The cancellation can arrive second, and a dead gateway sends none. |
+| Compare with the newest version at apply | A permanent delete leaves no record. |
+| Refuse a write whose position is older than the key's last write | Safe, in about 30 lines. But only one of a key's concurrent writers wins each round: 32 writers became 22 times slower, in simulated time. |
+| Queue it, and the leader calls the gateway | Not built. The leader would need the gateway's ID, a connection to each gateway, and a relay for each failed link in that direction. The gateway would need a table of its calls. |
+| **Queue it, and reply with a ticket that the gateway sends back** | The same four messages, on the path that the request has already taken. Chosen. |
+
+The model (`models/latewrite`, 531,865 states) came first. It shows two rules that are easy to miss: a confirmation is void after
+an Acquire, and after a term of another leader, even if the same node leads again. So the proposal names its term.
+
+## Details that were decided on the way
+
+- **The 250 ms start when a confirmed write is blocked,** not when the ticket is sent. With a fixed timeout, a leader whose requests
+  wait over 250 ms in its sockets would drop every write of a busy key. A gateway that is 250 ms slower than the other writers of a key
+  still loses to them, and answers 503 after 10 s. The alternative is that one slow gateway sets everybody's latency.
+- **An unknown ticket is an unknown outcome.** The network may deliver a confirmation twice, and the second must not make the gateway send the write again.
+- **A gateway whose client has left sends nothing.** That costs the key's next write 250 ms, once.
+- **The relays' pause detection and the cancellation of abandoned relayed calls stay for format version 4,** at which a gateway cannot confirm. Deleting them would
+  make the time before `cluster upgrade` less safe than the last release. Neither runs at version 5, and both can go with version 4.
+
+## Cost
+
+In simulated time, 32 writers of one key on four gateways (`TestHotKeyKeepsHalfOfItsRate`):
+
+| Path to the leader | Without confirmations | With them |
+|---|---|---|
+| direct, 0.5 ms each way | 87 ms | 106 ms |
+| through relays | 101 ms | 167 ms |
+| 300 ms | 6.06 s | 12.08 s |
+
+The worst case is two round trips in place of one.
