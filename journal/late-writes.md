@@ -41,3 +41,14 @@ In simulated time, 32 writers of one key on four gateways (`TestHotKeyKeepsHalfO
 | 300 ms | 6.06 s | 12.08 s |
 
 The worst case is two round trips in place of one.
+
+On real processes (`poolbench serve`, 18 nodes on 32 cores, 1 KiB, 6 s a case), alternating with f5cd6ea. Requests a second, in the order of the runs:
+
+| Case | f5cd6ea | With confirmations | Ratio of the medians | Messages a request |
+|---|---|---|---|---|
+| one key, 32 connections | 7,027; 7,240; 7,685 | 6,417; 6,730; 6,731 | 0.93 | 1.7 to 3.2 |
+| one key, 512 connections | 42,259; 45,666; 45,817 | 31,954; 32,505; 32,382 | 0.71 | 1.0 to 1.9 |
+| Zipf keys, 512 connections | 43,043; 49,897; 51,218 | 42,732; 43,796; 43,749 | 0.88 | 1.05 to 1.53 |
+| uniform keys, 512 connections | 45,439; 49,388; 50,470 | 50,206; 50,814; 51,451 | 1.03, which is noise | 1.05 |
+
+The machine was busy during the first run of f5cd6ea.
