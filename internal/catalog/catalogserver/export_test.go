@@ -62,3 +62,6 @@ func (s *Server) RelayOnlyKeyOperations() {
 
 // SkipPositions advances the position as count commands would.
 func (s *Set) SkipPositions(count uint64) error { return s.skipPositions(s.ctx, count) }
+
+// GetPosition returns the number of locally applied commands.
+func (s *Set) GetPosition() uint64 { return s.store.GetPosition() }

@@ -45,9 +45,8 @@ func (f *fixture) listPendingDeletes(set clustermap.SetID) (remoteObjects []stri
 // If the reply is lost, it asks the owner's next leader for the outcome.
 func (f *fixture) callOwner(op catalog.Opcode, target catalog.Target, version catalog.Selector, payload []byte) (catalog.DeleteReply, error) {
 	slot, owner := f.client.GetOwner(target.Bucket, target.Key)
-	header := catalog.KeyHeader{
-		Target: target, Slot: slot, SettingsRevision: f.View.GetSettings().Revision, ID: catalog.RequestID{Nonce: rand.Uint64()}, Payload: payload,
-	}
+	id := catalog.RequestID{Nonce: rand.Uint64(), Position: f.WaitForLeader(owner).Set.GetPosition()}
+	header := catalog.KeyHeader{Target: target, Slot: slot, SettingsRevision: f.View.GetSettings().Revision, ID: id, Payload: payload}
 	request := codec.AppendUvarint(header.AppendTo(catalog.AppendRequestHeader(nil, op, owner)), version.Sequence.Epoch)
 	leader := f.WaitForLeader(owner).ID
 	reply, err := f.Gateway.Transport.Call(f.t.Context(), leader, rpc.ClassInteractive, catalog.MethodKeyOperation, record.AppendLocation(request, nil))

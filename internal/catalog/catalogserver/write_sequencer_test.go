@@ -190,6 +190,16 @@ func (f *fixture) abandonPut(body string) []byte {
 	})
 }
 
+func TestAbandonedPutDoesNotFollowADeleteThatFoundNothing(t *testing.T) {
+	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+		f.setVersioning(clustermap.VersioningOff)
+		f.putVersion("other", "body")
+		request := f.abandonPut("abandoned")
+		require.Zero(t, f.deleteVersion("key", catalog.Selector{}).Sequence)
+		f.queueRequest(request)
+	})
+}
+
 func TestDelayedConfirmationDoesNotFollowALaterWrite(t *testing.T) {
 	laterWrites := listLaterWrites()
 	laterWrites["the same leader"] = func(f *fixture) {
