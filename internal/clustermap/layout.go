@@ -56,7 +56,7 @@ func New(clusterID string, slotHashKey uint64, spec PoolSpec) (*Map, error) {
 		return nil, err
 	}
 	m.Assignments = planInitialAssignments(m)
-	m.ControlVoters = m.ChooseControlVoters(func(Member) bool { return true }, m.isControlVoter)
+	m.ControlVoters = m.ChooseControlVoters(func(Member) bool { return true }, m.isControlVoter, 0)
 	return m, nil
 }
 

@@ -78,7 +78,7 @@ func (m *Map) EvictNodes(names []string, isHealthy func(Member) bool) error {
 	for id := range evicted {
 		m.GetNode(id).Evicted = true
 	}
-	m.ControlVoters = m.ChooseControlVoters(isHealthy, m.isControlVoter)
+	m.ControlVoters = m.ChooseControlVoters(isHealthy, m.isControlVoter, 0)
 	return nil
 }
 
@@ -119,7 +119,7 @@ func (m *Map) ReplaceNode(name string, replacement NodeSpec, isHealthy func(Memb
 		m.ControlVoters = previousVoters
 		m.ControlVoters = m.ChooseControlVoters(func(member Member) bool {
 			return member.Node == newNode || isHealthy(member)
-		}, m.isControlVoter)
+		}, m.isControlVoter, 0)
 	}
 	return nil
 }

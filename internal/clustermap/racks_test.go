@@ -51,7 +51,7 @@ func TestControlVotersWithoutLabelsAreNotNeighbours(t *testing.T) {
 	m := buildBalancedMap(t, productionPool, productionPool, productionPool, productionPool)
 	m.ControlVoters = nil
 	positions := map[NodeID]bool{}
-	for _, voter := range m.ChooseControlVoters(func(Member) bool { return true }, m.isControlVoter) {
+	for _, voter := range m.ChooseControlVoters(func(Member) bool { return true }, m.isControlVoter, 0) {
 		positions[(voter.Node-1)%16] = true
 	}
 	require.Len(t, positions, 9)

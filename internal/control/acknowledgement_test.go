@@ -131,7 +131,8 @@ func TestDataPathWorksWithoutTheControlGroup(t *testing.T) {
 		c.RequireRunCompletes()
 		c.CrashServers(c.Servers[:5]...)
 		_, err := c.GetAgent().GetStatus(t.Context())
-		require.ErrorContains(t, err, "5 of its 5 voters do not answer")
+		require.ErrorContains(t, err, "4 of its 5 voters do not answer")
+		require.NotContains(t, err.Error(), "restarted")
 		_, err = c.GetAgent().Execute(t.Context(), control.Request{ID: "refused", Kind: control.KindRebalanceStart})
 		require.ErrorIs(t, err, control.ErrUnavailable)
 		require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, listPathsOwnedBy(c, 2, 1)[0],
@@ -140,12 +141,18 @@ func TestDataPathWorksWithoutTheControlGroup(t *testing.T) {
 }
 
 func TestStopHaltsSetsThatAreCutOffAfterAcknowledgingIt(t *testing.T) {
-	nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
+	nodetest.RunWithCluster(t, []int{5}, func(t *testing.T, c *nodetest.Cluster) {
+		c.RackCount = 1 // The other pools share a rack, so pool-1 keeps the control majority.
+		addPool := func() {
+			c.AddServers(3)
+			operation := c.ExecuteCommand(control.Request{Kind: control.KindPoolAdd, Pool: control.PoolRequest{NodeCount: 3}})
+			require.Equal(t, control.OperationApplied, operation.State, operation.Message)
+		}
+		addPool()
 		c.RequireApplied(startRebalance)
 		c.RequireRunCompletes()
 		c.PutObjects(1000, 10000)
-		c.AddServers(3)
-		c.RequireApplied(control.Request{Kind: control.KindPoolAdd, Pool: control.PoolRequest{NodeCount: 3}})
+		addPool()
 		c.SetThrottle(30 << 10)
 		c.RequireApplied(control.Request{Kind: control.KindDecommissionStart, Name: "pool-2"})
 		time.Sleep(5 * time.Second)

@@ -95,7 +95,7 @@ func (a *Agent) findLeader(ctx context.Context) (string, error) {
 		slices.Sort(unreachable)
 		advice = fmt.Sprintf("%d of its %d voters do not answer (%s); start them", len(unreachable),
 			len(m.ControlVoters), phrase.FormatList(unreachable))
-		if recoveringCount > 0 {
+		if recoveringCount > 0 && 2*len(unreachable) < len(m.ControlVoters) { // without a quorum, the others wait anyway
 			advice += fmt.Sprintf(", because %d others have restarted and cannot vote until they have caught up",
 				recoveringCount)
 		}

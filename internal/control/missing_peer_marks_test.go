@@ -18,7 +18,7 @@ func restoreTargetWithControlVotes(c *nodetest.Cluster) (swapDrives func()) {
 	c.PutObjects(300, 5000)
 	c.SetThrottle(10_000)
 	c.RequireApplied(startDecommission)
-	time.Sleep(20 * time.Second) // The control votes move to the target.
+	c.RemoveControlVotes(c.Servers[:3])
 	swapDrives = clonePoolDrives(c.Servers[3:])
 	time.Sleep(time.Minute)
 	c.CrashServers(c.Servers...)

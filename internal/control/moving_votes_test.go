@@ -28,13 +28,14 @@ func blockControlReplicas(servers ...*nodetest.Server) {
 }
 
 func TestNodeCheckRefusesAControlVoterWhoseSuccessorsDoNotVoteYet(t *testing.T) {
-	nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
 		checkNodes := func() string {
 			response := c.GetGateway().SendS3Request(http.MethodPost, adminRoutePrefix+"check-nodes", []byte(`{"nodes":["node-1","node-2"]}`))
 			require.Equal(t, http.StatusOK, response.Code, response.Body)
 			return response.Body.String()
 		}
-		blockControlReplicas(c.Servers[3:]...)
+		blockControlReplicas(c.AddServers(3)...)
+		c.RequireApplied(control.Request{Kind: control.KindPoolAdd, Pool: control.PoolRequest{NodeCount: 3}})
 		c.RequireApplied(startDecommission)
 		time.Sleep(5 * time.Second)
 		require.Contains(t, checkNodes(), "control group")

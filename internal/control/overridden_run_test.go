@@ -223,7 +223,7 @@ func TestMovedCountsDoNotFallAfterAnOverrideOfTheSource(t *testing.T) {
 	})
 }
 
-// restoreTargetOfPausedRun leaves set 2, which has no control voter, waiting for an override.
+// restoreTargetOfPausedRun leaves set 2, which has no control majority, waiting for an override.
 func restoreTargetOfPausedRun(c *nodetest.Cluster) {
 	time.Sleep(time.Minute)
 	restoreSSDs := copySSDs(c, c.Servers[5:])

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -53,7 +54,7 @@ func TestTargetThatIsRestoredWithTheControlVotersStops(t *testing.T) {
 				c.PutObjects(300, 5000)
 				c.SetThrottle(10_000)
 				c.RequireApplied(startDecommission)
-				time.Sleep(20 * time.Second) // The control votes move to the target.
+				c.RemoveControlVotes(c.Servers[:3])
 				source, target := c.Servers[:3], c.Servers[3:]
 				swapDrives := clonePoolDrives(target)
 				time.Sleep(time.Minute)
@@ -79,13 +80,15 @@ func TestTargetThatWasCopiedDuringAControlOutageStops(t *testing.T) {
 		c.SetThrottle(10_000)
 		c.RequireApplied(control.Request{Kind: control.KindDecommissionStart, Name: "pool-2"})
 		time.Sleep(10 * time.Second)
-		voters, target := c.Servers[:5], c.Servers[8:]
+		target := c.Servers[8:]
+		voters := slices.DeleteFunc(c.ListControlVoters(), func(s *nodetest.Server) bool { return slices.Contains(target, s) })
+		require.Len(t, voters, 3)
 		c.CrashServers(voters...)
 		swapDrives := clonePoolDrives(target)
 		time.Sleep(time.Minute)
 		c.CrashServers(c.Servers[5:]...)
 		swapDrives()
-		c.StartServers(voters...)
+		c.StartServers(slices.DeleteFunc(voters, func(s *nodetest.Server) bool { return slices.Contains(c.Servers[5:], s) })...)
 		time.Sleep(10 * time.Second)
 		c.StartServers(c.Servers[5:]...)
 		requireTargetWaitsForOriginals(c, target, swapDrives)

@@ -41,7 +41,7 @@ func readInPausedDecommission(t *testing.T, c *nodetest.Cluster, gateway *nodete
 	require.Equal(t, http.StatusOK, gateway.SendS3Request(http.MethodPut, path, body).Code)
 	c.RequireApplied(pauseMigration)
 	require.Equal(t, control.OperationApplied, c.ExecuteCommand(startDecommission).State)
-	time.Sleep(time.Minute) // the control votes leave the pool, and its extents are closed
+	time.Sleep(time.Minute) // the pool's extents are closed
 	read := startSlowRequest(gateway, http.MethodGet, path, nil)
 	time.Sleep(20 * time.Millisecond)
 	require.Equal(t, http.StatusOK, gateway.SendS3Request(http.MethodPut, path, []byte("new")).Code)

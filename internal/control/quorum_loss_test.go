@@ -13,7 +13,7 @@ import (
 
 func TestAdminRequestsFailQuicklyWithoutAControlQuorum(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
-		c.CrashServers(c.Servers[:3]...)
+		c.CrashServers(c.ListControlVoters()[:3]...)
 		for route, expectedStatus := range map[string]int{"status": http.StatusServiceUnavailable,
 			"execute": http.StatusServiceUnavailable, "keys": http.StatusOK} {
 			startTime := time.Now() // simulated

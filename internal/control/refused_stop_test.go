@@ -35,7 +35,7 @@ func TestProgressOfADecommissionAdvancesWhileAStopWaitsForANode(t *testing.T) {
 		c.PutObjects(400, 10000)
 		c.SetThrottle(100 << 10)
 		c.RequireApplied(startDecommission)
-		time.Sleep(5 * time.Second) // the control votes leave the pool
+		time.Sleep(5 * time.Second) // pool-2 takes the control majority
 		c.CrashServers(c.Servers[2])
 		time.Sleep(5 * time.Second)
 		var stop sync.WaitGroup

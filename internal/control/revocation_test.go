@@ -2,6 +2,7 @@ package control_test
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"net/http"
@@ -201,10 +202,16 @@ func TestRecoveryRefusesAKeyWhoseRevocationAnyRunningNodeKnows(t *testing.T) {
 		leader, stale := c.GetLeader(), c.Servers[7]
 		isolateServer(c, stale)
 		revokeKey(t, leader, "second")
-		c.CrashServers(c.Servers[1:7]...)
+		var fenced []string
+		for _, s := range c.Servers[:7] {
+			if s != leader {
+				c.CrashServers(s)
+				fenced = append(fenced, fmt.Sprintf("%q", s.Name))
+			}
+		}
 		c.Heal()
 		time.Sleep(10 * time.Second)
-		const body = `{"set":0,"fence":["node-2","node-3","node-4","node-5","node-6","node-7"]}`
+		body := `{"set":0,"fence":[` + strings.Join(fenced, ",") + `]}`
 		response := sendAsKey(stale, "second", "POST", adminRoutePrefix+"recover", body, nil)
 		require.Equal(t, http.StatusForbidden, response.Code, response.Body)
 		response = stale.SendS3Request("POST", adminRoutePrefix+"recover", []byte(body))

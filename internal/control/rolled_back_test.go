@@ -59,12 +59,25 @@ func TestRolledBackControlGroupReusesNoBucketID(t *testing.T) {
 	})
 }
 
+// overrideControlGroup stops a majority of the control voters, recovers the group without them, and starts them again.
+func overrideControlGroup(c *nodetest.Cluster) {
+	voters := c.ListControlVoters()
+	stopped := voters[:len(voters)/2+1]
+	var names []string
+	for _, s := range stopped {
+		names = append(names, s.Name)
+	}
+	c.CrashServers(stopped...)
+	require.NoError(c.T, c.GetAgent().ForceRecovery(c.T.Context(), 0, nodetest.AccessKey, names...))
+	c.StartServers(stopped...)
+}
+
 func TestRunWaitsForARolledBackControlGroupAndNamesIt(t *testing.T) {
 	nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
 		c.PutObjects(40, 100_000)
 		c.SetThrottle(10_000)
 		c.RequireApplied(startDecommission)
-		time.Sleep(10 * time.Second) // the control votes leave pool-1
+		time.Sleep(10 * time.Second) // pool-2 takes the control majority
 		backups := map[*nodetest.Server]*drivetest.FS{}
 		for _, s := range c.Servers {
 			backups[s] = s.Drives[0].CrashClone(nil)
@@ -81,9 +94,7 @@ func TestRunWaitsForARolledBackControlGroupAndNamesIt(t *testing.T) {
 		require.Equal(t, control.RunStalled, run.State)
 		require.Contains(t, run.Message, "rolled back")
 
-		c.CrashServers(c.Servers[3:5]...)
-		require.NoError(t, c.GetAgent().ForceRecovery(t.Context(), 0, nodetest.AccessKey, "node-4", "node-5"))
-		c.StartServers(c.Servers[3:5]...)
+		overrideControlGroup(c)
 		c.SetThrottle(0)
 		c.RequireRunCompletes()
 	})
@@ -118,9 +129,7 @@ func TestRollbackOfTheMapAloneIsDetected(t *testing.T) {
 		_, err := c.GetAgent().Execute(t.Context(), control.Request{ID: "second", Kind: control.KindDecommissionStart, Name: "pool-1"})
 		require.ErrorContains(t, err, "rolled back")
 
-		c.CrashServers(c.Servers[:3]...)
-		require.NoError(t, c.GetAgent().ForceRecovery(t.Context(), 0, nodetest.AccessKey, "node-1", "node-2", "node-3"))
-		c.StartServers(c.Servers[:3]...)
+		overrideControlGroup(c)
 		c.WaitUntilHealthy()
 		c.RequireObjectsReadable()
 	})

@@ -20,7 +20,7 @@ func TestRunReportsFailureDuringALongOutageAndThenCompletes(t *testing.T) {
 		before := c.GetStatus().Run
 		require.InEpsilon(t, 100<<10, before.BytesPerSecond, 0.2)
 
-		// The control voters are in the first pool.
+		// The control majority is in the first pool.
 		c.CrashServers(c.Servers[5:]...)
 		time.Sleep(10 * time.Second)
 		stalled := c.GetStatus().Run

@@ -181,7 +181,9 @@ func TestUnmountedDrivesOfAWholeSetAreNotReplaced(t *testing.T) {
 		restartOnOtherDrives()
 		time.Sleep(20 * time.Second)
 		require.Equal(t, control.Unavailable, c.GetStatus().Health)
-		require.Equal(t, before, c.GetAgent().GetMap())
+		after := *c.GetAgent().GetMap()
+		after.Epoch, after.ControlVoters = before.Epoch, before.ControlVoters // the pool's control vote moves
+		require.Equal(t, before, &after)
 		restartOnOtherDrives()
 		c.WaitUntilHealthy()
 		c.RequireObjectsReadable()

@@ -34,7 +34,7 @@ func TestRunContinuesAfterItsSourcesLeaderRestartsWithoutALinkToTheControlLeader
 		c.PutObjects(300, 5000)
 		c.SetThrottle(5000)
 		c.RequireApplied(control.Request{Kind: control.KindDecommissionStart, Name: "pool-1"})
-		time.Sleep(20 * time.Second) // The control votes move to the target.
+		c.RemoveControlVotes(c.Servers[:3])
 		leader, controlLeader := c.ListCatalogVoters()[0], c.GetLeader()
 		c.CrashServers(leader)
 		cutLink(c, leader, controlLeader)

@@ -89,6 +89,9 @@ func (c *Cluster) CreateCluster(poolSizes ...int) {
 		c.AddServers(nodeCount)
 		c.RequireApplied(request)
 	}
+	if len(poolSizes) > 1 {
+		c.WaitUntilVotesAreSpread()
+	}
 	require.NoError(c.T, c.GetAgent().CreateBucket(c.T.Context(),
 		clustermap.Bucket{Name: BucketName, Versioning: clustermap.VersioningEnabled}))
 	c.PutObjects(20, 100)
@@ -213,6 +216,40 @@ func (c *Cluster) WaitUntil(description string, condition func() bool) {
 	c.T.Helper()
 	for deadline := time.Now().Add(2 * time.Minute); !condition(); time.Sleep(100 * time.Millisecond) {
 		require.True(c.T, time.Now().Before(deadline), "timeout while waiting until %s", description)
+	}
+}
+
+// WaitUntilVotesAreSpread waits until the control votes have moved as they do after `pool add`. All nodes must be up.
+func (c *Cluster) WaitUntilVotesAreSpread() {
+	c.T.Helper()
+	isAny := func(clustermap.Member) bool { return true }
+	c.WaitUntil("the control votes are spread", func() bool {
+		m := c.GetAgent().GetMap()
+		return slices.Equal(m.ControlVoters, m.ChooseControlVoters(isAny, isAny, 0)) &&
+			!slices.ContainsFunc(c.GetStatus().Nodes, func(node control.NodeStatus) bool { return node.IsControlVoteMoving })
+	})
+}
+
+// ListControlVoters returns the servers that the map gives a control vote.
+func (c *Cluster) ListControlVoters() (servers []*Server) {
+	for _, voter := range c.GetAgent().GetMap().ControlVoters {
+		servers = append(servers, c.Servers[voter.Node-1])
+	}
+	return servers
+}
+
+// RemoveControlVotes stops the control voters of a draining pool until their votes have moved. The pool regains none.
+func (c *Cluster) RemoveControlVotes(pool []*Server) {
+	c.T.Helper()
+	c.WaitUntilVotesAreSpread()
+	for _, s := range c.ListControlVoters() {
+		if slices.Contains(pool, s) {
+			c.CrashServers(s)
+			c.WaitUntil("the vote has moved", func() bool { return !slices.Contains(c.ListControlVoters(), s) })
+			c.StartServers(s)
+			c.WaitUntilVotesAreSpread()
+			time.Sleep(10 * time.Second) // s deletes its replica
+		}
 	}
 }
 

@@ -90,7 +90,8 @@ func markFounders(s *clusterhealth.Snapshot, next *clustermap.Map) {
 	}
 }
 
-// MoveControlVotes takes votes off draining pools, failed drives, crowded racks and nodes that stay down or without a link to the leader.
+// MoveControlVotes spreads the votes over racks and pools. It takes them off a pool whose walks
+// have finished, off failed drives, and off nodes that stay down or without a link to the leader.
 func MoveControlVotes(s *clusterhealth.Snapshot, next *clustermap.Map) (names []string) {
 	// A leader change would delay a handoff that is advancing, and with it client writes.
 	if slices.ContainsFunc(s.Handoffs, func(h controlstate.Handoff) bool {
@@ -101,9 +102,16 @@ func MoveControlVotes(s *clusterhealth.Snapshot, next *clustermap.Map) (names []
 	isVoting := func(member clustermap.Member) bool {
 		return slices.Contains(s.Map.ControlVoters, member) && slices.Contains(s.ControlVoters, member.Node)
 	}
+	step, _ := ChooseRunStep(s)
+	var leader clustermap.NodeID
+	if node := s.Map.GetNodeByName(s.LeaderName); node != nil {
+		leader = node.ID
+	}
 	next.ControlVoters = next.ChooseControlVoters(func(member clustermap.Member) bool {
 		observation := s.Nodes[member.Node]
 		switch report := observation.FindDriveReport(s.Map.GetDrive(member.Drive)); {
+		case step == RunStepProveEmpty && s.Map.GetNode(member.Node).Pool == s.Map.Run.Pool:
+			return false
 		case observation.IsDown():
 			return isVoting(member) && s.Now.Sub(observation.DownSince) < VoterDownTimeout
 		case observation.IsRelayed() && (!isVoting(member) || s.Now.Sub(observation.RelayedSince) >= VoterDownTimeout):
@@ -117,7 +125,7 @@ func MoveControlVotes(s *clusterhealth.Snapshot, next *clustermap.Map) (names []
 		default:
 			return report != nil && !report.Failed
 		}
-	}, isVoting)
+	}, isVoting, leader)
 	if slices.Equal(next.ControlVoters, s.Map.ControlVoters) {
 		return nil
 	}
