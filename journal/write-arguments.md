@@ -31,3 +31,7 @@ Each refusal of the earlier fix, judged by the rule:
 | Checksums that nothing verifies; two different values; a copy with a body; undecoded chunks | A check, or part of the request. |
 
 **Tests.** `TestPutWithADirectiveStoresItsBodyAndMetadata`, `TestWritesAcceptArgumentsThatChangeNothing`, `TestWritesRefuseHeadersThatTheyCannotHonor`.
+
+**With the real clients.** s3fs 1.90 and s5cmd 2.3 then ran `cp -p`, `rsync`, `tar`, `git`, appends and renames on files up to 130 MB and on 16 unusual names,
+with no further refusal. Two failures looked like wrong answers and were s5cmd's own: its JSON listing omits version IDs, so a test read the latest version
+twice, and its `sync` turns a tab in a key into a backslash and a `t`.

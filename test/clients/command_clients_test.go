@@ -27,11 +27,12 @@ func newCommandRunner(t *testing.T, target endpoint, program ...string) commandR
 		"PATH=" + os.Getenv("PATH"), "HOME=" + t.TempDir(), "LC_ALL=C.UTF-8",
 		"AWS_EC2_METADATA_DISABLED=true", "AWS_DEFAULT_REGION=us-east-1", "AWS_ENDPOINT_URL=" + target.url,
 		"AWS_ACCESS_KEY_ID=" + target.accessKey, "AWS_SECRET_ACCESS_KEY=" + target.secretKey,
+		"AWS_REGION=us-east-1", "S3_ENDPOINT_URL=" + target.url,
 		"RCLONE_CONFIG_STORE_TYPE=s3", "RCLONE_CONFIG_STORE_PROVIDER=Other", "RCLONE_CONFIG_STORE_ENDPOINT=" + target.url,
 		"RCLONE_CONFIG_STORE_ACCESS_KEY_ID=" + target.accessKey, "RCLONE_CONFIG_STORE_SECRET_ACCESS_KEY=" + target.secretKey,
 	}}
 	if path := target.certificatePath; path != "" {
-		runner.environment = append(runner.environment, "SSL_CERT_FILE="+path, "REQUESTS_CA_BUNDLE="+path)
+		runner.environment = append(runner.environment, "SSL_CERT_FILE="+path, "REQUESTS_CA_BUNDLE="+path, "NODE_EXTRA_CA_CERTS="+path)
 	}
 	return runner
 }
@@ -90,31 +91,37 @@ func (c awsCLI) presignDownload(key string) string {
 	return c.runCommand("s3", "presign", c.formatURL(key))
 }
 
-type boto3Script struct{ commandRunner }
+// scriptClient runs testdata/boto3_client.py or testdata/javascript/client.js, which have the same functions.
+type scriptClient struct{ commandRunner }
 
 func newBoto3Script(t *testing.T, target endpoint, bucket string) client {
-	return boto3Script{newCommandRunner(t, target, "python3", "testdata/boto3_client.py", bucket)}
+	return scriptClient{newCommandRunner(t, target, "python3", "testdata/boto3_client.py", bucket)}
 }
 
-func (c boto3Script) createVersionedBucket() { c.runCommand("create_versioned_bucket") }
+func newJavaScript(t *testing.T, target endpoint, sdkVersion, bucket string) scriptClient {
+	require.DirExists(t, "testdata/javascript/node_modules", "run npm ci in test/clients/testdata/javascript")
+	return scriptClient{newCommandRunner(t, target, "node", "testdata/javascript/client.js", sdkVersion, bucket)}
+}
 
-func (c boto3Script) uploadTree(directory, prefix string) {
+func (c scriptClient) createVersionedBucket() { c.runCommand("create_versioned_bucket") }
+
+func (c scriptClient) uploadTree(directory, prefix string) {
 	c.runCommand("upload_tree", directory, prefix)
 }
 
-func (c boto3Script) downloadTree(prefix, directory string) {
+func (c scriptClient) downloadTree(prefix, directory string) {
 	c.runCommand("download_tree", prefix, directory)
 }
 
-func (c boto3Script) copyObject(sourceKey, targetKey string) {
+func (c scriptClient) copyObject(sourceKey, targetKey string) {
 	c.runCommand("copy_object", sourceKey, targetKey)
 }
 
-func (c boto3Script) readVersions(key string) []string {
+func (c scriptClient) readVersions(key string) []string {
 	return strings.Split(c.runCommand("print_versions", key), "\n")
 }
 
-func (c boto3Script) presignDownload(key string) string {
+func (c scriptClient) presignDownload(key string) string {
 	return c.runCommand("print_presigned_url", key)
 }
 
@@ -155,6 +162,45 @@ func (c rclone) readVersions(key string) (bodies []string) {
 }
 
 func (c rclone) presignDownload(key string) string { return c.runCommand("link", c.root+key) }
+
+type s5cmd struct {
+	commandRunner
+	bucketURL string
+}
+
+func newS5cmd(t *testing.T, target endpoint, bucket string) client {
+	return s5cmd{newCommandRunner(t, target, "s5cmd"), "s3://" + bucket}
+}
+
+func (c s5cmd) formatURL(key string) string { return c.bucketURL + "/" + key }
+
+func (c s5cmd) createVersionedBucket() {
+	c.runCommand("mb", c.bucketURL)
+	c.runCommand("bucket-version", "--set", "Enabled", c.bucketURL)
+}
+
+func (c s5cmd) uploadTree(directory, prefix string) {
+	c.runCommand("sync", "--delete", directory+"/", c.formatURL(prefix))
+}
+
+func (c s5cmd) downloadTree(prefix, directory string) {
+	c.runCommand("sync", c.formatURL(prefix)+"*", directory+"/")
+}
+
+func (c s5cmd) copyObject(sourceKey, targetKey string) {
+	c.runCommand("cp", c.formatURL(sourceKey), c.formatURL(targetKey))
+}
+
+// readVersions takes the last column, because s5cmd 2.3 omits the version ID from its JSON.
+func (c s5cmd) readVersions(key string) (bodies []string) {
+	for line := range strings.Lines(c.runCommand("ls", "--all-versions", c.formatURL(key))) {
+		columns := strings.Fields(line)
+		bodies = append(bodies, c.runCommand("cat", "--version-id", columns[len(columns)-1], c.formatURL(key)))
+	}
+	return bodies
+}
+
+func (c s5cmd) presignDownload(key string) string { return c.runCommand("presign", c.formatURL(key)) }
 
 type minioClient struct {
 	commandRunner

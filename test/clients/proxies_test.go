@@ -98,7 +98,7 @@ func TestClientsWorkBehindProxies(t *testing.T) {
 					newWorkload(t, newClient(t, target, name+"-"+program), target.httpClient).runRound()
 				})
 			}
-			script := newBoto3Script(t, target, "boto3-"+program).(boto3Script)
+			script := newBoto3Script(t, target, "boto3-"+program).(scriptClient)
 			script.runCommand("check_empty_puts")
 			script.runCommand("check_refused_puts")
 			script.runCommand("check_unusual_requests")
@@ -127,7 +127,7 @@ func TestProxiesLeaveAnHTMLObjectUnchanged(t *testing.T) {
 func TestEmptyPutsStoreOneVersionEach(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, 1, harness.SmallShape)
-	script := newBoto3Script(t, newPlainEndpoint(cluster, cluster.Nodes[0].Endpoint), "empty").(boto3Script)
+	script := newBoto3Script(t, newPlainEndpoint(cluster, cluster.Nodes[0].Endpoint), "empty").(scriptClient)
 	script.createVersionedBucket()
 	script.runCommand("check_empty_puts")
 }

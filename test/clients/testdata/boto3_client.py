@@ -2,6 +2,7 @@
 
 import pathlib
 import sys
+import urllib.request
 
 import boto3
 
@@ -42,6 +43,13 @@ def print_versions(key):
 
 def print_presigned_url(key):
     print(bucket.meta.client.generate_presigned_url("get_object", {"Bucket": bucket.name, "Key": key}))
+
+
+def check_presigned_attributes():
+    bucket.Object("attributes").put(Body=b"master")
+    parameters = {"Bucket": bucket.name, "Key": "attributes", "ObjectAttributes": ["ETag", "ObjectSize"]}
+    url = bucket.meta.client.generate_presigned_url("get_object_attributes", parameters)
+    assert b"<ObjectSize>6</ObjectSize>" in urllib.request.urlopen(url).read()
 
 
 def check_empty_puts():

@@ -99,3 +99,16 @@ resource "aws_s3_object" "held" {
   content                       = "master"
   object_lock_legal_hold_status = var.legal_hold
 }
+
+# The provider sends the space in the source as a plus sign.
+resource "aws_s3_object" "spaced" {
+  bucket  = aws_s3_bucket.masters.id
+  key     = "take 1+2"
+  content = "take"
+}
+
+resource "aws_s3_object_copy" "spaced" {
+  bucket = aws_s3_bucket.masters.id
+  key    = "copy of take"
+  source = "${aws_s3_bucket.masters.id}/${aws_s3_object.spaced.key}"
+}
