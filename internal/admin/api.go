@@ -3,7 +3,8 @@
 // Every route is a POST with a JSON body under PathPrefix, signed with SigV4 by a
 // key that has the admin permission on the whole cluster. Before a cluster exists
 // there is no such key, so `cluster init` is signed with one derived from the cluster
-// secret. So is `cluster create-key`, for when every admin key is lost.
+// secret. So is `cluster create-key`, for when every admin key is lost, and each command
+// that must work when no quorum can tell whether an access key was revoked.
 package admin
 
 import (
@@ -24,8 +25,9 @@ const (
 	versionedPrefix = PathPrefix + "v1/"
 	// maxRequestBytes holds the largest request, an import with 512 KiB of unlisted keys.
 	maxRequestBytes    = 1 << 20
-	clusterSecretActor = "(cluster secret)" // no access key can have this ID
 	bootstrapAccessKey = "cluster-secret"
+	// accessKeyAdvice ends the refusal of a signature on a route that takes an access key.
+	accessKeyAdvice = "check POOLSTORE_ACCESS_KEY and POOLSTORE_SECRET_KEY"
 )
 
 // The routes, relative to versionedPrefix.

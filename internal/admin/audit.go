@@ -21,6 +21,8 @@ type auditedArguments struct {
 	Replacement      string   `json:"replacement,omitempty"`
 	Set              *uint32  `json:"set,omitempty"`
 	Fence            []string `json:"fence,omitempty"`
+	IsPoweredOff     bool     `json:"powered_off,omitempty"`
+	IsDryRun         bool     `json:"dry_run,omitempty"`
 	Force            bool     `json:"force,omitempty"`
 	AcceptsUnchecked bool     `json:"accept_unchecked,omitempty"`
 	Pool             struct {

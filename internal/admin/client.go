@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/auth"
@@ -44,19 +45,16 @@ func (c *Client) executeSigned(
 
 // InitCluster creates a cluster from waiting servers. The client's credentials become its first admin key.
 func (c *Client) InitCluster(ctx context.Context, clusterSecret string, pool PoolRequest) (control.Operation, error) {
-	bootstrapKey := deriveBootstrapKey(clusterSecret)
 	request := control.Request{Kind: control.KindClusterInit, Pool: pool,
 		Key: clustermap.AccessKey{ID: c.config.AccessKey, Secret: c.config.SecretKey}}
-	return c.executeSigned(ctx, auth.NewSigner(bootstrapKey.ID, bootstrapKey.Secret, signingRegion), routeInit, request)
+	return c.executeSigned(ctx, newSecretSigner(clusterSecret), routeInit, request)
 }
 
 // CreateAdminKey makes the client's credentials a new admin key, on the authority of the cluster secret.
 func (c *Client) CreateAdminKey(ctx context.Context, clusterSecret string) (control.Operation, error) {
-	bootstrapKey := deriveBootstrapKey(clusterSecret)
 	key := clustermap.AccessKey{ID: c.config.AccessKey, Secret: c.config.SecretKey,
 		Permission: clustermap.PermissionAdmin}
-	signer := auth.NewSigner(bootstrapKey.ID, bootstrapKey.Secret, signingRegion)
-	return c.executeSigned(ctx, signer, routeCreateKey, control.Request{Kind: control.KindKeyCreate, Key: key})
+	return c.executeSigned(ctx, newSecretSigner(clusterSecret), routeCreateKey, control.Request{Kind: control.KindKeyCreate, Key: key})
 }
 
 // AddPool creates a pool from waiting servers. The operation's Subject is the pool's name.
@@ -217,10 +215,30 @@ func (c *Client) CheckNodes(ctx context.Context, query NodeQuery) (NodeCheck, er
 	return queryRoute[NodeCheck](ctx, c, routeCheckNodes, query)
 }
 
-// ForceRecovery makes a set, or the control group if set is zero, recover without the voters on fencedNodes.
-func (c *Client) ForceRecovery(ctx context.Context, set clustermap.SetID, fencedNodes ...string) error {
-	_, err := callRoute[recoverRequest](ctx, c, c.signer, routeRecover, recoverRequest{Set: set, Fence: fencedNodes})
-	return err
+// ForceRecovery makes a group recover without the voters on request.Fence, on the authority of the cluster secret.
+func (c *Client) ForceRecovery(ctx context.Context, clusterSecret string, request control.RecoveryRequest) (control.RecoveryPlan, error) {
+	return callLastResortRoute[control.RecoveryPlan](ctx, c, clusterSecret, routeRecover, request, request.IsDryRun)
+}
+
+// callLastResortRoute sends a request that embeds control.LastResortOptions.
+func callLastResortRoute[Reply any](
+	ctx context.Context, c *Client, clusterSecret, route string, request any, isDryRun bool,
+) (Reply, error) {
+	reply, err := callRoute[Reply](ctx, c, newSecretSigner(clusterSecret), route, request)
+	switch failure, isFailure := errors.AsType[*Error](err); {
+	case !isFailure:
+	case failure.Code == CodeAccessDenied && strings.HasSuffix(failure.Message, accessKeyAdvice):
+		failure.Message = "the endpoint runs the previous release, which does not take the cluster secret for this command; " +
+			"restart it with this release, or send the command to an upgraded node"
+	case failure.Code == CodeOutcomeUnknown && isDryRun:
+		failure.Code = CodeUnavailable
+	}
+	return reply, err
+}
+
+func newSecretSigner(clusterSecret string) *auth.Signer {
+	key := deriveBootstrapKey(clusterSecret)
+	return auth.NewSigner(key.ID, key.Secret, signingRegion)
 }
 
 // ListFailures returns one page of the versions that the current or last run could not move.

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 )
 
@@ -18,18 +17,13 @@ type operationQuery struct {
 	ID string `json:"operation_id,omitempty"`
 }
 
-type recoverRequest struct {
-	Set   clustermap.SetID `json:"set"`             // zero for the control group
-	Fence []string         `json:"fence,omitempty"` // the names of the nodes whose absent voters are given up
-}
-
-func (h *Handler) initCluster(ctx context.Context, _ string, request control.Request) (control.Operation, error) {
+func (h *Handler) initCluster(ctx context.Context, request control.Request) (control.Operation, error) {
 	request.Actor = request.Key.ID
 	return h.config.Agent.Execute(ctx, request)
 }
 
-func (h *Handler) createAdminKey(ctx context.Context, _ string, request control.Request) (control.Operation, error) {
-	request.Actor = clusterSecretActor
+func (h *Handler) createAdminKey(ctx context.Context, request control.Request) (control.Operation, error) {
+	request.Actor = control.ClusterSecretActor
 	return h.config.Agent.Execute(ctx, request)
 }
 
@@ -72,10 +66,6 @@ func (h *Handler) executeCommand(
 		return control.Operation{}, err
 	}
 	return h.config.Agent.Execute(ctx, request)
-}
-
-func (h *Handler) forceRecovery(ctx context.Context, actor string, request recoverRequest) (recoverRequest, error) {
-	return request, h.config.Agent.ForceRecovery(ctx, request.Set, actor, request.Fence...)
 }
 
 func (h *Handler) getStatus(ctx context.Context, _ struct{}) (control.ClusterStatus, error) {

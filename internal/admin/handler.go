@@ -46,6 +46,8 @@ type routeHandler struct {
 	decode  func(body []byte) (arguments any, err error)
 	serve   func(ctx context.Context, accessKeyID string, arguments any) (any, error)
 	isQuery bool // it changes nothing
+	// needsSecret means that the request is signed with the key derived from the cluster secret.
+	needsSecret bool
 }
 
 // Handler serves the admin API. It works before the node has joined a cluster.
@@ -75,7 +77,7 @@ func NewHandler(config Config) *Handler {
 		routeInit:         newBootstrapRoute(control.KindClusterInit, h.initCluster),
 		routeCreateKey:    newBootstrapRoute(control.KindKeyCreate, h.createAdminKey),
 		routeExecute:      newCommandRoute(h.executeCommand),
-		routeRecover:      newCommandRoute(h.forceRecovery),
+		routeRecover:      newSecretRoute(config.Agent.ForceRecovery),
 		routePlan:         newQueryRoute(config.Agent.PlanRun),
 		routePlanPool:     newQueryRoute(config.Agent.PlanPool),
 		routeRuns:         newQueryRoute(config.Agent.ListRuns),
@@ -109,11 +111,20 @@ func newCommandRoute[Request, Reply any](serve func(context.Context, string, Req
 	}
 }
 
+// newSecretRoute returns the route of a command that needs the cluster secret, and no quorum to confirm it.
+func newSecretRoute[Request, Reply any](serve func(context.Context, Request) (Reply, error)) routeHandler {
+	route := newCommandRoute(func(ctx context.Context, _ string, request Request) (Reply, error) {
+		return serve(ctx, request)
+	})
+	route.needsSecret = true
+	return route
+}
+
 // newBootstrapRoute returns the route of a command that creates an unscoped admin key, whatever its body says.
 func newBootstrapRoute(
-	kind control.OperationKind, serve func(context.Context, string, control.Request) (control.Operation, error),
+	kind control.OperationKind, serve func(context.Context, control.Request) (control.Operation, error),
 ) routeHandler {
-	route := newCommandRoute(serve)
+	route := newSecretRoute(serve)
 	decode := route.decode
 	route.decode = func(body []byte) (any, error) {
 		arguments, err := decode(body)
@@ -174,9 +185,8 @@ func (h *Handler) serveRequest(request *http.Request) (reply any, err error) {
 	if quorumErr != nil && needsControlLeader(name) {
 		return nil, quorumErr // instead of waiting for an election that cannot succeed
 	}
-	// The body may have arrived long after the headers. The cluster secret cannot be revoked, and an override
-	// checks its key by itself.
-	if !isBootstrapRoute(name) && name != routeRecover {
+	// The body may have arrived long after the headers. The cluster secret cannot be revoked.
+	if !route.needsSecret {
 		timeout := electionTimeout
 		if quorumErr != nil {
 			timeout = keyRefreshTimeout
@@ -191,8 +201,6 @@ func (h *Handler) serveRequest(request *http.Request) (reply any, err error) {
 
 // quorumErrorKey is the context key of the error, or nil, with which a request has found that the control group has no quorum.
 type quorumErrorKey struct{}
-
-func isBootstrapRoute(route string) bool { return route == routeInit || route == routeCreateKey }
 
 func needsControlLeader(route string) bool {
 	return slices.Contains([]string{routeCreateKey, routeExecute, routePlan, routeRuns, routeOperations, routeStatus,
@@ -218,9 +226,9 @@ func (h *Handler) refreshKeys(ctx context.Context) error {
 
 // authenticateRequest also returns the key of a correctly signed request that lacks the permission.
 func (h *Handler) authenticateRequest(request *http.Request, route string) (*clustermap.AccessKey, []byte, error) {
-	verifier, advice := h.verifier, "check POOLSTORE_ACCESS_KEY and POOLSTORE_SECRET_KEY"
-	if isBootstrapRoute(route) {
-		verifier, advice = h.bootstrapVerifier, "check that the cluster secret is the one that the servers use"
+	verifier, advice := h.verifier, accessKeyAdvice
+	if h.routes[route].needsSecret {
+		verifier, advice = h.bootstrapVerifier, "this command needs the cluster secret; check that it is the one that the servers use"
 	}
 	key, body, err := verifier.ReadSignedRequest(request, maxRequestBytes)
 	if err == nil {

@@ -57,7 +57,7 @@ func TestEveryRouteRefusesInvalidCredentials(t *testing.T) {
 			require.Equal(t, http.StatusForbidden, getStatus(path, sign), "%s with a %s credential", path, name)
 		}
 		expected := http.StatusBadRequest
-		if strings.HasSuffix(path, "/init") || strings.HasSuffix(path, "/create-key") {
+		if strings.HasSuffix(path, "/init") || strings.HasSuffix(path, "/create-key") || strings.HasSuffix(path, "/recover") {
 			expected = http.StatusForbidden // it accepts only the cluster secret
 		}
 		require.Equal(t, expected, getStatus(path, signAt(time.Now(), cluster.AccessKey, cluster.SecretKey)), path)

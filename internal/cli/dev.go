@@ -142,7 +142,8 @@ func (o *devOptions) printEnvironment(command *cobra.Command, cluster *devcluste
 	urls := cluster.GetURLs()
 	variables := map[string]string{
 		"POOLSTORE_ENDPOINT": strings.Join(urls, ","), "POOLSTORE_ACCESS_KEY": cluster.AccessKey, "POOLSTORE_SECRET_KEY": cluster.SecretKey,
-		"AWS_ENDPOINT_URL": urls[0], "AWS_ACCESS_KEY_ID": cluster.AccessKey, "AWS_SECRET_ACCESS_KEY": cluster.SecretKey,
+		"POOLSTORE_CLUSTER_SECRET": cluster.ClusterSecret,
+		"AWS_ENDPOINT_URL":         urls[0], "AWS_ACCESS_KEY_ID": cluster.AccessKey, "AWS_SECRET_ACCESS_KEY": cluster.SecretKey,
 		"AWS_REGION": "us-east-1", "AWS_DEFAULT_REGION": "us-east-1", "AWS_EC2_METADATA_DISABLED": "true",
 	}
 	if o.printJSON {

@@ -4,13 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"strconv"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/poolstore/poolstore/internal/admin"
-	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/display"
 )
@@ -171,48 +168,6 @@ func (s *operatorSession) printNewPool(name string) {
 			s.printPoolLayout(pool.NodeCount, pool.SetCount, pool.DataShards, pool.ParityShards, pool.CapacityBytes)
 		}
 	}
-}
-
-func newClusterRecoverCommand() *cobra.Command {
-	var fencedNodes []string
-	command := newOperatorCommand("recover control|SET", "Restart a group without voters that will never return",
-		func(s *operatorSession) error {
-			group := strings.ToLower(s.getArgument(0))
-			set, err := strconv.ParseUint(group, 10, 32)
-			if group != "control" && (err != nil || set == 0) {
-				return operatorUsageError{fmt.Errorf("group %q is invalid: use control or a set number from `poolstore "+
-					"status`", group)}
-			}
-			if err := s.askConfirmation("Writes that only lost or fenced voters hold will be lost."); err != nil {
-				return err
-			}
-			if err := s.client.ForceRecovery(s.ctx, clustermap.SetID(set), fencedNodes...); err != nil {
-				return explainFormat3Refusal(err)
-			}
-			return s.printResult(map[string]string{"recovered": group},
-				func() { s.printLine("Group %s has a leader again. Next: `poolstore status`.", group) })
-		})
-	command.Long = `Restart the control group or an erasure set from the best log among its running members.
-
-This is the last resort after more drives than the parity were lost or rolled back. Acknowledged
-writes that only lost or fenced voters hold are lost. The override is logged and appears in the history.
-
-It is refused while the group has a leader, while a replica is intact but cannot run, as on a full
-filesystem, and while a node of the group is absent that --fence does not name.`
-	command.Flags().StringSliceVar(&fencedNodes, "fence", nil,
-		"`nodes` whose absent voters can never return; keep them off until the group has recovered")
-	return addConfirmationFlag(command)
-}
-
-// format3Refusal is how the release of format version 3, and no other, reports that upgraded nodes have refused its override.
-const format3Refusal = "would delete the bodies of the writes that an override loses; restart those nodes with this release"
-
-func explainFormat3Refusal(err error) error {
-	if !strings.Contains(err.Error(), format3Refusal) {
-		return err
-	}
-	return fmt.Errorf("the endpoint runs an earlier release; send the command to an upgraded node, and downgrade none. "+
-		"The endpoint takes upgraded nodes for older ones, and answered: %w", err)
 }
 
 func newPoolListCommand() *cobra.Command {

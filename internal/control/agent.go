@@ -132,10 +132,7 @@ func (a *Agent) registerHandlers() {
 	handleMethod(transport, methodPrepareRecovery, a.recoverer.handlePrepareRecovery)
 	handleMethod(transport, methodExchangeAddresses, a.addresses.handleExchangeAddresses)
 	handleMethod(transport, methodGetReplicaStatus, a.recoverer.handleGetReplicaStatus)
-	handleMethod(transport, methodDescribeBuildFormat3, a.recoverer.handleEarlierOverride)
-	handleMethod(transport, methodDescribeBuild, func(context.Context, struct{}) (clusterhealth.Build, error) {
-		return a.reporter.describeBuild(), nil
-	})
+	handleMethod(transport, methodScheduleKeyRevocation, a.recoverer.handleScheduleKeyRevocation)
 	handleOnLeader(a, methodSync, (*coordinator).handleSync)
 	handleOnLeader(a, methodRegisterWaiting, (*coordinator).handleRegisterWaiting)
 	handleOnLeader(a, methodExecute, (*coordinator).handleExecute)

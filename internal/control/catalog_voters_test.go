@@ -48,10 +48,10 @@ func TestStatusNamesTheRemedyForASetWithoutASpareVoter(t *testing.T) {
 		problem := c.WaitForProblem(control.ProblemSetUnavailable)
 		require.Contains(t, problem.Cause, "node-3 cannot vote after a restart")
 		require.Contains(t, problem.Remedy, "bring back node-1, node-2; if none can ever return, see")
-		require.ErrorContains(t, c.GetAgent().ForceRecovery(t.Context(), 1, "operator"), "--fence node-1,node-2")
+		require.ErrorContains(t, c.GetGateway().RecoverGroup(1), "--fence node-1,node-2")
 		eviction := control.Request{Kind: control.KindNodeEvict, Nodes: []string{"node-1", "node-2"}}
 		require.Contains(t, c.ExecuteCommand(eviction).Message, problem.Remedy)
-		require.NoError(t, c.GetAgent().ForceRecovery(t.Context(), 1, "operator", eviction.Nodes...))
+		require.NoError(t, c.GetGateway().RecoverGroup(1, eviction.Nodes...))
 		c.RequireObjectsReadable()
 		c.RequireApplied(eviction)
 	})
@@ -59,8 +59,8 @@ func TestStatusNamesTheRemedyForASetWithoutASpareVoter(t *testing.T) {
 
 func TestRecoveryIsRefusedForAHealthyGroupAndForLostCatalogs(t *testing.T) {
 	nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
-		require.ErrorContains(t, c.GetAgent().ForceRecovery(t.Context(), 0, "operator"), "nothing to recover")
-		require.ErrorContains(t, c.GetAgent().ForceRecovery(t.Context(), 1, "operator"), "nothing to recover")
+		require.ErrorContains(t, c.GetGateway().RecoverGroup(0), "nothing to recover")
+		require.ErrorContains(t, c.GetGateway().RecoverGroup(1), "nothing to recover")
 		c.CrashServers(c.Servers...)
 		var original []*drivetest.FS
 		for _, s := range c.Servers[:3] {
@@ -72,7 +72,7 @@ func TestRecoveryIsRefusedForAHealthyGroupAndForLostCatalogs(t *testing.T) {
 		require.Contains(t, problem.Remedy, "--catalog-dir")
 		time.Sleep(20 * time.Second)
 		require.Len(t, c.GetStatus().Problems, 1)
-		require.ErrorContains(t, c.GetAgent().ForceRecovery(t.Context(), 1, "operator"),
+		require.ErrorContains(t, c.GetGateway().RecoverGroup(1),
 			"the catalogs of set 1 are gone")
 
 		c.CrashServers(c.Servers[:3]...)

@@ -75,6 +75,9 @@ func (c *coordinator) coordinateCluster() error {
 			return err
 		}
 	}
+	if err := c.revokeScheduledKeys(); err != nil {
+		return err
+	}
 	c.logger.Info("leading the control group", "epoch", c.getState().Map.Epoch)
 	c.publisher.view.Store(&viewState{})
 	changed := c.machine.changed.getChannel()

@@ -34,8 +34,10 @@ const (
 	methodPrepareRecovery
 	methodExchangeAddresses
 	methodGetReplicaStatus
-	methodDescribeBuildFormat3 // see handleEarlierOverride
-	methodDescribeBuild
+	// The release with format version 4 refuses to override a set while a member serves neither of these two numbers.
+	_
+	_
+	methodScheduleKeyRevocation
 )
 
 // Methods served by the control leader.

@@ -32,7 +32,7 @@ func TestEitherOfTwoRemainingNodesCanRecoverTheControlGroup(t *testing.T) {
 			failed, survivor := c.Servers[index], c.Servers[1-index]
 			c.CrashServers(failed)
 			if survivor.GetAgent().Sync(t.Context()) != nil {
-				require.NoError(t, survivor.GetAgent().ForceRecovery(t.Context(), 0, nodetest.AccessKey, failed.Name))
+				c.RecoverWithoutMajority(survivor, 0, failed.Name)
 			}
 			require.Equal(t, survivor.Name, c.GetStatus().ControlLeader)
 		})

@@ -65,3 +65,14 @@ func ServeStoredView(transport *rpc.Transport, filesystem drive.FS, refusal erro
 		return stored, errors.Join(refusal, readDocumentFile(filesystem, nodeStateFile, stored))
 	})
 }
+
+// HasControlReplicaLeader reports whether the node's replica of the control group knows a leader.
+func (a *Agent) HasControlReplicaLeader() bool {
+	return a.voterHost.voter.Load().group.GetLeader() != 0
+}
+
+// ScheduleKeyRevocation leaves this node's replica as an override with --powered-off does that fails before it is sent.
+func (a *Agent) ScheduleKeyRevocation(ctx context.Context) error {
+	_, err := a.recoverer.handleScheduleKeyRevocation(ctx, revocationRequest{IsRevoking: true})
+	return err
+}

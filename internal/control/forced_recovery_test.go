@@ -33,7 +33,7 @@ func TestWritesAfterAForcedRecoveryDoNotReadLostBodies(t *testing.T) {
 		}
 		c.StartServers(voters...)
 		time.Sleep(time.Minute)
-		require.NoError(t, c.GetAgent().ForceRecovery(t.Context(), 1, nodetest.AccessKey))
+		require.NoError(t, c.GetGateway().RecoverGroup(1))
 
 		c.PutObjects(40, 90_000)
 		c.PutObjects(40, 2000)

@@ -27,7 +27,7 @@ func TestFreezeOfABucketEndsWhenTheControlQuorumReturns(t *testing.T) {
 			require.Error(t, <-deletion)
 			require.True(t, agent.GetSettings().GetBucket("empty").Frozen)
 			if isOverridden {
-				require.NoError(t, agent.ForceRecovery(t.Context(), 0, nodetest.AccessKey, "node-1", "node-2"))
+				c.RecoverWithoutMajority(c.Servers[2], 0, "node-1", "node-2")
 			}
 			c.StartServers(c.Servers[:2]...)
 			c.WaitUntil("the bucket takes writes", func() bool {

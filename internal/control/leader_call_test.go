@@ -72,7 +72,7 @@ func TestMemberIgnoresEvictedNodeAtItsJoinAddress(t *testing.T) {
 		c.StartServers(evicted)
 		time.Sleep(15 * time.Second)
 		// An override of its own gives the evicted node the newer view.
-		require.NoError(t, evicted.GetAgent().ForceRecovery(t.Context(), 0, nodetest.AccessKey, "node-1", "node-2"))
+		c.RecoverWithoutMajority(evicted, 0, "node-1", "node-2")
 		c.JoinServers = []*nodetest.Server{evicted}
 		c.StartServers(members[0])
 		expected := members[0].GetAgent().GetMap().Epoch

@@ -237,14 +237,14 @@ func TestForcedRecoveryAfterLosingMostControlVoters(t *testing.T) {
 		_, err := c.GetAgent().GetStatus(t.Context())
 		require.ErrorIs(t, err, control.ErrUnavailable)
 		fenced := []string{"node-1", "node-2", "node-3"}
-		require.NoError(t, c.GetAgent().ForceRecovery(t.Context(), 0, "operator", fenced...))
+		require.NoError(t, c.GetGateway().RecoverGroup(0, fenced...))
 		history, err := c.GetAgent().ListOperations(t.Context(), "")
 		require.NoError(t, err)
 		require.True(t, slices.ContainsFunc(history, func(operation control.Operation) bool {
-			return operation.Kind == "cluster recover" && operation.Actor == "operator"
+			return operation.Kind == "cluster recover" && operation.Actor == control.ClusterSecretActor
 		}))
 
-		require.NoError(t, c.GetAgent().ForceRecovery(t.Context(), 1, "operator", fenced...))
+		require.NoError(t, c.GetGateway().RecoverGroup(1, fenced...))
 		lastDriveID := c.GetAgent().GetMap().LastIDs.Drive
 		for _, s := range c.Servers[:3] {
 			s.Drives[0] = drivetest.NewFS()

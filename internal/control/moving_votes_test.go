@@ -91,8 +91,8 @@ func TestOverrideContinuesFromTheFormerControlVoters(t *testing.T) {
 			s.Drives[0].SetFaultHook(nil)
 		}
 		time.Sleep(time.Minute)
-		require.ErrorContains(t, c.GetAgent().ForceRecovery(t.Context(), 0, nodetest.AccessKey), "--fence")
-		require.NoError(t, c.GetAgent().ForceRecovery(t.Context(), 0, nodetest.AccessKey, "node-1", "node-2", "node-3"))
+		require.ErrorContains(t, c.GetGateway().RecoverGroup(0), "--fence")
+		require.NoError(t, c.GetGateway().RecoverGroup(0, "node-1", "node-2", "node-3"))
 		require.NoError(t, c.GetAgent().Sync(t.Context()))
 	})
 }

@@ -20,7 +20,7 @@ func TestAlignedSetDivertsWhileAnUnrelatedSetIsDown(t *testing.T) {
 		c.WaitUntil("the rebalance completes", func() bool { return c.GetStatus().Run.State == control.RunCompleted })
 		c.CrashServers(c.Servers[5:7]...)
 		time.Sleep(5 * time.Second)
-		require.NoError(t, c.GetAgent().ForceRecovery(t.Context(), 2, nodetest.AccessKey, "node-6", "node-7"))
+		require.NoError(t, c.GetGateway().RecoverGroup(2, "node-6", "node-7"))
 		c.StartServers(c.Servers[5:7]...)
 		c.WaitUntilHealthy()
 		time.Sleep(20 * time.Second)
@@ -55,7 +55,7 @@ func TestAlignedSetDivertsWhileAnUnrelatedSetIsDown(t *testing.T) {
 func overrideSecondSet(c *nodetest.Cluster) {
 	c.CrashServers(c.Servers[5:7]...)
 	time.Sleep(5 * time.Second)
-	require.NoError(c.T, c.Servers[0].GetAgent().ForceRecovery(c.T.Context(), 2, nodetest.AccessKey, "node-6", "node-7"))
+	require.NoError(c.T, c.Servers[0].RecoverGroup(2, "node-6", "node-7"))
 	c.StartServers(c.Servers[5:7]...)
 	time.Sleep(30 * time.Second)
 }

@@ -56,7 +56,7 @@ func TestOverrideBetweenTwoPollsSealsNoOutdatedOwnership(t *testing.T) {
 
 				restoreSSDs()
 				var override errgroup.Group
-				override.Go(func() error { return c.Servers[0].GetAgent().ForceRecovery(t.Context(), 2, nodetest.AccessKey) })
+				override.Go(func() error { return c.Servers[0].RecoverGroup(2) })
 				if !isSealInFlight {
 					require.NoError(t, override.Wait())
 				}
@@ -93,7 +93,7 @@ func TestStopIsRefusedWhileItsSealsWouldWaitForAnotherSet(t *testing.T) {
 		require.Equal(t, control.OperationRefused, operation.State)
 		require.Contains(t, operation.Message, "set 3 of pool-3")
 
-		require.NoError(t, gateway.GetAgent().ForceRecovery(t.Context(), 3, nodetest.AccessKey))
+		require.NoError(t, gateway.RecoverGroup(3))
 		time.Sleep(time.Minute)
 		requireAccepted(c, stop)
 		require.Equal(t, http.StatusOK, gateway.SendS3Request(http.MethodGet, path, nil).Code)

@@ -37,7 +37,7 @@ func drainOntoOverriddenSet(t *testing.T, c *nodetest.Cluster, laterRequests ...
 	}
 	c.StartServers(target...)
 	time.Sleep(time.Minute)
-	require.NoError(t, c.GetAgent().ForceRecovery(t.Context(), 2, nodetest.AccessKey))
+	require.NoError(t, c.GetGateway().RecoverGroup(2))
 	time.Sleep(time.Minute) // the other voters rejoin
 	for _, request := range laterRequests {
 		require.Equal(t, control.OperationApplied, c.ExecuteCommand(request).State)
@@ -109,7 +109,7 @@ func copySetSSDs(c *nodetest.Cluster, set clustermap.SetID) (restoreAndOverride 
 	return func() {
 		restoreSSDs()
 		time.Sleep(time.Minute)
-		require.NoError(c.T, c.GetAgent().ForceRecovery(c.T.Context(), set, nodetest.AccessKey))
+		require.NoError(c.T, c.GetGateway().RecoverGroup(set))
 		time.Sleep(time.Minute)
 	}
 }
@@ -211,7 +211,7 @@ func TestMovedCountsDoNotFallAfterAnOverrideOfTheSource(t *testing.T) {
 
 		restoreSSDs()
 		time.Sleep(time.Minute)
-		require.NoError(t, c.GetAgent().ForceRecovery(t.Context(), 1, nodetest.AccessKey))
+		require.NoError(t, c.GetGateway().RecoverGroup(1))
 		time.Sleep(time.Minute)
 		after := c.GetStatus().Run
 		require.Equal(t, before.MovedVersions, after.MovedVersions)
@@ -249,7 +249,7 @@ func TestOverrideWithoutAControlQuorumEntersTheHistoryAndTheReport(t *testing.T)
 	nodetest.RunWithSSDs(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
 		restoreTargetOfPausedRun(c)
 		c.CrashServers(c.Servers[:5]...)
-		require.NoError(t, c.GetAgent().ForceRecovery(t.Context(), 2, nodetest.AccessKey))
+		c.RecoverWithoutMajority(c.GetGateway(), 2)
 		c.StartServers(c.Servers[:5]...)
 		time.Sleep(time.Minute)
 		require.Equal(t, []string{control.ClusterActor}, listActorsOfSecondSetOverrides(c))
@@ -260,21 +260,21 @@ func TestOverrideWithoutAControlQuorumEntersTheHistoryAndTheReport(t *testing.T)
 	})
 }
 
-func TestInterruptedOverrideEntersTheHistoryWithItsKey(t *testing.T) {
+func TestInterruptedOverrideEntersTheHistoryWithItsActor(t *testing.T) {
 	nodetest.RunWithSSDs(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
 		restoreTargetOfPausedRun(c)
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		c.SetRequestObserver(func(_ string, _ rpc.Method, payload []byte) {
-			if bytes.Contains(payload, []byte(`"Override":true`)) {
+			if bytes.Contains(payload, []byte(`{"fenced":`)) {
 				time.AfterFunc(time.Millisecond, cancel)
 			}
 		})
 		c.SetConditions(rpctest.Conditions{Delay: 10 * time.Millisecond}) // The replies come after the interruption.
-		err := c.Servers[0].GetAgent().ForceRecovery(ctx, 2, nodetest.AccessKey)
+		_, err := c.Servers[0].GetAgent().ForceRecovery(ctx, control.RecoveryRequest{Set: 2})
 		require.Error(t, ctx.Err())
 		time.Sleep(time.Minute)
-		require.ElementsMatch(t, []string{control.ClusterActor, nodetest.AccessKey}, listActorsOfSecondSetOverrides(c))
+		require.ElementsMatch(t, []string{control.ClusterActor, control.ClusterSecretActor}, listActorsOfSecondSetOverrides(c))
 		require.NoError(t, err)
 	})
 }

@@ -64,7 +64,7 @@ func TestForcedRecoveryFromAnOldLogKeepsTheNewerMapAndSettings(t *testing.T) {
 		}
 		c.StartServers(voters[:2]...)
 		time.Sleep(5 * time.Second)
-		require.NoError(t, voters[0].GetAgent().ForceRecovery(t.Context(), 0, "operator",
+		require.NoError(t, voters[0].RecoverGroup(0,
 			voters[2].Name, voters[3].Name, voters[4].Name))
 		for _, s := range voters[2:] {
 			require.NoError(t, s.Drives[0].RemoveAll("control/voter"))
@@ -96,7 +96,7 @@ func TestStartIsAcceptedDirectlyAfterAControlOverride(t *testing.T) {
 		})
 		c.CrashServers(fenced...)
 		time.Sleep(5 * time.Second)
-		require.NoError(t, c.GetAgent().ForceRecovery(t.Context(), 0, "operator", names...))
+		c.RecoverWithoutMajority(c.GetGateway(), 0, names...)
 		c.StartServers(fenced...)
 		c.RequireApplied(startDecommission)
 		require.True(t, c.RequireRunCompletes().SafeToPowerOff)

@@ -21,7 +21,7 @@ func TestRefusedControlRecoveryHasNoLaterEffect(t *testing.T) {
 		}
 		time.Sleep(10 * time.Second)
 		for _, s := range c.Servers { // any of them may lead afterwards
-			require.ErrorContains(t, s.GetAgent().ForceRecovery(t.Context(), 0, "operator"), "nothing was changed")
+			require.ErrorContains(t, s.RecoverGroup(0), "nothing was changed")
 		}
 		c.Heal()
 		c.WaitUntilHealthy()
@@ -54,7 +54,7 @@ func TestControlRecoveryAccountsForAnUndecidedMap(t *testing.T) {
 			c.CrashServers(s)
 			fenced = append(fenced, s.Name)
 		}
-		require.NoError(t, survivor.GetAgent().ForceRecovery(t.Context(), 0, "operator", fenced...))
+		c.RecoverWithoutMajority(survivor, 0, fenced...)
 
 		after := survivor.GetAgent().GetMap().LastIDs
 		assert.Greater(t, after.Node, before.Node)

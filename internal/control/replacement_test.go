@@ -85,7 +85,7 @@ func TestFilesOfAReplacedDriveStayWhileItsSetKeepsExtents(t *testing.T) {
 		require.NoError(t, emptied.SSD.RemoveAll(catalogDirectory))
 		c.StartServers(c.Servers[1:]...)
 		time.Sleep(time.Minute)
-		require.NoError(t, c.GetAgent().ForceRecovery(t.Context(), 1, nodetest.AccessKey, fenced.Name))
+		require.NoError(t, c.GetGateway().RecoverGroup(1, fenced.Name))
 		fenced.Drives[0] = drivetest.NewFS()
 		c.StartServers(fenced)
 		c.WaitUntilHealthy()

@@ -120,7 +120,7 @@ func TestRestoredPoolThatHasLoggedMoreThanItLostStopsWhenTheControlGroupReturns(
 				}
 				time.Sleep(30 * time.Second)
 				if isOverridden {
-					require.NoError(t, c.GetAgent().ForceRecovery(t.Context(), 2, nodetest.AccessKey))
+					require.NoError(t, c.GetGateway().RecoverGroup(2))
 					path = laterPath
 				} else {
 					swapDrives()

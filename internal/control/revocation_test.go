@@ -1,8 +1,6 @@
 package control_test
 
 import (
-	"errors"
-	"fmt"
 	"io"
 	"maps"
 	"net/http"
@@ -21,7 +19,6 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/console"
 	"github.com/poolstore/poolstore/internal/control"
-	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
@@ -196,47 +193,6 @@ func TestSetsConfirmKeysWithoutAControlQuorum(t *testing.T) {
 	})
 }
 
-func TestRecoveryRefusesAKeyWhoseRevocationAnyRunningNodeKnows(t *testing.T) {
-	nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
-		c.RequireApplied(newKeyRequest("second"))
-		leader, stale := c.GetLeader(), c.Servers[7]
-		isolateServer(c, stale)
-		revokeKey(t, leader, "second")
-		var fenced []string
-		for _, s := range c.Servers[:7] {
-			if s != leader {
-				c.CrashServers(s)
-				fenced = append(fenced, fmt.Sprintf("%q", s.Name))
-			}
-		}
-		c.Heal()
-		time.Sleep(10 * time.Second)
-		body := `{"set":0,"fence":[` + strings.Join(fenced, ",") + `]}`
-		response := sendAsKey(stale, "second", "POST", adminRoutePrefix+"recover", body, nil)
-		require.Equal(t, http.StatusForbidden, response.Code, response.Body)
-		response = stale.SendS3Request("POST", adminRoutePrefix+"recover", []byte(body))
-		require.Equal(t, http.StatusOK, response.Code, response.Body)
-	})
-}
-
-func TestRecoveryRefusesAKeyThatOnlyFencedNodesKnowToBeRevoked(t *testing.T) {
-	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
-		c.RequireApplied(newKeyRequest("second"))
-		leader := c.GetLeader()
-		others := slices.DeleteFunc(slices.Clone(c.Servers), func(s *nodetest.Server) bool { return s == leader })
-		isolateServer(c, others[0])
-		time.Sleep(10 * time.Second)
-		revokeKey(t, leader, "second")
-		c.CrashServers(leader, others[1])
-		var violation error
-		if sendAsKey(others[0], "second", "POST", adminRoutePrefix+"recover",
-			`{"set":0,"fence":["`+leader.Name+`","`+others[1].Name+`"]}`, nil).Code == http.StatusOK {
-			violation = errors.New("a revoked key has overridden the control group")
-		}
-		knownissue.ExpectFailure(t, "bug-revoked-key-on-stale-node.md", violation)
-	})
-}
-
 func TestSetRefusesTheReleaseOfARevokedKey(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
 		c.RequireApplied(newKeyRequest("second"))
@@ -269,7 +225,7 @@ func TestReleaseThatFollowsARevocationInTheLogIsRefused(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
 		c.RequireApplied(newKeyRequest("second"))
 		c.CrashServers(c.Servers[:2]...)
-		require.NoError(t, c.GetAgent().ForceRecovery(t.Context(), 1, nodetest.AccessKey, "node-1", "node-2"))
+		c.RecoverWithoutMajority(c.GetGateway(), 1, "node-1", "node-2")
 		c.StartServers(c.Servers[:2]...)
 		c.WaitUntilHealthy()
 		time.Sleep(time.Minute)

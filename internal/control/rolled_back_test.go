@@ -51,7 +51,7 @@ func TestRolledBackControlGroupReusesNoBucketID(t *testing.T) {
 		require.Contains(t, fmt.Sprint(c.WaitForProblem("control_rolled_back")), "cluster recover control")
 
 		c.CrashServers(c.Servers[:2]...)
-		require.NoError(t, c.GetAgent().ForceRecovery(t.Context(), 0, "operator", "node-1", "node-2"))
+		c.RecoverWithoutMajority(c.GetGateway(), 0, "node-1", "node-2")
 		c.StartServers(c.Servers[:2]...)
 		c.WaitUntilHealthy()
 		require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, "/fresh", nil).Code)
@@ -68,7 +68,7 @@ func overrideControlGroup(c *nodetest.Cluster) {
 		names = append(names, s.Name)
 	}
 	c.CrashServers(stopped...)
-	require.NoError(c.T, c.GetAgent().ForceRecovery(c.T.Context(), 0, nodetest.AccessKey, names...))
+	c.RecoverWithoutMajority(c.GetGateway(), 0, names...)
 	c.StartServers(stopped...)
 }
 

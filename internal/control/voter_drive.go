@@ -54,8 +54,12 @@ func isVoting(status replica.Status) bool {
 // canRestartVoter reports whether the other voters are enough to let a restarted replica vote again.
 func (h *voterHost) canRestartVoter() bool {
 	m := h.agent.GetMap()
-	statuses := h.agent.recoverer.pollReplicas(h.ctx, recoveryGroup{members: m.ControlVoters})
-	votingCount := len(slices.DeleteFunc(statuses, func(status replica.Status) bool { return !isVoting(status) }))
+	votingCount := 0
+	for _, status := range h.agent.recoverer.pollReplicas(h.ctx, recoveryGroup{members: m.ControlVoters}) {
+		if status != nil && isVoting(*status) {
+			votingCount++
+		}
+	}
 	return h.settledEpoch.Load() == uint32(m.Epoch) &&
 		(votingCount == len(m.ControlVoters) || votingCount-1 > len(m.ControlVoters)/2)
 }

@@ -72,6 +72,9 @@ type Cluster struct {
 	// PendingCreation is set until Up has added every pool and rebalanced them.
 	PendingCreation *CreationPlan `json:"pending_creation,omitempty"`
 
+	// ClusterSecret is the content of the file at GetSecretPath.
+	ClusterSecret string `json:"-"`
+
 	config           Config
 	portReservations []net.PacketConn
 }
@@ -98,6 +101,11 @@ func Load(config Config) (*Cluster, error) {
 	if len(c.Nodes) == 0 || slices.Contains(c.Nodes, nil) {
 		return nil, fmt.Errorf("%s lists no nodes", c.joinPath(stateFileName))
 	}
+	secret, err := os.ReadFile(c.GetSecretPath())
+	if err != nil {
+		return nil, fmt.Errorf("read the cluster secret: %s", err.Error()) // must not match fs.ErrNotExist
+	}
+	c.ClusterSecret = strings.TrimSpace(string(secret))
 	for _, node := range c.Nodes {
 		c.assignPaths(node) // the directory may have been moved or copied
 	}
@@ -128,7 +136,8 @@ func Up(ctx context.Context, config Config, poolCount int, shape PoolShape) (*Cl
 	if err := os.MkdirAll(c.config.Directory, 0o700); err != nil {
 		return nil, err
 	}
-	if err := os.WriteFile(c.GetSecretPath(), []byte(rand.Text()+rand.Text()), 0o600); err != nil {
+	c.ClusterSecret = rand.Text() + rand.Text()
+	if err := os.WriteFile(c.GetSecretPath(), []byte(c.ClusterSecret), 0o600); err != nil {
 		return nil, err
 	}
 	c.AccessKey, c.SecretKey = admin.GenerateCredentials()
@@ -271,6 +280,7 @@ func (c *Cluster) GetCLIEnvironment() []string {
 		"POOLSTORE_ENDPOINT=" + strings.Join(c.GetURLs(), ","),
 		"POOLSTORE_ACCESS_KEY=" + c.AccessKey,
 		"POOLSTORE_SECRET_KEY=" + c.SecretKey,
+		"POOLSTORE_CLUSTER_SECRET=" + c.ClusterSecret,
 	}
 }
 

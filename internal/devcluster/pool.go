@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -215,10 +214,7 @@ func (c *Cluster) joinPool(ctx context.Context, pool string, nodes []*Node) erro
 		return err
 	}
 	if len(members) == 0 {
-		secret, err := os.ReadFile(c.GetSecretPath())
-		if err == nil {
-			_, err = client.InitCluster(ctx, string(secret), request)
-		}
+		_, err = client.InitCluster(ctx, c.ClusterSecret, request)
 		return err
 	}
 	_, err = client.AddPool(ctx, request)

@@ -5,6 +5,3 @@ const OverrideNeedsUpgrade Kind = "override_needs_upgrade"
 
 // OverrideNeedsRepetition means that an earlier release's override has lost handoffs, and that repeating them could lose the writes since.
 const OverrideNeedsRepetition Kind = "override_needs_repetition"
-
-// OverrideFromEarlierRelease means that the node has recently refused an override, because a node of an earlier release had sent it.
-const OverrideFromEarlierRelease Kind = "override_from_earlier_release"

@@ -59,7 +59,7 @@ func TestPiecesOfKeptExtentsLeaveTheWritersCapacityFree(t *testing.T) {
 		c.StartServers(c.Servers...)
 		c.WaitUntil("the status reports kept extents or demands an override", func() bool {
 			if strings.Contains(fmt.Sprint(c.GetStatus().ProblemDetails), "cluster recover") {
-				require.NoError(t, c.GetAgent().ForceRecovery(t.Context(), 1, "operator"))
+				require.NoError(t, c.GetGateway().RecoverGroup(1))
 			}
 			return strings.Contains(fmt.Sprint(c.GetStatus()), "release-extents")
 		})

@@ -34,7 +34,7 @@ func requireWaitingForSpace(c *nodetest.Cluster) {
 	c.T.Helper()
 	response := c.GetGateway().SendS3Request(http.MethodGet, fmt.Sprintf("/%s/key-%d", nodetest.BucketName, len(c.Objects)-1), nil)
 	require.Equal(c.T, http.StatusServiceUnavailable, response.Code)
-	require.ErrorContains(c.T, c.GetAgent().ForceRecovery(c.T.Context(), 1, "operator"), "nothing was changed")
+	require.ErrorContains(c.T, c.GetGateway().RecoverGroup(1), "nothing was changed")
 	c.WaitForProblem(control.ProblemSetUnavailable)
 	problems := fmt.Sprint(c.GetStatus().ProblemDetails)
 	require.Contains(c.T, problems, "free space")

@@ -92,7 +92,10 @@ func TestStoppedReplicaIsNeitherOutvotedNorOverridden(t *testing.T) {
 			require.False(t, c.getReplica(2).GetStatus().NeedsOverride())
 			require.Equal(t, expected, host.ForceRecovery(t.Context(), 7, c.getNodes()))
 			// An override that was accepted just before the replica stopped has no effect either.
-			host.pollNodes(t.Context(), 7, c.getNodes(), pollRequest{Override: true})
+			for _, node := range []nodeID{2, 3} {
+				_, err := c.getReplica(node).serveOverride(t.Context(), overrideRequest{})
+				require.NoError(t, err)
+			}
 			time.Sleep(time.Minute)
 			c.requireRecovering(2, 3)
 

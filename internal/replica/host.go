@@ -23,6 +23,7 @@ const (
 	methodCachePayload
 	methodConfirmRead
 	methodReadTail
+	methodOverride
 )
 
 // Host routes the Raft traffic of one node to its groups.
@@ -78,6 +79,7 @@ func NewHost(config HostConfig) *Host {
 	}
 	h.transport.HandleMessage(methodMessage, h.receiveMessage)
 	registerHandler(h, methodPoll, (*Group).servePoll)
+	registerHandler(h, methodOverride, (*Group).serveOverride)
 	registerHandler(h, methodOpenSnapshot, (*Group).serveOpenSnapshot)
 	registerHandler(h, methodReadSnapshot, (*Group).serveReadSnapshot)
 	registerHandler(h, methodConfirmRead, (*Group).serveConfirmRead)

@@ -4,18 +4,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/replica/recovery"
+	"github.com/poolstore/poolstore/internal/rpc"
 )
 
 // ErrHasLeader means that a group needs no override.
 var ErrHasLeader = errors.New("it has a leader and a quorum, so there is nothing to recover")
 
-// errUncheckedOverride applies to groups with GroupConfig.RecordOverride, whose lost entries have results outside the group.
-var errUncheckedOverride = errors.New("the override comes from an earlier release; send the command to an upgraded node")
+// errUnauthorizedOverride refuses the override of the release with format version 4, which any access key can cause.
+var errUnauthorizedOverride = errors.New("the override comes from the previous release; send the command to an upgraded node")
 
 // AbsentVotersError refuses an override that would give up replicas which may be intact.
 type AbsentVotersError struct {
@@ -27,11 +31,16 @@ func (e *AbsentVotersError) Error() string {
 	return fmt.Sprintf("the voters on nodes %v may hold acknowledged writes", slices.Concat(e.Stopped, e.Unfenced))
 }
 
-// OutdatedLearnerError refuses an override whose best log is on a learner that runs a release which cannot continue from it.
-type OutdatedLearnerError struct{ Node clustermap.NodeID }
+// OutdatedReplicasError refuses an override in which replicas of the release with format version 4 would have to take part.
+type OutdatedReplicasError struct{ Nodes []clustermap.NodeID }
 
-func (e *OutdatedLearnerError) Error() string {
-	return fmt.Sprintf("the learner on node %d has the best log, but runs the previous release", e.Node)
+func (e *OutdatedReplicasError) Error() string {
+	return fmt.Sprintf("the replicas on nodes %v run the previous release", e.Nodes)
+}
+
+// overrideRequest tells a replica to recover without the voters on Fenced.
+type overrideRequest struct {
+	Fenced []clustermap.NodeID `json:"fenced"`
 }
 
 // NeedsOverride reports whether the replica has heard from every voter, and still cannot recover.
@@ -69,12 +78,13 @@ func checkOverride(p poll, fenced []clustermap.NodeID) error {
 	if _, hasLeader := p.FindConfirmedLeader(); hasLeader {
 		return ErrHasLeader
 	}
-	summary := summarizeOverride(p)
-	if node := getNode(summary.BestID); slices.Contains(p.GetMembership().Learners, summary.BestID) &&
-		!p.Reports[node].MayRecoverAsLearner {
-		return &OutdatedLearnerError{Node: node}
+	outdated := slices.DeleteFunc(slices.Sorted(maps.Keys(p.Reports)), func(node clustermap.NodeID) bool {
+		return p.Reports[node].ServesOverride
+	})
+	if len(outdated) > 0 {
+		return &OutdatedReplicasError{Nodes: outdated}
 	}
-	return checkFenced(summary, fenced)
+	return checkFenced(summarizeOverride(p), fenced)
 }
 
 // summarizeOverride is SummarizeColdStart with the logs of learners, which may hold entries that only absent
@@ -99,35 +109,49 @@ func summarizeOverride(p poll) recovery.Summary {
 
 // ForceRecovery is the operator's override for a group that cannot recover. The replicas on nodes
 // continue from the best log among those that run. Acknowledged writes that only the voters on the
-// fenced nodes hold are lost. It returns ErrHasLeader or an *AbsentVotersError if it is refused.
+// fenced nodes hold are lost. A refusal is ErrHasLeader, an *OutdatedReplicasError or an *AbsentVotersError.
 func (h *Host) ForceRecovery(ctx context.Context, group GroupID, nodes []clustermap.NodeID, fenced ...clustermap.NodeID) error {
 	p := h.pollMembers(ctx, group, nodes)
 	if err := checkOverride(p, fenced); err != nil {
 		return err
 	}
-	nodes = slices.Concat(nodes, p.GetMembership().ListNodes())
-	if h.sendOverride(ctx, group, nodes, p) == 0 {
-		return fmt.Errorf("no replica of group %d answered on nodes %v", group, nodes)
+	ctx, cancel := context.WithTimeout(ctx, 2*pollTimeout) // RecordOverride syncs a file.
+	defer cancel()
+	var calls sync.WaitGroup
+	var acceptedCount atomic.Int32
+	for node := range p.Reports {
+		calls.Go(func() {
+			_, err := peer{h.transport, group, node}.call(ctx, rpc.ClassInteractive, methodOverride, overrideRequest{Fenced: fenced})
+			if err == nil {
+				acceptedCount.Add(1)
+			}
+		})
 	}
-	if len(fenced) > 0 { // a request of its own, because a release of format version 2 refuses the field
-		h.pollNodes(ctx, group, nodes, pollRequest{Fenced: fenced})
+	if calls.Wait(); acceptedCount.Load() == 0 {
+		return fmt.Errorf("no replica of group %d on nodes %v has accepted the override", group, nodes)
 	}
 	return nil
 }
 
-// sendOverride returns the number of replicas on nodes that have answered.
-// Those that run an earlier release according to p would refuse AreReleasesChecked as an unknown field.
-func (h *Host) sendOverride(ctx context.Context, group GroupID, nodes []clustermap.NodeID, p poll) int {
-	var current, outdated []clustermap.NodeID
-	for _, node := range nodes {
-		if r, hasAnswered := p.Reports[node]; hasAnswered && !r.MayRecoverAsLearner {
-			outdated = append(outdated, node)
-		} else {
-			current = append(current, node)
+// serveOverride ignores the request while the replica has a leader.
+func (g *Group) serveOverride(ctx context.Context, request overrideRequest) ([]byte, error) {
+	if g.GetLeader() != 0 {
+		return nil, nil
+	}
+	if g.config.RecordOverride != nil {
+		if err := g.config.RecordOverride(); err != nil {
+			g.logger.Error("refusing an override that cannot be recorded", "error", err)
+			return nil, fmt.Errorf("record the override: %w", err)
 		}
 	}
-	return len(h.pollNodes(ctx, group, outdated, pollRequest{Override: true}).Reports) +
-		len(h.pollNodes(ctx, group, current, pollRequest{Override: true, AreReleasesChecked: true}).Reports)
+	return queryLoop(ctx, g, func(l *raftLoop, reply func([]byte)) {
+		if l.leaderID == 0 {
+			g.logger.Warn("operator override: recovering without the absent voters; acknowledged writes may be lost")
+			l.recovery.overriddenGeneration, l.recovery.fenced = l.state.membership.Generation, request.Fenced
+			l.recovery.overrideDeadline = l.now.Add(overrideDuration)
+		}
+		reply(nil)
+	})
 }
 
 // recoverByOverride continues with the voters that run. If they are no quorum, or lack committed entries or a

@@ -113,14 +113,14 @@ func TestOverrideReachesALearnerThatIsNoDesiredVoter(t *testing.T) {
 	})
 }
 
-func TestOverrideIsRefusedIfTheBestLogIsOnALearnerOfThePreviousRelease(t *testing.T) {
+func TestOverrideIsRefusedWhileAReplicaRunsThePreviousRelease(t *testing.T) {
 	runCluster(t, 4, 3, func(t *testing.T, c *testCluster) {
 		c.leaveBestLogOnLearner()
 		registerHandler(c.getReplica(4).host, methodPoll, func(g *Group, ctx context.Context, request pollRequest) ([]byte, error) {
 			reply, err := g.servePoll(ctx, request)
-			return bytes.ReplaceAll(reply, []byte(`,"MayRecoverAsLearner":true`), nil), err
+			return bytes.ReplaceAll(reply, []byte(`,"ServesOverride":true`), nil), err
 		})
-		require.Equal(t, &OutdatedLearnerError{Node: 4}, c.getReplica(3).host.ForceRecovery(t.Context(), 7, c.getNodes(), 1, 2))
+		require.Equal(t, &OutdatedReplicasError{Nodes: []nodeID{4}}, c.getReplica(3).host.ForceRecovery(t.Context(), 7, c.getNodes(), 1, 2))
 
 		c.crash(4)
 		c.start(4)
@@ -155,7 +155,7 @@ func TestFencedReplicaThatStillReplaysItsLogAppliesNoCommandTwice(t *testing.T) 
 	})
 }
 
-func TestReplicaThatRecordsOverridesRefusesOneFromAnEarlierRelease(t *testing.T) {
+func TestReplicaRefusesAnOverrideFromThePreviousRelease(t *testing.T) {
 	runCluster(t, 3, 3, func(t *testing.T, c *testCluster) {
 		c.commitCommands(3)
 		c.crash(2, 3)
@@ -165,7 +165,7 @@ func TestReplicaThatRecordsOverridesRefusesOneFromAnEarlierRelease(t *testing.T)
 		synctest.Wait()
 		survivor.config.RecordOverride = func() error { isRecorded.Store(true); return nil }
 
-		require.Empty(t, survivor.host.pollNodes(t.Context(), 7, c.getNodes(), pollRequest{Override: true}).Reports)
+		require.Empty(t, survivor.host.pollNodes(t.Context(), 7, c.getNodes(), pollRequest{Override: true, AreReleasesChecked: true}).Reports)
 		survivor.host.pollNodes(t.Context(), 7, c.getNodes(), pollRequest{Fenced: []nodeID{2, 3}})
 		time.Sleep(time.Minute)
 		require.False(t, isRecorded.Load())

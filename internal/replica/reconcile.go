@@ -41,9 +41,7 @@ func (s *supervisor) reconcileMembership(self report) {
 	if len(unresponsive) > 0 {
 		p := s.pollPeers(self, unresponsive, 0)
 		for node, r := range p.Reports {
-			if s.mayJoin(self, node, r) {
-				target.currentIDs[node] = r.ID
-			}
+			target.currentIDs[node] = r.ID
 		}
 		target.corruptNodes = p.CorruptNodes
 	}
@@ -60,21 +58,6 @@ func (s *supervisor) reconcileMembership(self report) {
 			l.startOptionalTransfer(target.currentIDs[nodes[0]])
 		}
 	})
-}
-
-// mayJoin keeps a replica of a release before format version 4 out of a group that this release has overridden, while
-// the log has its first entry. That replica can skip the snapshot, and apply this log on top of the one that it has discarded.
-func (s *supervisor) mayJoin(self report, node clustermap.NodeID, joining report) bool {
-	generation, isCurrentRelease := self.Membership.Generation, joining.MayRecoverAsLearner
-	if isCurrentRelease || generation < minClockGeneration || self.Membership.Contains(joining.ID) {
-		return true
-	}
-	isTruncated, _ := queryLoop(s.group.ctx, s.group, func(l *raftLoop, reply func(bool)) { reply(l.storage.base.Index > bootstrapIndex) })
-	if !isTruncated && time.Since(s.joinWarningTime) >= time.Minute {
-		s.joinWarningTime = time.Now()
-		s.group.logger.Warn("a replica of an earlier release cannot join after an override; install this release on its node", "node", node)
-	}
-	return isTruncated
 }
 
 // membershipTarget is the desired voters, with the replica ID of each node that has answered.

@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -128,12 +127,12 @@ func (l *raftLoop) setRecoveryFloor(floor recovery.Floor) {
 
 // pollRequest asks a replica for its report.
 type pollRequest struct {
-	Generation  uint64              `json:"Generation"`  // the highest that the caller knows
-	MinimumTerm uint64              `json:"MinimumTerm"` // the replica raises its term to this first
-	Override    bool                `json:"Override"`
-	Fenced      []clustermap.NodeID `json:"Fenced,omitempty"` // completes the last Override
-	// AreReleasesChecked marks an Override from a release with format version 4, which refuses one that no control leader could align.
-	AreReleasesChecked bool `json:"AreReleasesChecked,omitempty"`
+	Generation  uint64 `json:"Generation"`  // the highest that the caller knows
+	MinimumTerm uint64 `json:"MinimumTerm"` // the replica raises its term to this first
+	// Only the release with format version 4 sets the fields below, and its overrides are refused.
+	Override           bool                `json:"Override"`
+	Fenced             []clustermap.NodeID `json:"Fenced,omitempty"`
+	AreReleasesChecked bool                `json:"AreReleasesChecked,omitempty"`
 }
 
 func (l *raftLoop) getReport() report {
@@ -147,7 +146,7 @@ func (l *raftLoop) getReport() report {
 		Membership:  l.state.membership,
 		IsRecovered: l.isRecovered(), IsLeader: l.getRole() == RoleLeader,
 		IsOverridden: l.now.Before(l.recovery.overrideDeadline), Fenced: l.recovery.fenced,
-		IsRestoring: l.state.restoring.Index != 0, StoredCommit: stored, MayRecoverAsLearner: true,
+		IsRestoring: l.state.restoring.Index != 0, StoredCommit: stored, MayRecoverAsLearner: true, ServesOverride: true,
 		IsDriveRestored:  l.group.config.IsDriveRestored != nil && l.group.config.IsDriveRestored(),
 		IsLogUnconfirmed: !l.group.IsLogConfirmed(),
 		Superseded:       l.listSupersededVoters(),
@@ -155,26 +154,11 @@ func (l *raftLoop) getReport() report {
 }
 
 func (g *Group) servePoll(ctx context.Context, request pollRequest) ([]byte, error) {
-	if request.Override && !request.AreReleasesChecked && g.config.RecordOverride != nil {
-		g.logger.Warn("refusing an override", "error", errUncheckedOverride)
-		return nil, errUncheckedOverride
-	}
-	isOverride := request.Override && g.GetLeader() == 0
-	if isOverride && g.config.RecordOverride != nil {
-		if err := g.config.RecordOverride(); err != nil {
-			g.logger.Error("refusing an override that cannot be recorded", "error", err)
-			return nil, fmt.Errorf("record the override: %w", err)
-		}
+	if request.Override {
+		g.logger.Warn("refusing an override", "error", errUnauthorizedOverride)
+		return nil, errUnauthorizedOverride
 	}
 	result, err := queryLoop(ctx, g, func(l *raftLoop, reply func(report)) {
-		if isOverride && l.leaderID == 0 {
-			l.recovery.overriddenGeneration = l.state.membership.Generation
-			g.logger.Warn("operator override: recovering without the absent voters; acknowledged writes may be lost")
-			l.recovery.overrideDeadline = l.now.Add(overrideDuration)
-		}
-		if request.Override || request.Fenced != nil {
-			l.recovery.fenced = request.Fenced
-		}
 		if !l.observeGeneration(request.Generation, poll{}) {
 			reply(report{}) // Without an ID it counts as absent, so the caller cannot add its log to another generation.
 			return

@@ -38,7 +38,6 @@ type supervisor struct {
 	// knownVoters are the voters of the newest membership that a poll has shown.
 	knownVoters      []uint64
 	nextTransferTime time.Time
-	joinWarningTime  time.Time
 	witnessed        clustermap.CommitMark // the latest of any witness
 	// fetchedMarks has each answer of the last fetchWitnessedCommit. They may be from different histories.
 	fetchedMarks      []clustermap.CommitMark

@@ -38,6 +38,16 @@ func (s *Settings) GetKey(id string) *clustermap.AccessKey { return Keys.Get(s, 
 // ListKeys returns the access keys in the order of their IDs.
 func (s *Settings) ListKeys() iter.Seq2[string, *clustermap.AccessKey] { return Keys.List(s) }
 
+// ListAdminKeyIDs returns the sorted IDs of the keys with the admin permission, whatever their scope.
+func (s *Settings) ListAdminKeyIDs() (ids []string) {
+	for id, key := range s.ListKeys() {
+		if key.Permission == clustermap.PermissionAdmin {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
 // HasKey also works on a set's copy of the settings.
 func (s *Settings) HasKey(id string) bool { return keySummaries.Get(s, id) != nil }
 
@@ -54,6 +64,12 @@ func (s *Settings) CheckNotRevoked(id string) error {
 
 // PutKey creates or replaces an access key without any check.
 func (c *Change) PutKey(key clustermap.AccessKey) { Keys.Put(c, key.ID, key) }
+
+// RevokeKeyUnchecked revokes an existing access key, which may be the last administrator.
+func (c *Change) RevokeKeyUnchecked(id string) {
+	Keys.Delete(c, id)
+	revokedKeys.Put(c, id, struct{}{})
+}
 
 // CreateKey validates and adds an access key.
 type CreateKey struct{ Key clustermap.AccessKey }
@@ -85,8 +101,7 @@ func (command RevokeKey) Apply(c *Change) error {
 	if revoked == nil {
 		return fmt.Errorf("access key %q does not exist; `poolstore key list` shows the keys", command.ID)
 	}
-	Keys.Delete(c, command.ID)
-	revokedKeys.Put(c, command.ID, struct{}{})
+	c.RevokeKeyUnchecked(command.ID)
 	if c.NeedsEverySet = true; !isPermanentAdministrator(revoked) {
 		return nil
 	}

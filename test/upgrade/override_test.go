@@ -7,7 +7,9 @@ import (
 	"errors"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -57,9 +59,10 @@ func (c *mixedCluster) overrideFromCopy(executable string, move func(*mixedClust
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 	defer cancel()
 	require.Error(t, c.StartNodes(ctx, restored...))
-	for _, command := range append(commands, "cluster recover 1 --yes") {
+	for _, command := range commands {
 		c.retryCommand(command)
 	}
+	c.retryOverride("1")
 }
 
 func (c *mixedCluster) retryCommand(command string) {
@@ -166,11 +169,21 @@ func (c *mixedCluster) requireWritesSinceOverrideKept(oldBinary string) {
 func (c *mixedCluster) overrideWithout(fenced []*devcluster.Node, groups ...string) {
 	require.NoError(c.t, devcluster.StopNodes(fenced...))
 	for _, group := range groups {
-		require.Eventually(c.t, func() bool { return c.sendOverride(c.Nodes[0], group, fenced).ExitCode == 0 }, time.Minute, time.Second, group)
+		c.retryOverride(group, "--fence", fenced[0].Name+","+fenced[1].Name)
 	}
 }
 
-func (c *mixedCluster) sendOverride(gateway *devcluster.Node, group string, fenced []*devcluster.Node) harness.Result {
-	environment := append(c.GetCLIEnvironment(), "POOLSTORE_ENDPOINT="+gateway.GetURL())
-	return harness.RunCLI(c.t, environment, "cluster", "recover", group, "--yes", "--fence", fenced[0].Name+","+fenced[1].Name)
+// retryOverride uses the CLI of the selected release, because the earlier ones sign the command with an access key.
+func (c *mixedCluster) retryOverride(arguments ...string) {
+	require.EventuallyWithT(c.t, func(collector *assert.CollectT) {
+		output, err := c.sendOverride(c.link, c.Nodes[0], arguments...)
+		require.NoError(collector, err, output)
+	}, time.Minute, time.Second)
+}
+
+func (c *mixedCluster) sendOverride(executable string, gateway *devcluster.Node, arguments ...string) (string, error) {
+	command := exec.CommandContext(c.t.Context(), executable, append([]string{"cluster", "recover", "--yes"}, arguments...)...)
+	command.Env = slices.Concat(os.Environ(), c.GetCLIEnvironment(), []string{"POOLSTORE_ENDPOINT=" + gateway.GetURL()})
+	output, err := command.CombinedOutput()
+	return string(output), err
 }

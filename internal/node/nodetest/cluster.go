@@ -3,6 +3,7 @@ package nodetest
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"log/slog"
@@ -26,11 +27,12 @@ import (
 	"github.com/poolstore/poolstore/internal/tier/tiertest"
 )
 
-// The bucket, the root key and the lifecycle setting of every Cluster.
+// The bucket, the root key, the secret and the lifecycle setting of every Cluster.
 const (
-	BucketName = "archive"
-	AccessKey  = "root"
-	SecretKey  = "root-secret"
+	BucketName    = "archive"
+	AccessKey     = "root"
+	SecretKey     = "root-secret"
+	ClusterSecret = "cluster-secret"
 
 	LateUploadWindow = 5 * time.Minute
 )
@@ -45,6 +47,7 @@ type Server struct {
 	SSD           *drivetest.FS // holds the catalogs, unless it is nil
 
 	AdvertisedAddress string // defaults to Address
+	accessKey         string // replaces AccessKey once an override has revoked that
 }
 
 // Cluster runs complete nodes in simulated time, on an in-memory network and in-memory drives.
@@ -112,6 +115,9 @@ func (c *Cluster) AddServers(count int) []*Server {
 	for range count {
 		name := fmt.Sprintf("node-%d", len(c.Servers)+1)
 		added := &Server{Name: name, Address: name + ":9001"}
+		if len(c.Servers) > 0 {
+			added.accessKey = c.Servers[0].accessKey
+		}
 		for range c.DriveCount {
 			added.Drives = append(added.Drives, drivetest.NewFS())
 		}
@@ -138,7 +144,7 @@ func (c *Cluster) StartServers(servers ...*Server) {
 // StartServer returns the error with which s refuses to start.
 func (c *Cluster) StartServer(s *Server) (err error) {
 	config := node.Config{Name: s.Name, Rack: s.Rack, Network: c.NewHost(s.Address), Address: s.AdvertisedAddress,
-		Join: ListAddresses(c.Servers), Region: "us-east-1", CacheBytes: 1 << 20,
+		Join: ListAddresses(c.Servers), Secret: ClusterSecret, Region: "us-east-1", CacheBytes: 1 << 20,
 		ImportTransport: c.ImportSource, TierTransport: &c.Tier, LateUploadWindow: LateUploadWindow, Logger: slog.New(slog.NewTextHandler(io.MultiWriter(c.T.Output(), &s.Log), nil)).With("node", s.Name)}
 	for index, filesystem := range s.Drives {
 		config.Drives = append(config.Drives, node.DriveConfig{Path: fmt.Sprintf("/d%d", index+1), FS: filesystem})
@@ -319,7 +325,7 @@ func (c *Cluster) RequireRunCompletes() control.RunStatus {
 func (s *Server) SendS3Request(method, path string, body []byte) *httptest.ResponseRecorder {
 	request, recorder := httptest.NewRequest(method, path, bytes.NewReader(body)), httptest.NewRecorder()
 	request.Header.Set("Content-Length", fmt.Sprint(len(body)))
-	auth.NewSigner(AccessKey, SecretKey, "us-east-1").Sign(request, auth.HashPayload(body), time.Now())
+	auth.NewSigner(cmp.Or(s.accessKey, AccessKey), SecretKey, "us-east-1").Sign(request, auth.HashPayload(body), time.Now())
 	s.ServeHTTP(recorder, request)
 	return recorder
 }
@@ -327,7 +333,7 @@ func (s *Server) SendS3Request(method, path string, body []byte) *httptest.Respo
 // ScrapeMetrics returns the node's metrics as text.
 func (s *Server) ScrapeMetrics() string {
 	request, recorder := httptest.NewRequest(http.MethodGet, node.MetricsPath, nil), httptest.NewRecorder()
-	request.SetBasicAuth(AccessKey, SecretKey)
+	request.SetBasicAuth(cmp.Or(s.accessKey, AccessKey), SecretKey)
 	s.ServeHTTP(recorder, request)
 	return recorder.Body.String()
 }

@@ -22,8 +22,10 @@ type Report struct {
 	IsRestoring bool `json:"IsRestoring,omitempty"`
 	// IsStopped means that the replica does not run. The report is from its log, and its term was not raised.
 	IsStopped bool `json:"IsStopped,omitempty"`
-	// MayRecoverAsLearner is unset in releases whose learners never become the only voter of an override.
+	// MayRecoverAsLearner is always set. A leader of the release with format version 4 needs it to add the replica after an override.
 	MayRecoverAsLearner bool `json:"MayRecoverAsLearner,omitempty"`
+	// ServesOverride is unset in that release, which takes overrides only as a field of a poll.
+	ServesOverride bool `json:"ServesOverride,omitempty"`
 	// StoredCommit is from GroupConfig.GetStoredCommit.
 	StoredCommit clustermap.CommitMark `json:"StoredCommit,omitzero"`
 	// IsDriveRestored is from GroupConfig.IsDriveRestored.

@@ -163,6 +163,15 @@ func DecideFreeze(s *controlstate.State, request controlstate.LeaderRequest) (co
 	return buildEntry(change, nil)
 }
 
+// DecideForcedRevocation returns the entry that revokes the existing keys keyIDs, even if no administrator remains.
+func DecideForcedRevocation(s *controlstate.State, keyIDs []string, operation controlstate.Operation) (controlstate.Command, error) {
+	change := beginChange(s)
+	for _, id := range keyIDs {
+		change.RevokeKeyUnchecked(id)
+	}
+	return buildEntry(change, &operation)
+}
+
 // DecideTierSuspension returns the entry after which no transition to a tier begins, until that of DecideUnfreeze.
 func DecideTierSuspension(s *controlstate.State, tier string) (controlstate.Command, error) {
 	change, lifecycle := beginChange(s), s.Settings.GetLifecycle()

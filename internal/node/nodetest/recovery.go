@@ -1,0 +1,36 @@
+package nodetest
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
+)
+
+// RecoverGroup runs `cluster recover` on the server. Set zero is the control group.
+func (s *Server) RecoverGroup(set clustermap.SetID, fencedNodes ...string) error {
+	_, err := s.GetAgent().ForceRecovery(context.Background(), control.RecoveryRequest{Set: set, Fence: fencedNodes})
+	return err
+}
+
+// RecoverWithoutMajority runs `cluster recover --powered-off` on gateway, and requires success.
+// For the control group it then creates the admin key with which the servers sign from now on.
+func (c *Cluster) RecoverWithoutMajority(gateway *Server, set clustermap.SetID, fencedNodes ...string) {
+	c.T.Helper()
+	_, err := gateway.GetAgent().ForceRecovery(c.T.Context(),
+		control.RecoveryRequest{Set: set, Fence: fencedNodes, LastResortOptions: control.LastResortOptions{IsPoweredOff: true}})
+	require.NoError(c.T, err)
+	if set != 0 {
+		return
+	}
+	key := clustermap.AccessKey{ID: fmt.Sprint(AccessKey, "-", control.NewOperationID()), Secret: SecretKey, Permission: clustermap.PermissionAdmin}
+	operation, err := gateway.GetAgent().Execute(c.T.Context(), control.Request{ID: key.ID, Kind: control.KindKeyCreate, Key: key})
+	require.NoError(c.T, err)
+	require.Equal(c.T, control.OperationApplied, operation.State, operation.Message)
+	for _, s := range c.Servers {
+		s.accessKey = key.ID
+	}
+}
