@@ -144,7 +144,7 @@ func (o *serverOptions) checkDirectIO(logger *slog.Logger, check func(directory 
 		go func() {
 			isSupported, err := check(directory)
 			if err == nil && !isSupported {
-				logger.Warn("filesystem refuses O_DIRECT; verification evicts the page cache instead, "+
+				logger.Warn("filesystem refuses or buffers O_DIRECT; verification evicts the page cache instead, "+
 					"but cannot bypass a cache of the filesystem itself", "directory", directory)
 			}
 			results <- err

@@ -1,10 +1,10 @@
 package drive
 
 import (
+	"bytes"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"testing"
 
@@ -12,22 +12,27 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// mountXFS returns the directory of a new filesystem with sectors of sectorSize.
-func mountXFS(t *testing.T, sectorSize string) string {
-	image, directory := filepath.Join(t.TempDir(), "image"), t.TempDir()
+// mountImage returns the directory of a new filesystem, and the file that stores its device's sectors of sectorSize.
+func mountImage(t *testing.T, sectorSize, mountOptions string, mkfs ...string) (directory, image string) {
+	image, directory = filepath.Join(t.TempDir(), "image"), t.TempDir()
 	runCommand := func(name string, arguments ...string) string {
 		output, err := exec.CommandContext(t.Context(), name, arguments...).CombinedOutput()
 		if err != nil {
-			t.Skipf("needs root, loop devices and XFS with sectors of %s bytes: %s: %v: %s", sectorSize, name, err, output)
+			t.Skipf("needs root, loop devices and %v: %s: %v: %s", mkfs, name, err, output)
 		}
 		return strings.TrimSpace(string(output))
 	}
 	runCommand("truncate", "--size", "320M", image)
 	device := runCommand("losetup", "--find", "--show", "--sector-size", sectorSize, image)
 	defer runCommand("losetup", "--detach", device) // takes effect at the unmount
-	runCommand("mkfs.xfs", "-q", "-b", "size="+sectorSize, "-s", "size="+sectorSize, device)
-	runCommand("mount", device, directory)
+	runCommand(mkfs[0], append(mkfs[1:], device)...)
+	runCommand("mount", "-o", mountOptions, device, directory)
 	t.Cleanup(func() { require.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) })
+	return directory, image
+}
+
+func mountXFS(t *testing.T, sectorSize string) string {
+	directory, _ := mountImage(t, sectorSize, "rw", "mkfs.xfs", "-q", "-b", "size="+sectorSize, "-s", "size="+sectorSize)
 	return directory
 }
 
@@ -39,21 +44,80 @@ func TestCheckDirectIONamesLargeSectors(t *testing.T) {
 	require.ErrorContains(t, err, "refuses direct I/O of 4096 bytes")
 }
 
-func TestReadWithoutDirectIOReachesTheDevice(t *testing.T) {
-	buffered, err := os.Create(filepath.Join(mountXFS(t, "4096"), "shard"))
+func TestCheckDirectIODetectsSilentBuffering(t *testing.T) {
+	directory, _ := mountImage(t, "4096", "data=journal", "mkfs.ext4", "-q")
+	isSupported, err := CheckDirectIO(directory)
 	require.NoError(t, err)
-	file, data := evictingFile{osFile{buffered}}, make([]byte, 1<<20)
-	defer func() { require.NoError(t, file.Close()) }()
-	_, err = file.WriteAt(data, 0)
-	require.NoError(t, err)
-	require.NoError(t, file.Sync())
+	require.False(t, isSupported)
+}
 
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	var before, after unix.Rusage
-	require.NoError(t, unix.Getrusage(unix.RUSAGE_THREAD, &before))
-	_, err = file.ReadAt(data, 0)
+// replaceBlocks overwrites every block of image that equals old.
+func replaceBlocks(t *testing.T, image string, old, replacement []byte) {
+	file, err := os.OpenFile(image, os.O_RDWR, 0)
 	require.NoError(t, err)
-	require.NoError(t, unix.Getrusage(unix.RUSAGE_THREAD, &after))
-	require.GreaterOrEqual(t, 512*(after.Inblock-before.Inblock), int64(len(data)))
+	defer func() { require.NoError(t, file.Close()) }()
+	info, err := file.Stat()
+	require.NoError(t, err)
+	block := make([]byte, BlockSize)
+	for offset := int64(0); offset < info.Size(); offset += BlockSize {
+		if _, err = file.ReadAt(block, offset); err == nil && bytes.Equal(block, old) {
+			_, err = file.WriteAt(replacement, offset)
+		}
+		require.NoError(t, err)
+	}
+}
+
+func TestDirectReadSeesDamageOnTheDevice(t *testing.T) {
+	for name, test := range map[string]struct {
+		mountOptions string
+		mkfs         []string
+	}{
+		"XFS":  {"rw", []string{"mkfs.xfs", "-q"}},
+		"ext4": {"data=ordered", []string{"mkfs.ext4", "-q"}},
+		// No periodic commit makes the pages of an unsynced write evictable.
+		"ext4 with data=journal": {"data=journal,commit=3600", []string{"mkfs.ext4", "-q"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory, image := mountImage(t, "4096", test.mountOptions, test.mkfs...)
+			for fileName, isSynced := range map[string]bool{"synced..": true, "unsynced": false} {
+				file, err := GetOSFS(directory).Open(fileName, Create|Direct)
+				require.NoError(t, err)
+				t.Cleanup(func() { require.NoError(t, file.Close()) })
+				intact, damaged := bytes.Repeat([]byte(fileName), BlockSize/len(fileName)), make([]byte, BlockSize)
+				buffer := GetBuffer(256 * BlockSize)
+				copy(buffer, bytes.Repeat(intact, 256))
+				_, err = file.WriteAt(buffer, 0)
+				require.NoError(t, err)
+				if isSynced {
+					require.NoError(t, file.Sync())
+				}
+				requireBlocks := func(expected []byte, description string) {
+					count, err := file.ReadAt(buffer[:3*BlockSize], 5*BlockSize)
+					require.NoError(t, err)
+					require.True(t, bytes.Equal(bytes.Repeat(expected, 3), buffer[:count]), "%s: expected the %s blocks", fileName, description)
+				}
+				requireBlocks(intact, "intact")
+				replaceBlocks(t, image, intact, damaged)
+				requireBlocks(damaged, "damaged")
+			}
+		})
+	}
+}
+
+// The pages of tmpfs are its storage, so a read must not wait for their eviction.
+func TestDirectReadWorksWithoutADevice(t *testing.T) {
+	directory := t.TempDir()
+	if err := unix.Mount("none", directory, "tmpfs", 0, ""); err != nil {
+		t.Skipf("needs root: %v", err)
+	}
+	defer func() { require.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) }()
+	file, err := GetOSFS(directory).Open("shard", Create|Direct)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, file.Close()) }()
+	block := GetBuffer(BlockSize)
+	_, err = file.WriteAt(block, 0)
+	require.NoError(t, err)
+	count, err := file.ReadAt(block, 0)
+	require.NoError(t, err)
+	require.Equal(t, BlockSize, count)
 }

@@ -53,10 +53,9 @@ func (o osFS) Open(name string, flags OpenFlags) (File, error) {
 	// os.OpenFile would spend four more system calls on the network poller.
 	path := o.joinPath(name)
 	var descriptor int
-	isDirectRefused := false
 	err := retryInterrupted("open", path, func() (err error) {
 		descriptor, err = openDescriptor(path, mode, flags&Direct != 0)
-		if isDirectRefused = flags&Direct != 0 && errors.Is(err, unix.EINVAL); isDirectRefused {
+		if flags&Direct != 0 && errors.Is(err, unix.EINVAL) {
 			descriptor, err = openDescriptor(path, mode, false)
 		}
 		return err
@@ -65,8 +64,8 @@ func (o osFS) Open(name string, flags OpenFlags) (File, error) {
 		return nil, err
 	}
 	file := osFile{os.NewFile(uintptr(descriptor), path)}
-	if isDirectRefused {
-		return evictingFile{file}, nil
+	if flags&Direct != 0 {
+		return newDirectFile(file), nil
 	}
 	return file, nil
 }
@@ -163,14 +162,4 @@ func (f osFile) Size() (int64, error) {
 		return 0, err
 	}
 	return info.Size(), nil
-}
-
-// evictingFile replaces direct I/O on a filesystem that refuses it, so that a verification still reads the device.
-type evictingFile struct{ osFile }
-
-func (f evictingFile) ReadAt(data []byte, offset int64) (int, error) {
-	if err := f.evictPages(); err != nil {
-		return 0, err
-	}
-	return f.osFile.ReadAt(data, offset)
 }

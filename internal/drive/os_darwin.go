@@ -27,4 +27,4 @@ func getBlockBytes(filesystem *unix.Statfs_t) int64 { return int64(filesystem.Bs
 // CheckDirectIO always passes: F_NOCACHE needs no alignment.
 func CheckDirectIO(string) (isSupported bool, err error) { return true, nil }
 
-func (osFile) evictPages() error { return errors.ErrUnsupported }
+func newDirectFile(file osFile) File { return file }
