@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"strings"
 	"sync"
@@ -58,6 +59,7 @@ type testCluster struct {
 	gateway *objects.Service
 	// beforeRequest, if set, runs before a store serves a request.
 	beforeRequest atomic.Pointer[func(*http.Request)]
+	logger        *slog.Logger // of the next startLifecycle, or nil
 }
 
 // runAtEachFormat runs test before and after `cluster upgrade`.
@@ -138,7 +140,7 @@ func (c *testCluster) startLifecycle() (stop func()) {
 	return c.runOnLeaders(func(leader *catalogtest.Node) setService {
 		return New(Config{
 			View: c.view, Objects: c.newObjectService(leader), Reports: leader.Client.ReportClient, Tiers: c.tiers,
-			DayLength: testDayLength,
+			DayLength: testDayLength, Logger: c.logger,
 		})
 	})
 }

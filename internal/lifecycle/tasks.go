@@ -256,7 +256,11 @@ func (s *Service) restoreVersion(ctx context.Context, task *catalog.Task) error 
 	}
 	settings := s.config.View.GetSettings()
 	err = s.config.Objects.FetchRestoredCopy(ctx, task, version)
-	if !tier.IsPermanent(err) && !errors.Is(err, objects.ErrCorruptBody) {
+	if errors.Is(err, objects.ErrDeletedDuringRead) { // Its remote object may be gone for that reason.
+		return s.config.Objects.FinishTask(ctx, task)
+	}
+	// After ErrUnavailable, it is unknown whether the version still exists.
+	if errors.Is(err, catalog.ErrUnavailable) || !tier.IsPermanent(err) && !errors.Is(err, objects.ErrCorruptBody) {
 		return err
 	}
 	// A retry cannot succeed. The version keeps its pointer, so it can be restored once the object is put back.

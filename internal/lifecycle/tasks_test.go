@@ -1,7 +1,10 @@
 package lifecycle
 
 import (
+	"bytes"
+	"log/slog"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -62,6 +65,29 @@ func TestExpiryOfADeletedVersionsRestoreDoesNotUseItsTier(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.False(t, isInUse())
 	})
+}
+
+func TestRestoreReportsALostObjectOnlyIfItsVersionExists(t *testing.T) {
+	for _, isDeleted := range []bool{false, true} {
+		runAtEachFormat(t, func(t *testing.T, c *testCluster) {
+			var log bytes.Buffer
+			c.logger = slog.New(slog.NewTextHandler(&log, nil))
+			stop := c.startLifecycle()
+			version := c.putTieredObject("key")
+			release := c.holdRequests(http.MethodGet, oldHost)
+			c.requestRestore("key", 1)
+			time.Sleep(3 * time.Second)
+			if isDeleted {
+				c.deleteVersion("key", version)
+			}
+			c.stores[oldHost].SetObjects(map[string][]byte{}) // as another leader or set does for the pending delete
+			release()
+			time.Sleep(time.Minute)
+			stop()
+			require.Equal(t, !isDeleted, strings.Contains(log.String(), "the remote object is lost"), log.String())
+			require.Equal(t, !isDeleted, strings.Contains(log.String(), "level=ERROR"), log.String())
+		})
+	}
 }
 
 func TestObjectOfAnInterruptedTransitionStaysUntilItsIntentTimesOut(t *testing.T) {
