@@ -1,8 +1,9 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
-	"fmt"
+	"errors"
 	"log/slog"
 	"slices"
 	"testing"
@@ -67,40 +68,44 @@ func (o *operator) avoidEndpoints(victims []*server) {
 	require.NoError(o.test, o.session.SetEndpoints(endpoints))
 }
 
-// TestUploadsFollowACrashWithFullJournals fills the journals behind slow disks. One node dies as the disks recover,
-// and no later upload may fail, although only repair can drain that node's tails.
-func TestUploadsFollowACrashWithFullJournals(t *testing.T) {
-	runSeeds(t, "simulation-full-journals", func(t *testing.T, seed uint64, logger *slog.Logger) {
+// runWithSmallJournals runs scenario for each seed. servers are those of the first pool, which always has SSDs.
+func runWithSmallJournals(t *testing.T, logName string, scenario func(o *operator, servers []*server)) {
+	runSeeds(t, logName, func(t *testing.T, seed uint64, logger *slog.Logger) {
 		ctx, cancel := context.WithCancel(t.Context())
 		o := &operator{cluster: newCluster(ctx, t, seed, logger)}
 		defer o.shutDown(cancel)
-		o.createCluster(seed)
-		if servers := o.getPoolServers(getPoolName(0)); servers[0].getSSD() != nil {
-			defer shrinkJournals(servers)()
-			o.uploadBodies("with all servers")
-			o.crashWithFullJournals(servers)
-			o.uploadBodies("after a crash with full journals")
+		servers := o.getPoolServers(getPoolName(0))
+		for _, s := range servers {
+			s.storage[ssdIndex] = cmp.Or(s.getSSD(), newStorage(0, true).getSSD())
 		}
+		o.createCluster(seed)
+		defer shrinkJournals(servers)()
+		scenario(o, servers)
+	})
+}
+
+// TestUploadsFollowACrashWithFullJournals fills the journals behind slow disks. One node dies as the disks recover,
+// and no later upload may fail, although only repair can drain that node's tails.
+func TestUploadsFollowACrashWithFullJournals(t *testing.T) {
+	runWithSmallJournals(t, "simulation-full-journals", func(o *operator, servers []*server) {
+		o.uploadBodies("with all servers")
+		o.crashWithFullJournals(servers)
+		o.uploadBodies("after a crash with full journals")
 	})
 }
 
 // TestUploadsFollowAPowerLossWithFullJournals uploads while the journals hold only the tails of dead writers.
 func TestUploadsFollowAPowerLossWithFullJournals(t *testing.T) {
-	runSeeds(t, "simulation-power-loss-full-journals", func(t *testing.T, seed uint64, logger *slog.Logger) {
-		ctx, cancel := context.WithCancel(t.Context())
-		o := &operator{cluster: newCluster(ctx, t, seed, logger)}
-		defer o.shutDown(cancel)
-		o.createCluster(seed)
-		if servers := o.getPoolServers(getPoolName(0)); servers[0].getSSD() != nil {
-			defer shrinkJournals(servers)()
-			burst := o.fillJournals(servers)
-			o.crash(servers...)
-			burst.Stop()
-			o.start(servers...)
-			traffic := o.startUploads(10)
-			time.Sleep(12 * time.Second)
-			require.NotContains(t, fmt.Sprint(traffic.Stop().Err()), "SlowDown")
-		}
+	runWithSmallJournals(t, "simulation-power-loss-full-journals", func(o *operator, servers []*server) {
+		burst := o.fillJournals(servers)
+		o.crash(servers...)
+		burst.Stop()
+		o.start(servers...)
+		traffic := o.startUploads(10)
+		time.Sleep(12 * time.Second)
+		result := traffic.Stop()
+		require.NoError(o.test, result.Err(), "an upload failed after the power loss")
+		require.Positive(o.test, result.RequestCount)
 	})
 }
 
@@ -124,6 +129,15 @@ func (o *operator) fillJournals(servers []*server) *bench.Traffic {
 	setDiskDelay(2 * time.Second)
 	burst := o.startUploads(100)
 	time.Sleep(4 * time.Second)
+	o.waitUntil("a journal is three quarters full", func() error {
+		for _, s := range servers {
+			driveCount := int64(len(s.listDevices()) - 1)
+			if s.process.Load().GetServices().ExtentServer.GetStagedBytes() >= driveCount*smallJournalBytes*3/4 {
+				return nil
+			}
+		}
+		return errors.New("every journal has more room")
+	})
 	setDiskDelay(o.syncDelay)
 	return burst
 }

@@ -43,7 +43,8 @@ func (b *browser) submitLogin(accessKey, secretKey string) {
 
 func TestConsoleFollowsADecommissionOnARealCluster(t *testing.T) {
 	b := startBrowser(t)
-	versionCount, rate, throttle, progress := int64(5000), 100.0, "512KiB/s", `[1-9]\.\d%`
+	// pool-1 has about 12 MiB. The run must outlast every step up to the node's failure, however slow the browser is.
+	versionCount, rate, throttle, progress := int64(5000), 100.0, "64KiB/s", `[1-9]\.\d%`
 	if *screenshotDirectory != "" { // a longer run fills the charts
 		versionCount, rate, throttle, progress = 90_000, 500, "6MiB/s", `[6-9]\d\.\d%`
 	}
@@ -70,6 +71,9 @@ func TestConsoleFollowsADecommissionOnARealCluster(t *testing.T) {
 	cluster.MustRunCLI("migration", "pause")
 	b.waitForText("#run", `(?s)paused.*poolstore migration resume`)
 	b.saveScreenshot("paused")
+	if *screenshotDirectory == "" {
+		cluster.MustRunCLI("migration", "throttle", "4KiB/s")
+	}
 	cluster.MustRunCLI("migration", "resume")
 	b.waitForText("#run", "running")
 
@@ -77,13 +81,13 @@ func TestConsoleFollowsADecommissionOnARealCluster(t *testing.T) {
 	b.runScript(`document.querySelector("#node-filter").focus()`)
 	b.pressKeys(keyTab, keyArrowRight)
 	second := cluster.GetPoolNodes("pool-1")[1].Name
-	b.waitForChange("#run")
+	b.waitForChange("#run", func() { cluster.MustRunCLI("migration", "pause") })
 	require.Equal(t, second+": up", b.runScript("return document.activeElement.ariaLabel"))
 	b.pressKeys(keyEnter)
 	b.waitForText("#drives", second+`\s.*\sup`)
 	b.pressKeys(keyEnter)
 	b.runScript(`document.querySelector('[data-run="2"]').focus()`)
-	b.waitForChange("#history")
+	b.waitForChange("#history", func() { cluster.MustRunCLI("migration", "resume") })
 	b.pressKeys(keyTab, keyEnter)
 	b.waitForText("#report", `Rebalance \(run 1\)`)
 
@@ -116,8 +120,9 @@ func TestConsoleFollowsADecommissionOnARealCluster(t *testing.T) {
 	b.saveScreenshot("unreachable")
 }
 
-func (b *browser) waitForChange(selector string) {
+func (b *browser) waitForChange(selector string, causeChange func()) {
 	previous := b.readText(selector)
+	causeChange()
 	require.Eventually(b.t, func() bool { return b.readText(selector) != previous }, waitTimeout, pollInterval)
 }
 

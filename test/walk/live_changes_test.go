@@ -1,6 +1,7 @@
 package walk_test
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -243,10 +244,20 @@ func TestMoveToADegradedTargetSurvivesFurtherDriveLosses(t *testing.T) {
 	require.NoError(t, targets[4].Kill())
 	f.clearBreakpoint("copy")
 	f.finishAndKillSource()
+	// The set drops the extents that the kill has made the walk abandon. The pause keeps
+	// the node from creating a file that the listing lacks, but not from ending an unlink.
+	require.NoError(t, targets[0].Pause())
+	truncatedCount := 0
 	for _, path := range f.listShardFiles("pool-2") {
-		if strings.HasPrefix(path, targets[0].Drives[0]) {
-			require.NoError(t, os.Truncate(path, 0))
+		if !strings.HasPrefix(path, targets[0].Drives[0]) {
+			continue
+		}
+		if err := os.Truncate(path, 0); !errors.Is(err, os.ErrNotExist) {
+			require.NoError(t, err)
+			truncatedCount++
 		}
 	}
+	require.NoError(t, targets[0].Resume())
+	require.Positive(t, truncatedCount)
 	f.RequireCleanAudit(session)
 }
