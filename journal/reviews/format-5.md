@@ -1,0 +1,61 @@
+# A model's review of the changes for format version 5
+
+Each change was read before it was merged, by a model that had not written it. The reviews are by reading, unless they say otherwise.
+They looked for a schedule that loses an acknowledged write, gives a wrong answer, lets someone in or blocks for ever.
+
+## Changes
+
+### The oldest active format version is 4
+
+**Examined:** a raised map with an unchanged stamp, also on only one of a node's drives; an upgrade that is pending at the stop; a cluster split into old and new nodes; a set with too few voters; which version selects how an entry is applied.
+**Found:** the control log's raise could activate a map over unfinished handoffs, after a kill between the activation and the acquisition.
+**Verdict:** approved after that fix.
+
+### Writes of a recently written key wait for a confirmation
+
+**Examined:** late and duplicate confirmations, a second round for source records, the ownership of the request's buffer, the order of the position and the callbacks, new terms, slots that leave and return, the lock order.
+**Found:** no such schedule. A gateway whose round trip exceeds 250 ms loses every attempt while others write the same key.
+**Verdict:** approved.
+
+### An override needs the cluster secret and a majority
+
+**Examined:** partitions during the checks, crashes between the override and the revocation, each release as the gateway.
+**Found:**
+1. A fenced node that answered only the ping was exempt from the check and counted for the majority. A link that returned for that moment let an isolated node override.
+2. An override that kept its generation revoked no key, and the command said that it had.
+3. The stored list of keys then stayed in force, and a later override without `--powered-off` would have revoked them.
+4. A former control voter with a stopped, intact replica no longer blocked the override.
+
+**Verdict:** approved after those fixes.
+
+### Control votes are spread over pools
+
+**Examined:** termination, the end of a decommission when the vote's move raises the epoch, a leader of the previous release, evictions.
+**Found:** no such schedule. With three pools and five votes, a pool with two votes that stays off after a power loss blocks the control group.
+**Verdict:** approved.
+
+### A node changes its address only after `node readdress`
+
+**Examined:** a false duplicate at a restart, a peer whose map lacks the caller, relays, votes and polls between the releases, going back.
+**Found:** the permission was removed even if no drive had stored the new address. Former drives at the former address need no permission, and a voter with an old map admits them.
+**Verdict:** approved after a fix of the first, and a statement of the second in the guarantees.
+
+### The protocols and writers of versions 2 and 3 are deleted
+
+**Examined:** each deleted form against what the source of f5cd6ea sends at version 4; method numbers; whether a changed function runs when an entry is applied.
+**Found:** nothing.
+**Verdict:** approved.
+
+## Changed fault tests
+
+| Test | Change | As strict? |
+|---|---|---|
+| Overrides in `test/upgrade` with format version 3 | five ported to a stop and start; five with mixed releases deleted | Yes. Such nodes can no longer connect. |
+| `TestLegacyDriveIsNotConvertedWhileAPeerRunsTheFirstRelease` | became `TestOutdatedFormatIsRaisedOnlyIfNoPeerRunsAtIt` | Stricter. |
+| Cases of versions 2 and 3 in unit tests | deleted, or run at versions 4 and 5 | Yes, for every state that can still arise. |
+| The known issue of a delayed PUT | became `TestDelayedPutDoesNotReplaceItsClientsLaterWrite` | Yes. The old one demanded the impossible. |
+| Two tests of abandoned relayed writes | run only at version 4 | **No.** At version 5 an abandoned PUT may commit late, if no write of its key follows. |
+| Two tests of revoked keys in `cluster recover` | replaced in `last_resort_test.go` | Stricter. |
+| Eight tests of overrides | pass `--powered-off` | Yes. |
+| Four tests that assumed all control votes in one pool | adapted to the spread | Yes. |
+| Three tests of a clone that votes twice | replaced by three | Yes, unless an operator readdresses a copy whose original runs. That case has **less** protection than before. |
