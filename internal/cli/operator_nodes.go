@@ -27,11 +27,12 @@ A machine that returns with the same name, address and drive paths needs no comm
 	check.Flags().StringSlice("rack", nil, "also check every node of these `racks`")
 	evict := newOperatorCommand("evict NODE...", "Remove dead nodes permanently, so that runs can start and stop", evictNodes)
 	evict.Flags().Bool("force", false, "also evict nodes that are up and have working drives")
-	return newParentCommand("node", "List, check, evict and replace nodes",
+	return newParentCommand("node", "List, check, evict, replace and readdress nodes",
 		newOperatorCommand("list", "List the nodes, and the servers that are waiting to join", listNodes),
 		check,
 		addConfirmationFlag(evict),
-		addConfirmationFlag(replace))
+		addConfirmationFlag(replace),
+		newReaddressCommand())
 }
 
 func listNodes(s *operatorSession) error {

@@ -52,12 +52,7 @@ Each flag can also be set by an environment variable (--peer-listen is
 POOLSTORE_PEER_LISTEN) or in the --config file, in that order of precedence.`,
 		Example: "  poolstore server --drives /mnt/disk1,/mnt/disk2 --join node1,node2 --cluster-secret-file /etc/poolstore/secret",
 		Args:    refuseServerArguments,
-		PreRunE: func(command *cobra.Command, _ []string) error {
-			if err := applyConfigSources(command.Flags()); err != nil {
-				return err
-			}
-			return options.resolveDefaults()
-		},
+		PreRunE: options.loadOptions,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if printConfig {
 				return printIndentedJSON(command, options)
@@ -69,6 +64,15 @@ POOLSTORE_PEER_LISTEN) or in the --config file, in that order of precedence.`,
 	command.Flags().BoolVar(&printConfig, "print-config", false, "validate and print the effective configuration, then exit")
 	return command
 }
+
+func (o *serverOptions) loadOptions(command *cobra.Command, _ []string) error {
+	if err := applyConfigSources(command.Flags()); err != nil {
+		return err
+	}
+	return o.resolveDefaults()
+}
+
+func (o *serverOptions) getPeerAddress() string { return replaceHost(o.PeerListen, o.AdvertiseHost) }
 
 func printIndentedJSON(command *cobra.Command, value any) error {
 	encoder := json.NewEncoder(command.OutOrStdout())
@@ -90,7 +94,7 @@ func (o *serverOptions) buildNodeConfig(limits serverLimits) (config node.Config
 		CacheBytes: limits.cacheBytes, S3Limits: limits.s3,
 		AuditLog:      audit.Config{Path: o.AuditLog, MaxBytes: int64(o.AuditLogBytes), IncludesReads: o.AuditReads},
 		ListenAddress: o.PeerListen, Release: getVersion(),
-		Address:  replaceHost(o.PeerListen, o.AdvertiseHost),
+		Address:  o.getPeerAddress(),
 		Endpoint: replaceHost(o.Listen, cmp.Or(getSpecificHost(o.Listen), o.AdvertiseHost)),
 		Logger:   o.newLogger(),
 		Registry: prometheus.NewRegistry(),

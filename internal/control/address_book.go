@@ -2,7 +2,6 @@ package control
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -20,8 +19,6 @@ type addressBook struct {
 	mutex   sync.Mutex
 	entries map[clustermap.NodeID]addressEntry
 	routes  atomic.Pointer[routedMap] // nil while there are no entries
-
-	vacatedAddress atomic.Pointer[string] // see mayClaimAddress
 }
 
 type addressEntry struct {
@@ -105,7 +102,7 @@ func (b *addressBook) resolveAddress(node *clustermap.Node) string {
 
 func (b *addressBook) mergeAddresses(claims []addressClaim) []addressClaim {
 	m := b.agent.GetMap()
-	if b.mayClaimAddress(m) {
+	if b.agent.addressChange.mayClaimAddress(m) {
 		claims = append(claims, addressClaim{Node: b.agent.GetNodeID(), Address: b.config.Address})
 	}
 	return b.mergeClaims(m, claims, time.Now())
@@ -133,7 +130,7 @@ func (b *addressBook) runAddressLoop() {
 		// A claim that rests on an outdated map would divert the traffic of a process at a later address.
 		ctx, cancel := context.WithTimeout(b.ctx, probeTimeout)
 		err := b.agent.Sync(ctx)
-		if cancel(); errors.Is(err, ErrDuplicateNode) { // After any other error, the claim may be needed to elect a leader.
+		if cancel(); isIdentityError(err) { // After any other error, the claim may be needed to elect a leader.
 			return
 		}
 	}

@@ -46,12 +46,13 @@ type Agent struct {
 	diversionCalls singleflight.Group
 	driveCalls     singleflight.Group
 
-	enrollment enrollment
-	refresher  refresher
-	addresses  addressBook
-	reporter   nodeReporter
-	voterHost  voterHost
-	recoverer  groupRecoverer
+	enrollment    enrollment
+	refresher     refresher
+	addresses     addressBook
+	addressChange addressChange
+	reporter      nodeReporter
+	voterHost     voterHost
+	recoverer     groupRecoverer
 }
 
 // agentPart is what each part of an Agent shares with it.
@@ -85,6 +86,7 @@ func NewAgent(config Config) (*Agent, error) {
 	a.enrollment = enrollment{agentPart: part}
 	a.refresher = refresher{agentPart: part, wakeup: make(chan struct{}, 1)}
 	a.addresses = addressBook{agentPart: part}
+	a.addressChange = addressChange{agentPart: part}
 	a.reporter = nodeReporter{agentPart: part, incarnation: controlstate.NewOperationID()}
 	a.voterHost = voterHost{agentPart: part}
 	a.recoverer = groupRecoverer{part}
@@ -205,7 +207,8 @@ func (a *Agent) adoptStored(stored *publication) error {
 		return fmt.Errorf("these drives belong to node %s, but the server is named %s; restart it with --name %[1]s",
 			node.Name, a.config.Name)
 	}
-	if err := a.addresses.checkAddressVacated(view.active.value, stored.Recipient); err != nil {
+	a.addressChange.loadPermission()
+	if err := a.addressChange.checkAddress(view.active.value, stored.Recipient); err != nil {
 		return err
 	}
 	if view.active.value.HasOutdatedFormat() {

@@ -125,7 +125,7 @@ type Config struct {
 	Transport *rpc.Transport
 	// GetDrives returns the node's drives. It must not block.
 	GetDrives func() []LocalDrive
-	// OnDuplicate must stop the node without blocking. It runs at most once, with an ErrDuplicateNode that was found after Start.
+	// OnDuplicate must stop the node without blocking. It runs at most once, with an ErrDuplicateNode or ErrAddressChanged that was found after Start.
 	OnDuplicate func(error)
 	// OnJoin runs once, when the node has an identity: in Start if the drives hold
 	// one, otherwise when the node joins. The agent has called

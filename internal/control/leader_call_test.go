@@ -32,7 +32,7 @@ func returnToEarlierAddress(c *nodetest.Cluster) bool {
 		return slices.ContainsFunc(c.GetAgent().GetMap().Nodes, func(node clustermap.Node) bool { return node.Address == s.Address })
 	}
 	startAtNewAddress := func(s *nodetest.Server) {
-		s.Address = "moved-" + s.Address
+		c.Readdress(s, "moved-"+s.Address)
 		c.StartServers(s)
 		c.WaitUntil("the map has the new address", func() bool { return hasAddress(s) })
 	}
@@ -48,7 +48,8 @@ func returnToEarlierAddress(c *nodetest.Cluster) bool {
 	}
 	time.Sleep(time.Minute) // the address claims expire
 	c.JoinServers = others
-	returning.Address, returning.Drives[0] = firstAddress, outdatedDrive
+	returning.Drives[0] = outdatedDrive
+	c.Readdress(returning, firstAddress)
 	c.StartServers(returning)
 	time.Sleep(3 * time.Minute)
 	return hasAddress(returning)

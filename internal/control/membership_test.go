@@ -208,7 +208,7 @@ func TestDamagedControlFilesDoNotAccumulateUntilAPowerLoss(t *testing.T) {
 func TestNodeRestartsAtAnotherAddress(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{5}, func(t *testing.T, c *nodetest.Cluster) {
 		c.CrashServers(c.Servers[1])
-		c.Servers[1].Address = "elsewhere:9001"
+		c.Readdress(c.Servers[1], "elsewhere:9001")
 		c.StartServers(c.Servers[1])
 		c.WaitUntilHealthy()
 		require.Equal(t, "elsewhere:9001", c.GetStatus().Nodes[1].Address)

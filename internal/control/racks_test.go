@@ -90,7 +90,7 @@ func TestClusterReturnsAfterEveryAddressHasChanged(t *testing.T) {
 			nodetest.RunWithCluster(t, []int{6, 5}, func(_ *testing.T, c *nodetest.Cluster) {
 				c.CrashServers(c.Servers...)
 				for index, s := range c.Servers {
-					s.Address = getAddress(c, index)
+					c.Readdress(s, getAddress(c, index))
 				}
 				c.StartServers(c.Servers...)
 				c.WaitUntilHealthy()

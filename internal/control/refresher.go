@@ -127,7 +127,7 @@ func (r *refresher) runRefreshLoop() {
 			scheduled.err = cmp.Or(r.config.Transport.GetDuplicateError(), scheduled.err)
 			r.hasFailed.Store(scheduled.err != nil)
 			close(scheduled.done)
-			if errors.Is(scheduled.err, ErrDuplicateNode) {
+			if isIdentityError(scheduled.err) {
 				r.config.OnDuplicate(scheduled.err)
 				r.agent.cancel()
 				return
@@ -155,7 +155,7 @@ func (r *refresher) fetchView() error {
 	if view.active.value.GetFormatVersion() >= clustermap.FormatVersion4 { // an earlier release refuses the unknown field
 		request.Incarnation = r.agent.reporter.incarnation
 	}
-	if err := r.agent.addresses.checkAddressVacated(view.active.value, request.Node); err != nil {
+	if err := r.agent.addressChange.checkAddress(view.active.value, request.Node); err != nil {
 		return err
 	}
 	// A location that an outdated map confirms must not replace that of a process which has succeeded this one.
@@ -174,6 +174,7 @@ func (r *refresher) fetchView() error {
 	if p.IsDuplicate {
 		return fmt.Errorf("%w: the control leader reaches another process as node %s; run only one of them", ErrDuplicateNode, r.config.Name)
 	}
+	r.agent.addressChange.finishChange(r.agent.GetMap())
 	return nil
 }
 

@@ -70,7 +70,7 @@ func TestNodeAtANewAddressReachesALeaderThatItsMapLacks(t *testing.T) {
 			})
 			c.StartServers(leader)
 		}
-		moved.Address = "elsewhere:9001"
+		c.Readdress(moved, "elsewhere:9001")
 		c.StartServers(moved)
 		c.WaitUntilHealthy()
 	})

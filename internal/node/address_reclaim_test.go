@@ -15,13 +15,14 @@ func TestNodeWithAnOutdatedMapReclaimsItsAddressSoonAfterAFailedFetch(t *testing
 		hasAddress := func() bool { return c.GetAgent().GetMap().Nodes[0].Address == s.Address }
 		c.CrashServers(s)
 		formerAddress, outdatedDrive := s.Address, s.Drives[0].CrashClone(nil)
-		s.Address = "moved:9001"
+		c.Readdress(s, "moved:9001")
 		c.StartServers(s)
 		c.WaitUntil("the map has the new address", hasAddress)
 		c.WaitUntilHealthy()
 		c.CrashServers(s)
 
-		s.Address, s.Drives[0] = formerAddress, outdatedDrive
+		s.Drives[0] = outdatedDrive
+		c.Readdress(s, formerAddress)
 		c.Pause(s.Address)
 		c.StartServers(s)
 		time.Sleep(10 * time.Second)

@@ -3,6 +3,8 @@ package node_test
 import (
 	"fmt"
 	"net/http"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,13 +12,19 @@ import (
 
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
-	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
 
-// addClone returns a stopped server at another address, with a copy of the original's drive.
+// addClone is copyServer after `node readdress`, which is a mistake while the original can run.
 func addClone(c *nodetest.Cluster, original *nodetest.Server) *nodetest.Server {
+	clone := copyServer(c, original)
+	c.Readdress(clone, clone.Address)
+	return clone
+}
+
+// copyServer returns a stopped server at another address, with a copy of the original's drive.
+func copyServer(c *nodetest.Cluster, original *nodetest.Server) *nodetest.Server {
 	clone := &nodetest.Server{Name: original.Name, Address: "clone:9001", Drives: []*drivetest.FS{original.Drives[0].CrashClone(nil)}}
 	c.Servers = append(c.Servers, clone)
 	return clone
@@ -88,7 +96,9 @@ func TestAnotherServerAtTheFormerAddressIsNoDuplicate(t *testing.T) {
 		require.Zero(t, third.GetAgent().GetNodeID())
 		c.CrashServers(third)
 
-		first.Address, second.Address = second.Address, first.Address
+		firstAddress := first.Address
+		c.Readdress(first, second.Address)
+		c.Readdress(second, firstAddress)
 		c.StartServers(first, second)
 		c.WaitUntilHealthy()
 		c.RequireObjectsReadable()
@@ -132,7 +142,7 @@ func TestCloneWithAnOutdatedAddressStops(t *testing.T) {
 		original := c.Servers[2]
 		c.CrashServers(original)
 		clone := addClone(c, original)
-		original.Address = "moved:9001"
+		c.Readdress(original, "moved:9001")
 		c.StartServers(original)
 		c.WaitUntil("the map has the new address", func() bool { return c.GetStatus().Nodes[2].Address == original.Address })
 		c.WaitUntilHealthy()
@@ -143,7 +153,7 @@ func TestCloneWithAnOutdatedAddressStops(t *testing.T) {
 func TestCloneWithTheHostNameOfItsOriginalStops(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{3}, func(_ *testing.T, c *nodetest.Cluster) {
 		original := c.Servers[2]
-		clone := addClone(c, original)
+		clone := copyServer(c, original)
 		clone.AdvertisedAddress = original.Address
 		requireOriginalOutlastsClone(c, original, clone)
 	})
@@ -159,18 +169,20 @@ func TestCloneStopsIfOnlyItsPeersReachTheOriginal(t *testing.T) {
 }
 
 // findCloneVotingTwice starts a clone that three of five voters reach, and moves one of the three to the original's side.
-// It returns an error if both sides then acknowledge a write. beforeClone runs once the three have lost the original.
-func findCloneVotingTwice(c *nodetest.Cluster, beforeClone func(informed []*nodetest.Server)) error {
+// The three have restarted since they last reached the original. It returns an error if the clone or both sides then acknowledge a write.
+func findCloneVotingTwice(c *nodetest.Cluster, startClone func(clone, original *nodetest.Server)) error {
 	time.Sleep(10 * time.Second) // the preferred leader takes over
 	voters := c.ListCatalogVoters()
 	informed, uninformed, original := voters[:3], voters[3], voters[4]
-	clone := addClone(c, original)
+	clone := copyServer(c, original)
 	c.SetConditions(rpctest.Conditions{Delay: 5 * time.Millisecond})
 	c.Partition([]string{original.Address}, append(nodetest.ListAddresses(informed), clone.Address))
 	c.Partition([]string{uninformed.Address}, []string{clone.Address})
-	beforeClone(informed)
-	c.StartServers(clone)
-	time.Sleep(1600 * time.Millisecond) // The clone has polled three voters, but the map does not have its address yet.
+	c.CrashServers(informed...)
+	c.StartServers(informed...)
+	time.Sleep(20 * time.Second)
+	startClone(clone, original)
+	time.Sleep(1600 * time.Millisecond) // An admitted clone has polled three voters, but the map does not have its address yet.
 	c.Heal()
 	c.Partition(nodetest.ListAddresses(voters[2:]), append(nodetest.ListAddresses(voters[:2]), clone.Address))
 	c.Partition([]string{original.Address}, []string{informed[2].Address}) // which would refuse the original
@@ -182,31 +194,47 @@ func findCloneVotingTwice(c *nodetest.Cluster, beforeClone func(informed []*node
 	return nil
 }
 
-func TestCloneDoesNotVoteBesideItsOriginalThroughAVoterThatMissedIt(t *testing.T) {
+func TestCloneAtAnotherAddressDoesNotStartBehindAPartition(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{5}, func(t *testing.T, c *nodetest.Cluster) {
-		require.NoError(t, findCloneVotingTwice(c, func([]*nodetest.Server) {}))
-	})
-}
-
-func TestCloneDoesNotVoteBesideItsOriginalAfterItsPeersRestart(t *testing.T) {
-	nodetest.RunWithCluster(t, []int{5}, func(t *testing.T, c *nodetest.Cluster) {
-		require.NoError(t, findCloneVotingTwice(c, func(informed []*nodetest.Server) {
-			c.CrashServers(informed...)
-			c.StartServers(informed...)
-			time.Sleep(20 * time.Second)
+		require.NoError(t, findCloneVotingTwice(c, func(clone, _ *nodetest.Server) {
+			err := c.StartServer(clone)
+			require.ErrorIs(t, err, control.ErrAddressChanged)
+			require.ErrorContains(t, err, "poolstore node readdress")
 		}))
 	})
 }
 
-func TestKnownIssueCloneVotesBesideItsOriginalAfterItsPeersLoseTheirProcesses(t *testing.T) {
+func TestCloneWithTheHostNameOfItsOriginalDoesNotVoteBehindAPartition(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{5}, func(t *testing.T, c *nodetest.Cluster) {
-		knownissue.ExpectFailure(t, "bug-clone-missed-by-a-voter.md", findCloneVotingTwice(c, func(informed []*nodetest.Server) {
-			c.CrashServers(informed...)
-			for _, s := range informed {
-				require.NoError(t, s.Drives[0].Remove("peers.processes"))
-			}
-			c.StartServers(informed...)
-			time.Sleep(20 * time.Second)
+		require.NoError(t, findCloneVotingTwice(c, func(clone, original *nodetest.Server) {
+			clone.AdvertisedAddress = original.Address
+			c.StartServers(clone)
+			require.NotEqual(t, http.StatusOK, clone.SendS3Request(http.MethodPut, "/archive/cloned", make([]byte, 300_000)).Code)
 		}))
+	})
+}
+
+func TestFormerDrivesDoNotTakeTheAddressBackFromAStoppedNode(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		former := c.Servers[2]
+		moveTo := func(s *nodetest.Server, address string) {
+			c.Readdress(s, address)
+			c.StartServers(s)
+			c.WaitUntil("the map has "+address, func() bool { return c.GetStatus().Nodes[2].Address == address })
+			c.WaitUntilHealthy()
+			time.Sleep(5 * time.Second)
+			c.CrashServers(s)
+		}
+		c.CrashServers(former)
+		moveTo(former, "first:9001")
+		require.False(t, slices.ContainsFunc(former.Drives[0].ListFiles("."), func(name string) bool { return strings.Contains(name, "readdress") }))
+		moveTo(copyServer(c, former), "second:9001")
+
+		c.StartServers(former)
+		c.WaitUntil("the former server stops", func() bool { return len(former.Failed()) > 0 })
+		require.ErrorIs(t, <-former.Failed(), control.ErrAddressChanged)
+		c.CrashServers(former)
+		require.ErrorIs(t, c.StartServer(former), control.ErrAddressChanged)
+		require.Equal(t, "second:9001", c.GetStatus().Nodes[2].Address)
 	})
 }

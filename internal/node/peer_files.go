@@ -18,16 +18,14 @@ const peerFileVersion = 1
 
 // startPeerFiles loads those files, and keeps them current until stop is called.
 func (d *localDrive) startPeerFiles(opened *drive.Drive, set clustermap.SetID) (stop func(), err error) {
-	marks, marksErr := d.loadPeerMarks(opened, set)
-	processes, processesErr := d.loadPeerProcesses(opened)
-	if err := errors.Join(marksErr, processesErr); err != nil {
+	marks, err := d.loadPeerMarks(opened, set)
+	if err != nil {
 		return nil, err
 	}
 	d.peerMarks.Store(marks)
 	ctx, cancel := context.WithCancel(context.Background())
 	var updates sync.WaitGroup
 	updates.Go(func() { marks.updateMarks(ctx) })
-	updates.Go(func() { d.updatePeerProcesses(ctx, opened, set, processes) })
 	return func() {
 		d.peerMarks.Store(nil)
 		cancel()

@@ -77,14 +77,13 @@ func (l *raftLoop) receiveVote(m *raftpb.Message) {
 	if l.raftState != raft.StateCandidate || !l.state.membership.IsVoter(m.GetFrom()) {
 		return
 	}
-	l.group.host.transport.RefuseProcesses(decodeSupersededVoters(m.Context))
 	for _, request := range l.election.addVote(m, l.state.membership.GetQuorum()) {
 		l.transmit(request)
 	}
 }
 
 func (l *raftLoop) confirmVote(m *raftpb.Message) {
-	if bytes.HasPrefix(m.Context, l.bootID) {
+	if bytes.Equal(m.Context, l.bootID) {
 		l.transmit(&raftpb.Message{Type: new(msgConfirmVoteResp), To: m.From, From: m.To, Term: m.Term, Index: m.Index})
 	}
 }

@@ -47,7 +47,7 @@ func (l *raftLoop) sendMessage(m *raftpb.Message) {
 			l.dialledResponseTime, m.Commit = l.now, new(uint64(1))
 		}
 	case raftpb.MsgVoteResp:
-		m.Context = l.encodeVoteContext()
+		m.Context = l.bootID
 		if !m.GetReject() {
 			l.resetElectionTimer(electionTimeout)
 		}

@@ -149,7 +149,6 @@ func (l *raftLoop) getReport() report {
 		IsRestoring: l.state.restoring.Index != 0, StoredCommit: stored, MayRecoverAsLearner: true, ServesOverride: true,
 		IsDriveRestored:  l.group.config.IsDriveRestored != nil && l.group.config.IsDriveRestored(),
 		IsLogUnconfirmed: !l.group.IsLogConfirmed(),
-		Superseded:       l.listSupersededVoters(),
 	}
 }
 

@@ -48,7 +48,7 @@ func (t *Transport) serveConn(conn net.Conn, endHandshake func()) {
 	c := &serverConn{stream: newStream(t), transport: t, cancels: map[uint64]context.CancelFunc{}}
 	c.attachConn(conn)
 	defer context.AfterFunc(t.ctx, func() { _ = c.closeWithCause(errClosed) })()
-	err := c.acceptHello()
+	err := c.acceptHello(endHandshake)
 	endHandshake()
 	if err != nil {
 		t.metrics.refusedConnections.Inc()
@@ -71,7 +71,7 @@ func (t *Transport) serveConn(conn net.Conn, endHandshake func()) {
 	}
 }
 
-func (c *serverConn) acceptHello() error {
+func (c *serverConn) acceptHello(endHandshake func()) error {
 	defer time.AfterFunc(handshakeTimeout, func() { _ = c.closeWithCause(errPeerUnresponsive) }).Stop()
 	startSequence := c.transport.processes.sequence.Load() // The TLS handshake proves that the peer runs after this.
 	header, payload, err := c.readFrame()
@@ -81,6 +81,7 @@ func (c *serverConn) acceptHello() error {
 	if header.Kind != frame.Hello || admission.Class(header.Hint) >= admission.ClassCount {
 		return fmt.Errorf("%w: first frame has kind %d and work class %d", errMalformedFrame, header.Kind, header.Hint)
 	}
+	endHandshake() // The peer has the secret, so its admission must not count against anonymous connections.
 	c.setWorkClass(admission.Class(header.Hint))
 	c.limitSocketBuffers()
 	if c.peer, err = decodeHello(payload); err == nil {

@@ -220,10 +220,13 @@ func TestResponsesUseTheConnectionOfTheirMessage(t *testing.T) {
 	runWithPair(t, func(t *testing.T, cluster *rpctest.Cluster, _ func() error) {
 		responses, responder := make(chan string, 1), cluster.GetTransport(2)
 		responder.HandleMessage(testMethod, func(from clustermap.NodeID, message []byte) { responder.SendResponse(from, testMethod, message) })
-		// Without a map, the responder cannot dial.
-		responder.SetIdentity(rpctest.ClusterID, 2, &testDirectory{})
+		directory := &testDirectory{}
+		responder.SetIdentity(rpctest.ClusterID, 2, directory)
 		for _, message := range []string{"first", "after a restart"} {
+			directory.Store(&clustermap.Map{Nodes: []clustermap.Node{{ID: 1, Address: rpctest.GetAddress(1)}}})
 			sender := cluster.RestartNode(1)
+			require.NoError(t, sender.Ping(t.Context(), 2))
+			directory.Store(nil) // The sender is admitted. Without a map, the responder cannot dial.
 			sender.HandleMessage(testMethod, func(from clustermap.NodeID, response []byte) { responses <- fmt.Sprint(from, ":", string(response)) })
 			require.True(t, sender.Send(2, rpc.ClassInteractive, testMethod, []byte(message)))
 			require.Equal(t, "2:"+message, <-responses)

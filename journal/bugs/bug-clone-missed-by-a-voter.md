@@ -1,6 +1,6 @@
 # A clone voted beside its original through a voter that had missed it
 
-**Found by** a model reading the [fix for clones](bug-cloned-node.md); reproduced in process. **Open** if the voters have lost their files.
+**Found by** a model reading the [fix for clones](bug-cloned-node.md); reproduced in process. The fix below was later [replaced](../node-addresses.md).
 
 **How it showed.** Of five voters, three reached only the clone and one only the original. One of the three changed sides before the map had the clone's address, and both sides acknowledged writes.
 

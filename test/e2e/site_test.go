@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -90,6 +91,10 @@ func TestClusterReturnsAfterEveryPeerAddressHasChanged(t *testing.T) {
 		if server.Address = first; index+1 < len(cluster.Nodes) {
 			server.Address = cluster.Nodes[index+1].Address
 		}
+	}
+	require.ErrorContains(t, cluster.StartNodes(t.Context(), cluster.Nodes[0]), "poolstore node readdress")
+	for _, server := range cluster.Nodes {
+		cluster.MustRunCLI("node", "readdress", "--name", server.Name, "--peer-listen", server.Address, "--drives", strings.Join(server.Drives, ","))
 	}
 	require.NoError(t, cluster.StartNodes(t.Context(), cluster.Nodes...))
 	cluster.MustRunCLI("rebalance", "start", "--wait")

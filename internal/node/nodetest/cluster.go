@@ -134,6 +134,12 @@ func (c *Cluster) AddServers(count int) []*Server {
 	return added
 }
 
+// Readdress moves the stopped server to address, as with `node readdress`.
+func (c *Cluster) Readdress(s *Server, address string) {
+	s.Address = address
+	require.NoError(c.T, control.PermitAddress(s.Drives[0], address))
+}
+
 // StartServers starts servers on their current drives.
 func (c *Cluster) StartServers(servers ...*Server) {
 	for _, s := range servers {

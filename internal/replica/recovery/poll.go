@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/rpc"
 )
 
 // Report is a replica's answer to a poll.
@@ -32,8 +31,6 @@ type Report struct {
 	IsDriveRestored bool `json:"IsDriveRestored,omitempty"`
 	// IsLogUnconfirmed means that WaitUntilLogConfirmed would wait.
 	IsLogUnconfirmed bool `json:"IsLogUnconfirmed,omitempty"`
-	// Superseded has the processes of voters that the replica refuses.
-	Superseded []rpc.Process `json:"Superseded,omitempty"`
 
 	Fenced []clustermap.NodeID `json:"-"` // only in the local replica's report
 }
