@@ -168,13 +168,15 @@ func (r *refresher) fetchView() error {
 	if err != nil {
 		return err
 	}
-	if err := r.agent.adoptPublication(p); err != nil && !errors.Is(err, errNotPersisted) {
+	if err = r.agent.adoptPublication(p); err != nil && !errors.Is(err, errNotPersisted) {
 		return fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	if p.IsDuplicate {
 		return fmt.Errorf("%w: the control leader reaches another process as node %s; run only one of them", ErrDuplicateNode, r.config.Name)
 	}
-	r.agent.addressChange.finishChange(r.agent.GetMap())
+	if err == nil { // otherwise the drives still have the former address
+		r.agent.addressChange.finishChange(r.agent.GetMap())
+	}
 	return nil
 }
 
