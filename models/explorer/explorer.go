@@ -44,3 +44,17 @@ func Explore[State comparable](model Model[State], initial State) Result {
 	}
 	return Result{StateCount: len(steps)}
 }
+
+// Try visits the state that change makes of a copy of the current one, if the action is enabled.
+type Try[State any] func(action string, isEnabled bool, change func(next *State))
+
+// NewTry returns the Try of one call of Model.VisitSuccessors.
+func NewTry[State any](state State, visit func(action string, next State)) Try[State] {
+	return func(action string, isEnabled bool, change func(*State)) {
+		if isEnabled {
+			next := state
+			change(&next)
+			visit(action, next)
+		}
+	}
+}
