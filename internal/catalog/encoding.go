@@ -21,7 +21,7 @@ const ReadsNoVersion clustermap.Epoch = math.MaxUint32
 const (
 	nullSelector byte = iota + 1
 	foreignSelector
-	notNullSelector // from format version 4
+	notNullSelector
 )
 
 // AppendTo appends the encoding of s.

@@ -27,7 +27,7 @@ type ReceiptBounds []ReceiptBound
 func GetUnknownReceiptSequence() record.Sequence { return record.Sequence{Epoch: math.MaxUint32} }
 
 // HasReachedReceipt reports whether an owner's view includes the state from which a receipt was read. reached
-// has the slot's epoch in the view, and the owner's position before the view was opened, or zero at format version 2.
+// has the slot's epoch in the view, and the owner's position before the view was opened.
 func HasReachedReceipt(reached, receipt record.Sequence) bool {
 	return reached.Position != 0 && reached.Compare(receipt) >= 0
 }

@@ -28,7 +28,7 @@ type Selector struct {
 	Null      bool
 	Sequence  record.Sequence // ignored if Null is set
 	ForeignID string          // of an imported version; excludes the other fields
-	// IsNotNull keeps Sequence from selecting a null version, whose ID it is not. It is ignored before format version 4.
+	// IsNotNull keeps Sequence from selecting a null version, whose ID it is not.
 	IsNotNull bool
 }
 
@@ -126,7 +126,7 @@ type GetRequest struct {
 	WithBody bool
 	// AllowsPlaceholder asks for what a placeholder has kept of its version, instead of record.ErrCorrupt.
 	AllowsPlaceholder bool
-	// AvoidedBodySet, unless zero, asks for the body of another set, if the owner or a source has one. It needs format version 4.
+	// AvoidedBodySet, unless zero, asks for the body of another set, if the owner or a source has one.
 	AvoidedBodySet clustermap.SetID
 }
 

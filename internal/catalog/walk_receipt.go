@@ -29,7 +29,7 @@ type Receipt struct {
 	digest        uint64
 	mutableDigest uint64
 	revision      record.Sequence
-	sequence      record.Sequence // see ReceiptBound; zero at format version 2
+	sequence      record.Sequence // see ReceiptBound
 }
 
 // IsTombstone reports whether a client has permanently deleted the record.

@@ -15,8 +15,9 @@ const (
 	LegacyFormatVersion FormatVersion = 1
 	// BaseFormatVersion is the version of a map or a log that has never recorded one. Every new log starts at it.
 	BaseFormatVersion FormatVersion = 2
-	// FormatVersion3 and FormatVersion4 select how a state machine applies an entry of an old log.
+	// FormatVersion3 only selects how a state machine applies the entries of an old log.
 	FormatVersion3 FormatVersion = 3
+	// FormatVersion4 is that of the last release.
 	FormatVersion4 FormatVersion = 4
 	// OldestActiveFormatVersion is the lowest version that this build writes and sends. It reads the data of
 	// lower versions, and raises them to this one.

@@ -62,7 +62,7 @@ type Node struct {
 	Endpoint string `json:"Endpoint"`       // S3 host:port
 	Rack     string `json:"Rack,omitempty"` // normalized; empty if unknown
 	Evicted  bool   `json:"Evicted"`        // the identity is fenced for good
-	// SlowLeaderTime is when the node last lost a leadership because it was slow. It needs format version 3.
+	// SlowLeaderTime is when the node last lost a leadership because it was slow.
 	SlowLeaderTime time.Time `json:"SlowLeaderTime,omitzero"`
 }
 
@@ -115,7 +115,7 @@ type Set struct {
 	LeaderChange LeaderChange `json:"LeaderChange,omitzero"`
 }
 
-// LeaderChange is the last replacement of a set's slow leader. It needs format version 3.
+// LeaderChange is the last replacement of a set's slow leader.
 type LeaderChange struct {
 	Time     time.Time     `json:"Time"`
 	Interval time.Duration `json:"Interval"` // the minimum before the next

@@ -75,9 +75,6 @@ func (a *Agent) UpdateBucket(ctx context.Context, name string, update func(*clus
 			err = update(updated)
 		}
 		if err == nil {
-			if a.GetMap().GetFormatVersion() < clustermap.FormatVersion4 {
-				updated.HasMFADeleteSetting = current.HasMFADeleteSetting
-			}
 			err = a.changeBucket(ctx, controlstate.KindBucketUpdate, name, updated, current)
 		}
 		if !errors.Is(err, settings.ErrBucketChanged) {
@@ -121,8 +118,7 @@ type statusQuery struct {
 
 // GetCurrentStatus is GetStatus from a poll of the nodes that begins after the call, also in a large cluster.
 func (a *Agent) GetCurrentStatus(ctx context.Context) (clusterhealth.ClusterStatus, error) {
-	// Releases before format version 4 refuse a request with an unknown field.
-	query := statusQuery{NeedsNewPoll: a.hasJoined() && a.GetMap().GetFormatVersion() >= clustermap.FormatVersion4}
+	query := statusQuery{NeedsNewPoll: a.hasJoined()}
 	return queryLeader[clusterhealth.ClusterStatus](ctx, a, methodGetStatus, query)
 }
 

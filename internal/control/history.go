@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 
-	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 )
 
@@ -14,7 +13,7 @@ import (
 func (c *coordinator) newOperation(request controlstate.Request) (controlstate.Operation, error) {
 	operation := controlstate.Operation{ID: request.ID, Kind: request.Kind, Subject: request.Name, Actor: request.Actor,
 		Time: c.getTime()}
-	if request.Kind.IsBucketChange() || c.getState().GetFormatVersion() < clustermap.FormatVersion4 {
+	if request.Kind.IsBucketChange() {
 		return operation, nil
 	}
 	request.Actor = ""                            // another key may repeat the command

@@ -54,9 +54,7 @@ func (r *nodeReporter) buildReport() clusterhealth.NodeReport {
 	if !r.agent.hasJoined() {
 		return report
 	}
-	if r.agent.GetMap().GetFormatVersion() >= clustermap.FormatVersion3 {
-		report.LinkDelay = r.config.Transport.GetLink().GetLongTermDelay()
-	}
+	report.LinkDelay = r.config.Transport.GetLink().GetLongTermDelay()
 	current := r.agent.voterHost.voter.Load()
 	report.IsVoterStopped = (current == nil || current.group.Err() != nil) &&
 		slices.Contains(clusterhealth.ListVoterNodes(r.agent.GetMap()), r.agent.GetNodeID())
@@ -105,7 +103,7 @@ type driveVote struct {
 func (r *nodeReporter) describeVotes(local LocalDrive) (isRecovering, isTakingVote bool) {
 	isControlBehind, m := r.agent.voterHost.isVoterRecovering(local), r.agent.GetMap()
 	isRecovering = local.Recovering || isControlBehind
-	if m == nil || m.GetFormatVersion() < clustermap.FormatVersion3 || !r.agent.hasJoined() {
+	if m == nil || !r.agent.hasJoined() {
 		return isRecovering, false
 	}
 	assigned := m.GetDriveByUUID(local.UUID)

@@ -116,7 +116,7 @@ func TestOriginalDrivesRegainTheStagedBodiesAfterTheSetHasRunFromOlderCopies(t *
 			swapDrives()
 			waitForJournalRelease(c)
 			c.RequireObjectsReadable()
-			require.NoError(t, c.GetGateway().GetServices().Repair.ReleaseKeptExtents(t.Context(), 1))
+			require.NoError(t, c.GetGateway().GetServices().Repair.ReleaseKeptExtentsForKey(t.Context(), 1, nodetest.AccessKey))
 			waitForJournalRelease(c)
 			c.PutObjects(5, 50_000)
 			leader := c.ListCatalogVoters()[0]

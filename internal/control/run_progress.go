@@ -47,11 +47,10 @@ func (t *progressTracker) addFlows(observed runObservation) {
 	t.flowMeter.AddObservation(t.runningSeconds, observed.reportingSets, remaining, observed.stallReason != "")
 }
 
-// getForecast prefers the forecast by flows, unless a fixed throttle decides the rate. Nodes
-// that support only format version 2 report no flows.
-func (t *progressTracker) getForecast(s *controlstate.State, now time.Time) progress.Forecast {
+// getForecast prefers the forecast by flows, unless a fixed throttle decides the rate.
+func (t *progressTracker) getForecast(now time.Time) progress.Forecast {
 	forecast := t.meter.GetForecast(now, t.total)
-	if forecast.RemainingSeconds != nil && !t.meter.IsLimited() && s.GetFormatVersion() >= clustermap.FormatVersion3 {
+	if forecast.RemainingSeconds != nil && !t.meter.IsLimited() {
 		forecast.RemainingSeconds = cmp.Or(t.flowMeter.GetRemainingSeconds(), forecast.RemainingSeconds)
 	}
 	return forecast
@@ -91,7 +90,7 @@ func (r *runSupervisor) observeRun(s *controlstate.State, run *controlstate.RunR
 	pauseReason := s.Settings.GetMigration().DescribePause(r.getTime())
 	if tracker.meter.SetPaused(now, pauseReason != ""); pauseReason != "" {
 		tracker.lastPausedTime = now
-		return runObservation{Forecast: tracker.getForecast(s, now), pauseReason: pauseReason}
+		return runObservation{Forecast: tracker.getForecast(now), pauseReason: pauseReason}
 	}
 	observed := r.observeWalks(s.Map, run, now.Sub(tracker.lastPausedTime))
 	isWalkStalled := observed.stallReason != ""
@@ -104,7 +103,7 @@ func (r *runSupervisor) observeRun(s *controlstate.State, run *controlstate.RunR
 	tracker.meter.AddObservation(now, observed.done, observed.stallReason != "")
 	tracker.total = getAmount(observed.sealed)
 	tracker.addFlows(observed)
-	observed.Forecast = tracker.getForecast(s, now)
+	observed.Forecast = tracker.getForecast(now)
 	// A source cannot report its own deadline while it is down, and a new leader's starts again.
 	observed.isOverdue = observed.isOverdue ||
 		isWalkStalled && tracker.meter.GetIdleTime(now) >= clustermap.ProgressDeadline
@@ -117,8 +116,7 @@ func (r *runSupervisor) measureRun(s *controlstate.State, run *controlstate.RunR
 	defer r.mutex.Unlock()
 	tracker := &r.progress
 	// Until every set has reported, the total is too small.
-	if s.GetFormatVersion() < clustermap.FormatVersion3 || tracker.run != run.ID ||
-		len(run.Reports) < len(s.Map.ListLiveSets()) {
+	if tracker.run != run.ID || len(run.Reports) < len(s.Map.ListLiveSets()) {
 		return nil
 	}
 	fraction := min(tracker.meter.GetFraction(tracker.total), controlstate.MaxActiveProgress)

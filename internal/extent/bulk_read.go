@@ -95,7 +95,7 @@ func (b *BulkRead) Fetch(ctx context.Context) {
 	b.replies = make([][]byte, len(requests))
 	runConcurrently(len(requests), maxConcurrentRequests, func(index int) {
 		request := requests[index]
-		reply := b.set.requestPieces(ctx, &request.pieceRequest, true)
+		reply := b.set.requestPieces(ctx, &request.pieceRequest)
 		if b.replies[index] = reply; reply == nil {
 			return
 		}
@@ -117,15 +117,13 @@ type bulkRequest struct {
 
 // planPieces fills pieces, and returns the requests for those that their data shards should have.
 func (b *BulkRead) planPieces() (requests []*bulkRequest) {
-	// At format version 2 a drive does not check that a piece has no padding.
-	checksFills := b.set.client.config.View.GetMap().GetFormatVersion() >= clustermap.FormatVersion3
 	latest := make([]*bulkRequest, len(b.set.health))
 	var extent *extentHandle
 	for index, requested := range b.Ranges {
 		if extent == nil || extent.id != requested.Extent {
 			extent = b.set.findCachedExtent(requested.Extent)
 		}
-		isStriped := checksFills && extent != nil && extent.holderIndex == nil && requested.End() <= extent.tailStart.Load()
+		isStriped := extent != nil && extent.holderIndex == nil && requested.End() <= extent.tailStart.Load()
 		for offset := requested.Offset; offset < requested.End(); {
 			shard, length := 0, len(unfetchedBytes)
 			if isStriped {

@@ -259,8 +259,8 @@ func (s *setClient) runProbe(member uint8) {
 		health.isFull.Store(reader.Bool())
 		health.writeAge.Store(writeAge)
 		health.journalFill.Store(int32(reader.Byte()))
-		health.isSSDUnusable.Store(reader.Len() > 0 && reader.Bool()) // Format version 2 omits and ignores it.
-		health.isJournalFilling.Store(reader.Len() > 0 && reader.Bool())
+		health.isSSDUnusable.Store(reader.Bool())
+		health.isJournalFilling.Store(reader.Bool())
 		if !health.unresponsiveSince.IsZero() {
 			s.memberReturnTime.Store(time.Now().UnixNano())
 		}

@@ -44,7 +44,7 @@ func (p *Packer) AppendAtMember(
 	defer memberAppendQueue.ObserveSince(time.Now())
 	var member uint8
 	var isFound bool
-	if p.isStaged && len(body.Data) > maxUnreservedBytes && p.client.canCallPackers() {
+	if p.isStaged && len(body.Data) > maxUnreservedBytes {
 		var release func()
 		member, isFound, release, err = p.reserveAtMember(ctx, set, p.listCandidates(set, body, maxReservedMembers), body)
 		defer release()

@@ -216,21 +216,18 @@ func applyWorkClass(ctx context.Context, class rpc.Class) rpc.Class {
 
 // fetchPieces reads pieces from their data shard, and adds to missed those that it does not get in time.
 func (r *rangeRead) fetchPieces(ctx context.Context, request *pieceRequest) {
-	sendsFills := r.set.client.config.View.GetMap().GetFormatVersion() >= clustermap.FormatVersion3
-	reply := r.set.requestPieces(ctx, request, sendsFills)
+	reply := r.set.requestPieces(ctx, request)
 	if reply == nil {
 		r.addMissed(request.pieces, nil)
 		return
 	}
 	defer rpc.ReleaseBuffer(reply)
-	var missed, staged, unconfirmed []piece
+	var missed, staged []piece
 	data := reply[len(request.pieces):]
 	for index, requested := range request.pieces {
 		switch reply[index] {
 		case protocol.PieceRead:
-			if copy(requested.dst, data); !sendsFills {
-				unconfirmed = requested.appendPossiblePadding(unconfirmed)
-			}
+			copy(requested.dst, data)
 		case protocol.PieceAbsent:
 			staged = append(staged, requested)
 		default:
@@ -239,42 +236,6 @@ func (r *rangeRead) fetchPieces(ctx context.Context, request *pieceRequest) {
 		data = data[len(requested.dst):]
 	}
 	r.addMissed(missed, staged)
-	if len(unconfirmed) > 0 {
-		r.confirmFills(ctx, unconfirmed)
-	}
-}
-
-// appendPossiblePadding appends each part of a piece that lies in one frame and ends in a zero byte.
-// A stripe is cut between two bodies, and frames of its longer version may follow the padded one.
-func (p piece) appendPossiblePadding(parts []piece) []piece {
-	for rest := p; len(rest.dst) > 0; {
-		part := rest
-		part.dst = rest.dst[:min(len(rest.dst), int(format.PayloadBytes-rest.offset%format.PayloadBytes))]
-		if part.dst[len(part.dst)-1] == 0 {
-			parts = append(parts, part)
-		}
-		rest.offset, rest.dst = part.getEnd(), rest.dst[len(part.dst):]
-	}
-	return parts
-}
-
-// confirmFills replaces the drive's check of the stripe fill at format version 2. It takes pieces of one member
-// that lie in one frame each, reads those frames, and adds a piece to missed unless its frame's stripe includes it.
-func (r *rangeRead) confirmFills(ctx context.Context, pieces []piece) {
-	spans, groups := groupByWindow(pieces)
-	runConcurrently(len(groups), maxConcurrentWindows, func(index int) {
-		extent := groups[index][0].extent
-		shard, _, _ := extent.LocateOffset(groups[index][0].offset)
-		loaded := newWindow(extent, windowSpan{firstRow: spans[index].firstRow, endRow: spans[index].endRow})
-		defer loaded.release()
-		_ = loaded.load(ctx, []uint8{extent.Members[shard]}, func() bool { return true }) // An error leaves every fill 0.
-		r.addMissed(slices.DeleteFunc(groups[index], func(unconfirmed piece) bool {
-			row, _ := unconfirmed.getRows()
-			fill := loaded.getFill(shard, row)
-			// The data is copied again, because a repair may have replaced the frame since the first read.
-			return fill >= unconfirmed.getMinFill() && loaded.readCell(unconfirmed.dst, unconfirmed.offset, fill)
-		}), nil)
-	})
 }
 
 func (r *rangeRead) addMissed(missed, staged []piece) {
@@ -286,7 +247,7 @@ func (r *rangeRead) addMissed(missed, staged []piece) {
 }
 
 // requestPieces returns a well-formed reply, or nil if the member is down, fails or is late.
-func (s *setClient) requestPieces(ctx context.Context, request *pieceRequest, sendsFills bool) []byte {
+func (s *setClient) requestPieces(ctx context.Context, request *pieceRequest) []byte {
 	encoded := codec.AppendUvarint(make([]byte, 0, pieceOverheadBytes*len(request.pieces)), len(request.pieces))
 	replyBytes := len(request.pieces)
 	for _, requested := range request.pieces {
@@ -295,10 +256,8 @@ func (s *setClient) requestPieces(ctx context.Context, request *pieceRequest, se
 		encoded = codec.AppendUvarint(codec.AppendUvarint(encoded, position), len(requested.dst))
 		replyBytes += len(requested.dst)
 	}
-	if sendsFills {
-		for _, requested := range request.pieces {
-			encoded = codec.AppendUvarint(encoded, requested.getMinFill())
-		}
+	for _, requested := range request.pieces {
+		encoded = codec.AppendUvarint(encoded, requested.getMinFill())
 	}
 	// Many pieces may mean many seeks, however small they are.
 	class := chooseClass(request.size + len(request.pieces)*format.FrameBytes)

@@ -87,8 +87,8 @@ type rebuiltShard struct {
 type RepairTask struct {
 	Extent Descriptor  `json:"Extent"`
 	Scope  RepairScope `json:"Scope"`
-	// UsesLargeIO is ignored. Nodes of format version 2 send it, and rebuild with short transfers without it.
-	UsesLargeIO bool `json:"UsesLargeIO"`
+	// UsesLargeIO is ignored. The release with format version 4 sends it.
+	UsesLargeIO bool `json:"UsesLargeIO,omitempty"`
 	// KeepsExcess leaves the stripes and pieces past the extent's length, which the catalog's lost records may reference.
 	KeepsExcess bool `json:"KeepsExcess,omitempty"`
 	// KeepsTail also leaves the pieces that the repair has written as stripes.

@@ -227,7 +227,7 @@ func (s *setClient) getExtent(ctx context.Context, id record.ExtentID) (*extentH
 	if err != nil {
 		return nil, err
 	}
-	if !descriptor.Closed && s.client.canCallPackers() {
+	if !descriptor.Closed {
 		extent.tailStart.Store(0)
 	}
 	s.mutex.Lock()

@@ -99,7 +99,7 @@ func (e *sharedExtent) sendSpans(mayHold bool) {
 // canStageCells reports whether every member of the layout takes pieces, and can copy them to its shard.
 // With one data shard, the pieces would be plain copies.
 func (e *sharedExtent) canStageCells() bool {
-	return e.DataShards > 1 && e.set.client.canCallPackers() &&
+	return e.DataShards > 1 &&
 		!slices.ContainsFunc(e.Members, func(member uint8) bool { return !e.set.canStage(member) || !e.set.hasStagingSpace(member) })
 }
 

@@ -152,18 +152,3 @@ func TestRepairThatKeepsExcessStopsIfItCannotReadTheLastStripe(t *testing.T) {
 		c.requireBodiesWithout(int(members[1]))
 	})
 }
-
-func TestPaddingThatIsRepairedBeforeTheCheckOfItsFillIsReplaced(t *testing.T) {
-	runCluster(t, 2, 1, func(t *testing.T, c *testCluster) {
-		data := c.generateData(60_000)
-		c.writeExtent(data)
-		descriptor := c.registry.listExtents()[0]
-		extent, err := c.maintainer.set.newHandle(descriptor.ID, descriptor.Layout)
-		require.NoError(t, err)
-
-		read, padding := &rangeRead{set: c.maintainer.set}, make([]byte, 500)
-		read.confirmFills(t.Context(), []piece{{extent: extent, offset: 1000, dst: padding}})
-		require.Empty(t, read.missed)
-		require.Equal(t, data[1000:1500], padding)
-	})
-}

@@ -162,7 +162,7 @@ func handlePromoteStripes(_ context.Context, set *setClient, reader *codec.Reade
 // selectDelegate returns a holder of the staged bytes of write that leads no set, if this node does lead one.
 func (e *extentHandle) selectDelegate(write stripeWrite) (delegate uint8, isFound bool) {
 	leaders := e.set.getAvoidedLeaders()
-	if leaders&e.set.getLocalMemberSet() == 0 || !e.set.client.canCallPackers() || write.cellBytes > 0 {
+	if leaders&e.set.getLocalMemberSet() == 0 || write.cellBytes > 0 {
 		return 0, false
 	}
 	var holders MemberSet

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/extent/staging"
@@ -95,9 +94,4 @@ func (s stagedSource) appendTo(dst []byte) []byte {
 
 func readStagedSource(reader *codec.Reader) stagedSource {
 	return stagedSource{MemberSet(reader.Uvarint()), reader.Bool()}
-}
-
-// canCallPackers reports whether every node serves the methods that Packers have since format version 3.
-func (c *Client) canCallPackers() bool {
-	return c.config.View.GetMap().GetFormatVersion() >= clustermap.FormatVersion3
 }

@@ -64,7 +64,7 @@ type testCluster struct {
 
 // runAtEachFormat runs test before and after `cluster upgrade`.
 func runAtEachFormat(t *testing.T, test func(*testing.T, *testCluster)) {
-	for _, format := range []clustermap.FormatVersion{clustermap.FormatVersion3, clustermap.FormatVersion4} {
+	for _, format := range []clustermap.FormatVersion{clustermap.OldestActiveFormatVersion, clustermap.NewestFormatVersion} {
 		t.Run(fmt.Sprint("format ", format), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) { test(t, newTestCluster(t, format)) })
 		})

@@ -23,21 +23,15 @@ const (
 // permitRequest asks the source's leader for the permission to do Work, and reports the attempt's progress.
 type permitRequest struct {
 	Attempt     uint64        `json:"Attempt"`
-	Work        permittedWork `json:"Work"`
+	Work        throttle.Work `json:"Work"`
 	CopiedBytes int64         `json:"CopiedBytes"`
 	// CommitRecords and CommitBytes describe an import. From the permit on, the removal counts its bodies.
 	CommitRecords int   `json:"CommitRecords"`
 	CommitBytes   int64 `json:"CommitBytes"`
 }
 
-type permittedWork struct {
-	throttle.Work
-	// IsStream is ignored. Workers that support only format version 2 send it.
-	IsStream bool `json:"IsStream,omitempty"`
-}
-
 // handleRequestPermit returns when the throttle admits the work. Its error is also how a worker
-// learns that its attempt has ended. The reply is null, which the Boolean of format version 2 accepts.
+// learns that its attempt has ended.
 func (s *Service) handleRequestPermit(_ context.Context, _ clustermap.NodeID, request permitRequest) (any, error) {
 	found, isRunning := s.attempts.Load(request.Attempt)
 	if !isRunning {
@@ -50,7 +44,7 @@ func (s *Service) handleRequestPermit(_ context.Context, _ clustermap.NodeID, re
 	for {
 		err := a.walk.gate.waitUntilResumed(a.ctx)
 		if err == nil && request.Work.Bytes > 0 {
-			err = a.walk.limiter.Wait(a.ctx, request.Work.Work)
+			err = a.walk.limiter.Wait(a.ctx, request.Work)
 		}
 		if err != nil || !a.walk.gate.isPaused() {
 			return nil, err
@@ -70,7 +64,7 @@ type worker struct {
 
 // requestPermit returns when the source's leader admits work, and migration is not paused.
 func (w *worker) requestPermit(ctx context.Context, work throttle.Work) error {
-	if err := w.sendRequest(ctx, permitRequest{Work: permittedWork{Work: work}}); err != nil {
+	if err := w.sendRequest(ctx, permitRequest{Work: work}); err != nil {
 		return err
 	}
 	return w.gate.waitUntilResumed(ctx)
@@ -80,7 +74,7 @@ func (w *worker) requestPermit(ctx context.Context, work throttle.Work) error {
 func (w *worker) requestCommitPermit(ctx context.Context, size batchSize) error {
 	defer w.copiedBytes.Add(-size.getBodyBytes())
 	return w.sendRequest(ctx, permitRequest{
-		Work:          permittedWork{Work: throttle.Work{Bytes: size.encodedBytes, Records: size.work.Records}},
+		Work:          throttle.Work{Bytes: size.encodedBytes, Records: size.work.Records},
 		CommitRecords: int(size.work.Records), CommitBytes: size.getBodyBytes(),
 	})
 }

@@ -161,7 +161,7 @@ type segmentRequest struct {
 	Body    catalog.BodyID       `json:"Body"`
 	Offset  int64                `json:"Offset"`
 	Ranges  record.Location      `json:"Ranges"` // on the source
-	// Remote is the remote object of a restored copy. Workers refuse this field before format version 4.
+	// Remote is the remote object of a restored copy.
 	Remote *record.Remote `json:"Remote,omitempty"`
 }
 
@@ -174,9 +174,7 @@ func (l *largeBody) copySegment(a *attempt, span byteSpan) error {
 		Attempt: a.id, Fence: l.slotRange.Fence, Body: catalog.GetBodyID(entries[0]),
 		Slots:  a.batch.getSlotGroup(entries[0].Value.Slot()),
 		Offset: span.offset, Ranges: entries[0].Value.Location().Slice(span.offset, span.length),
-	}
-	if l.config.View.GetMap().GetFormatVersion() >= clustermap.FormatVersion4 {
-		request.Remote = findRemote(entries[0].Value)
+		Remote: findRemote(entries[0].Value),
 	}
 	return l.callWorker(a, func(node clustermap.NodeID) error {
 		failure, err := rpc.CallJSON[moveFailure](a.ctx, l.config.Transport, node, rpc.ClassBulk, methodCopySegment,

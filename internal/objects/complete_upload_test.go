@@ -80,36 +80,32 @@ func TestRefusedCompletionKeepsUpload(t *testing.T) {
 }
 
 func TestRepeatedCompletionIsChecked(t *testing.T) {
-	for _, format := range []clustermap.FormatVersion{clustermap.FormatVersion3, clustermap.FormatVersion4} {
-		synctest.Test(t, func(t *testing.T) {
-			c, body := newTestClusterAtFormat(t, format), []byte("body")
-			valid := c.uploadParts("key", body)
-			valid.Checksum = record.Checksum{Algorithm: record.ChecksumCRC32, Value: checksum.Compute(record.ChecksumCRC32, body)}
-			valid.Parts[0].Checksum, valid.Size = valid.Checksum, new(int64(len(body)))
-			first, err := c.CompleteUpload(t.Context(), &valid)
-			require.NoError(t, err)
-			for _, test := range []struct {
-				modify    func(*catalog.CompleteRequest)
-				expected  error
-				minFormat clustermap.FormatVersion
-			}{
-				{func(r *catalog.CompleteRequest) { r.Checksum.Value = []byte("1234") }, catalog.ErrChecksumMismatch, 0},
-				{func(r *catalog.CompleteRequest) { r.Size = new(int64(1)) }, catalog.ErrSizeMismatch, 0},
-				{func(r *catalog.CompleteRequest) { r.Parts[0].Number = 9 }, catalog.ErrInvalidPart, 4},
-				{func(r *catalog.CompleteRequest) { r.Parts[0].Checksum.Value = []byte("1234") }, catalog.ErrInvalidPart, 4},
-			} {
-				request := valid
-				request.Parts = slices.Clone(valid.Parts)
-				test.modify(&request)
-				if _, err := c.CompleteUpload(t.Context(), &request); format >= test.minFormat {
-					require.ErrorIs(t, err, test.expected)
-				}
-			}
-			repeated, err := c.CompleteUpload(t.Context(), &valid)
-			require.NoError(t, err)
-			require.Equal(t, first, repeated)
-		})
-	}
+	synctest.Test(t, func(t *testing.T) {
+		c, body := newTestCluster(t), []byte("body")
+		valid := c.uploadParts("key", body)
+		valid.Checksum = record.Checksum{Algorithm: record.ChecksumCRC32, Value: checksum.Compute(record.ChecksumCRC32, body)}
+		valid.Parts[0].Checksum, valid.Size = valid.Checksum, new(int64(len(body)))
+		first, err := c.CompleteUpload(t.Context(), &valid)
+		require.NoError(t, err)
+		for _, test := range []struct {
+			modify   func(*catalog.CompleteRequest)
+			expected error
+		}{
+			{func(r *catalog.CompleteRequest) { r.Checksum.Value = []byte("1234") }, catalog.ErrChecksumMismatch},
+			{func(r *catalog.CompleteRequest) { r.Size = new(int64(1)) }, catalog.ErrSizeMismatch},
+			{func(r *catalog.CompleteRequest) { r.Parts[0].Number = 9 }, catalog.ErrInvalidPart},
+			{func(r *catalog.CompleteRequest) { r.Parts[0].Checksum.Value = []byte("1234") }, catalog.ErrInvalidPart},
+		} {
+			request := valid
+			request.Parts = slices.Clone(valid.Parts)
+			test.modify(&request)
+			_, err := c.CompleteUpload(t.Context(), &request)
+			require.ErrorIs(t, err, test.expected)
+		}
+		repeated, err := c.CompleteUpload(t.Context(), &valid)
+		require.NoError(t, err)
+		require.Equal(t, first, repeated)
+	})
 }
 
 func TestUploadWithMostPartsAndLongestKeyEndsDuringMove(t *testing.T) {
@@ -219,10 +215,10 @@ func runForEach(t *testing.T, versions []catalog.Selector, run func(*catalog.Sel
 	require.NoError(t, group.Wait())
 }
 
-func TestWritesPassMoreTombstonesOfASourceThanALogEntryHolds(t *testing.T) {
+// The tombstones take more than the 1 MiB above which a log entry has gaps in their place.
+func TestWritesPassMoreTombstonesOfASourceThanALogEntryLists(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		// An entry of format version 3 has the whole key of each tombstone.
-		c, key := newTestClusterAtFormat(t, clustermap.FormatVersion3), strings.Repeat("k", 1024)
+		c, key := newTestCluster(t), "key"
 		putVersion := func(version *catalog.Selector) error {
 			result, err := c.Put(t.Context(), newPutRequest(key, nil))
 			version.Sequence = result.Sequence
@@ -236,7 +232,7 @@ func TestWritesPassMoreTombstonesOfASourceThanALogEntryHolds(t *testing.T) {
 		}
 		var oldest catalog.Selector
 		require.NoError(t, putVersion(&oldest))
-		request, deleted := c.uploadParts(key, []byte("part")), make([]catalog.Selector, 17_000)
+		request, deleted := c.uploadParts(key, []byte("part")), make([]catalog.Selector, 150_000)
 		runForEach(t, deleted[:100], putVersion)
 		expected, err := c.CompleteUpload(t.Context(), &request) // Only the owner will have this version between tombstones.
 		require.NoError(t, err)

@@ -74,7 +74,7 @@ func TestIntentKeepsItsRemoteObjectAfterAMoveFromASetThatLostEntries(t *testing.
 
 func TestIntentOnASourceKeepsItsRemoteObjectIfItsOwnerLostEntries(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newTestClusterAtFormat(t, clustermap.FormatVersion3)
+		c := newTestCluster(t)
 		c.uploadWithIntent()
 		c.HandOff(catalog.GetAllSlots(), 2)
 		c.revealLostEntries(2)

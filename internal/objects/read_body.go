@@ -183,8 +183,7 @@ func (r *bodyReader) prepareRetry(cause error) error {
 	}
 	previous := r.version
 	// After an override and a stop, the owner can have a record whose body survives only in the copy on a source.
-	if r.failureCount+1 >= maxReadFailures && r.avoidedBodySet == 0 &&
-		r.service.view.GetMap().GetFormatVersion() >= clustermap.FormatVersion4 {
+	if r.failureCount+1 >= maxReadFailures && r.avoidedBodySet == 0 {
 		r.avoidedBodySet = previous.BodySet
 	}
 	request := newReloadRequest(previous)

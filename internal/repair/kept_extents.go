@@ -15,22 +15,13 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 )
 
-// ReleaseKeptExtents lets any set delete the files that it has kept since it lost log entries.
-func (s *Service) ReleaseKeptExtents(ctx context.Context, set clustermap.SetID) error {
-	_, err := s.callLeader(ctx, set, methodReleaseKeptExtents)
-	return err
-}
-
 type releaseRequest struct {
 	Set       clustermap.SetID `json:"Set"`
 	AccessKey string           `json:"AccessKey"`
 }
 
-// ReleaseKeptExtentsForKey is ReleaseKeptExtents for an operator, whose key the set checks from format version 4 on.
+// ReleaseKeptExtentsForKey lets any set delete the files that it has kept since it lost log entries, unless accessKey is revoked.
 func (s *Service) ReleaseKeptExtentsForKey(ctx context.Context, set clustermap.SetID, accessKey string) error {
-	if s.config.View.GetMap().GetFormatVersion() < clustermap.FormatVersion4 {
-		return s.ReleaseKeptExtents(ctx, set)
-	}
 	_, err := s.sendToLeader(ctx, set, methodReleaseForKey, releaseRequest{set, accessKey})
 	return err
 }
@@ -47,11 +38,6 @@ func (s *Service) handleReleaseForKey(ctx context.Context, _ clustermap.NodeID, 
 		err = fmt.Errorf("%w: %w", errNotLeader, err)
 	}
 	return Status{}, err
-}
-
-func releaseKeptExtents(ctx context.Context, worker *setWorker) error {
-	defer worker.needsFullListing.Store(true)
-	return worker.set.ReleaseKeptExtents(ctx)
 }
 
 // keptTail names the pieces of a kept extent in one incarnation of a drive.

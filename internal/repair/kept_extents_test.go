@@ -15,10 +15,17 @@ import (
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
-func TestOverrideAtFormat2KeepsTheExtentsOfLostEntries(t *testing.T) {
-	runWithFixtureAtFormat(t, 2, func(t *testing.T, f *fixture) {
+func (f *fixture) releaseKeptExtents() {
+	const accessKey = "operator"
+	f.UpdateSettings(func(change *settings.Change) { change.PutKey(clustermap.AccessKey{ID: accessKey}) })
+	require.NoError(f.t, f.operator.ReleaseKeptExtentsForKey(f.t.Context(), testSet, accessKey))
+}
+
+func TestOverrideKeepsTheExtentsOfLostEntries(t *testing.T) {
+	runWithFixtureAtFormat(t, clustermap.OldestActiveFormatVersion, func(t *testing.T, f *fixture) {
 		nodes := []clustermap.NodeID{1, 2, 3}
 		listShards := func() []string { return f.Nodes[1].FS.ListFiles(shardsDirectory) }
 		f.putObjects("early", 1, 100_000)
@@ -57,7 +64,7 @@ func TestOverrideAtFormat2KeepsTheExtentsOfLostEntries(t *testing.T) {
 		require.ElementsMatch(t, shards, listShards())
 
 		f.deleteObjects("early", 1)
-		require.NoError(t, f.operator.ReleaseKeptExtents(t.Context(), testSet))
+		f.releaseKeptExtents()
 		time.Sleep(settleTime)
 		require.Empty(t, listShards())
 	})
@@ -112,7 +119,7 @@ func TestOverrideKeepsTheStagedBodiesOfLostEntries(t *testing.T) {
 		}
 		require.GreaterOrEqual(t, countStagedBytes(), int64(2*(len(early)+len(lost))))
 
-		require.NoError(t, f.operator.ReleaseKeptExtents(t.Context(), testSet))
+		f.releaseKeptExtents()
 		time.Sleep(settleTime)
 		require.Zero(t, countStagedBytes())
 	})

@@ -107,7 +107,7 @@ func (w *setWorker) addToBatch(ctx context.Context, batch *repairBatch, attempt 
 		w.queue.finishRepair(attempt, err)
 		return err
 	}
-	task := extent.RepairTask{Extent: descriptor, Scope: attempt.scope, UsesLargeIO: true}
+	task := extent.RepairTask{Extent: descriptor, Scope: attempt.scope}
 	task.KeepsExcess = w.set.GetKeptExtents().IsUnfinished(descriptor.ID)
 	task.KeepsTail = task.KeepsExcess && w.set.GetKeptExtents().AreDrivesRestored
 	batch.attempts, batch.tasks = append(batch.attempts, attempt), append(batch.tasks, task)
@@ -140,9 +140,6 @@ func (w *setWorker) runBatch(ctx context.Context, batch repairBatch, nodeIndex i
 	config, offline := w.service.config, w.getOfflineMembers()
 	request := repairRequest{w.set.ID(), batch.tasks, batch.attempts[0].getClass(offline), config.View.GetMap().Epoch}
 	node := w.getRepairNode(nodeIndex)
-	if slices.ContainsFunc(batch.tasks, func(task extent.RepairTask) bool { return task.KeepsExcess }) {
-		node = config.Transport.GetNodeID() // A member that runs the previous release would ignore KeepsExcess.
-	}
 	replies, callErr := rpc.CallJSON[[]repairReply](ctx, config.Transport, node, rpc.ClassInteractive, methodRepairExtents, request)
 	if callErr == nil && len(replies) != len(batch.tasks) {
 		callErr = fmt.Errorf("%d replies to the repair of %d extents", len(replies), len(batch.tasks))

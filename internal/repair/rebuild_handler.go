@@ -69,13 +69,3 @@ func (s *Service) handleRepairExtents(
 	}
 	return replies, nil
 }
-
-type creditRequest struct {
-	Set        clustermap.SetID `json:"Set"`
-	ShardBytes int64            `json:"ShardBytes"`
-}
-
-// handleAwaitCredit answers a member that supports only format version 2, and asks before each step of a repair.
-func (*Service) handleAwaitCredit(context.Context, clustermap.NodeID, creditRequest) (struct{}, error) {
-	return struct{}{}, nil
-}

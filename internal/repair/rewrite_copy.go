@@ -112,7 +112,7 @@ func (s *Service) handleCopyRanges(ctx context.Context, _ clustermap.NodeID, req
 // delegateCopy runs c on a member that leads no set, and reports whether that succeeded.
 func (w *setWorker) delegateCopy(ctx context.Context, c *rangeCopy) bool {
 	config, node := w.service.config, w.getRepairNode(rand.IntN(math.MaxInt32))
-	if config.View.GetMap().GetFormatVersion() < clustermap.FormatVersion3 || node == config.Transport.GetNodeID() {
+	if node == config.Transport.GetNodeID() {
 		return false
 	}
 	err := c.runOnNode(ctx, config.Transport, node)

@@ -32,10 +32,10 @@ const (
 	methodGetStatus = rpc.MethodBaseRepair + iota
 	methodStartScrub
 	methodRepairExtents
-	methodAwaitCredit
-	methodReleaseKeptExtents
-	methodCopyRanges    // since format version 3
-	methodReleaseForKey // since format version 4
+	_ // the numbers of removed methods
+	_
+	methodCopyRanges
+	methodReleaseForKey
 )
 
 const (
@@ -81,10 +81,8 @@ func NewService(config Config) *Service {
 	s.handleOnLeader(methodStartScrub, func(ctx context.Context, worker *setWorker) error {
 		return worker.scrubber.start(ctx, true)
 	})
-	s.handleOnLeader(methodReleaseKeptExtents, releaseKeptExtents)
 	rpc.HandleJSON(config.Transport, methodReleaseForKey, s.handleReleaseForKey)
 	rpc.HandleJSON(config.Transport, methodRepairExtents, s.handleRepairExtents)
-	rpc.HandleJSON(config.Transport, methodAwaitCredit, s.handleAwaitCredit)
 	config.Transport.Handle(methodCopyRanges, s.handleCopyRanges)
 	return s
 }

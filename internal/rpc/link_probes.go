@@ -83,7 +83,7 @@ func (t *Transport) Ping(ctx context.Context, node clustermap.NodeID) error {
 	return err
 }
 
-// sendProbe does not count as a use of the connection. A peer of format version 2 refuses it, which is an answer too.
+// sendProbe does not count as a use of the connection.
 func (l *Link) sendProbe() {
 	l.isProbeDue.Store(false)
 	peer := l.selectProbedPeer()

@@ -39,7 +39,7 @@ type selfCopyFixture struct {
 }
 
 func runSelfCopyTest(t *testing.T, name string, test func(*testing.T, *selfCopyFixture)) {
-	for _, format := range []clustermap.FormatVersion{clustermap.FormatVersion3, clustermap.FormatVersion4} {
+	for _, format := range []clustermap.FormatVersion{clustermap.OldestActiveFormatVersion, clustermap.NewestFormatVersion} {
 		for _, isMoving := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/format=%d/moving=%t", name, format, isMoving), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {

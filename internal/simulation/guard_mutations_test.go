@@ -86,7 +86,6 @@ func listGuardGroups() []guardGroup {
 		{"catalog/statemachine", "Guards", [][2]string{
 			{"if query.IsForOwner() {", "if false {"},
 			{"handoff.FormatVersion > a.formatVersion", "false"},
-			{"; !hasSequences {", "; !hasSequences && false {"},
 			{"bounds: bounds, olderBounds: bounds", "bounds: bounds"},
 			{"history.olderBounds.AddBound(history.recent[0].ReceiptBound)", "nil"},
 			{"a.set(encodeReceiptBoundsKey(), history.bounds.AppendTo(nil))", ""},
@@ -189,6 +188,11 @@ func listGuardGroups() []guardGroup {
 		}},
 		{"replica", "AboveEveryMark", [][2]string{
 			{"max(l.state.membership.Generation, markedGeneration)", "l.state.membership.Generation"},
+		}},
+		{"catalog/catalogserver", "LogIsRaised", [][2]string{
+			{"return q.set.checkFormatRaised()", "return nil"},
+			{"err != nil && op != catalog.OpReadCopy", "false && err != nil"},
+			{"err != nil && op != catalog.OpRaiseFormat", "false && err != nil"},
 		}},
 		{"control", "control OutdatedFormat", [][2]string{
 			{"return errors.Is(err, rpc.ErrProtocolVersion)", "return false && errors.Is(err, rpc.ErrProtocolVersion)"},

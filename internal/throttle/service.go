@@ -22,7 +22,7 @@ import (
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
-// The two methods below these belong to the coordinator of format version 2, whose sources find one of their own.
+// The two numbers below these are those of removed methods.
 const (
 	methodGetTotal = rpc.MethodBaseMigration + 0x82 + iota
 	methodGetShares

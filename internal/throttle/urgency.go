@@ -26,7 +26,7 @@ func (s *Service) FollowUrgency(ctx context.Context, set clustermap.SetID, apply
 	client := coordinatorClient{config: &s.config}
 	for ctx.Err() == nil {
 		changed := s.config.View.Changed()
-		if m := s.config.View.GetMap(); m == nil || m.Run == nil || m.GetFormatVersion() < clustermap.FormatVersion3 {
+		if m := s.config.View.GetMap(); m == nil || m.Run == nil {
 			apply(1)
 			select {
 			case <-changed:

@@ -1,9 +1,7 @@
 package catalogclient
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -45,16 +43,7 @@ func (c *ControlClient) SealInGeneration(
 	ctx context.Context, set clustermap.SetID, generation uint64, command catalog.SealCommand,
 ) ([]catalog.Handoff, error) {
 	request := catalog.SealRequest{Generation: generation, Command: command}
-	handoffs, err := callSetJSON[[]catalog.Handoff](ctx, c.router, set, catalog.OpSealInGeneration, request)
-	if !errors.Is(err, catalog.ErrInvalidRequest) {
-		return handoffs, err
-	}
-	// The set's leader runs a release without that opcode.
-	summary, err := c.GetSummary(ctx, set)
-	if err := cmp.Or(err, request.CheckGeneration(set, summary.Generation)); err != nil {
-		return nil, err
-	}
-	return c.Seal(ctx, set, command.Epoch, command.Slots)
+	return callSetJSON[[]catalog.Handoff](ctx, c.router, set, catalog.OpSealInGeneration, request)
 }
 
 // Acquire makes a set the owner of slots that their previous owner has sealed at
@@ -69,7 +58,7 @@ func (c *ControlClient) Acquire(
 	return err
 }
 
-// ResetSlots corrects the slot table of a set after an override. It needs format version 4.
+// ResetSlots corrects the slot table of a set after an override.
 func (c *ControlClient) ResetSlots(ctx context.Context, set clustermap.SetID, command catalog.ResetSlotsCommand) error {
 	_, err := callSetJSON[struct{}](ctx, c.router, set, catalog.OpResetSlots, command)
 	return err

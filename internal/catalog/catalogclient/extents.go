@@ -49,15 +49,13 @@ func (c *router) GetExtent(
 func (c *router) PeekExtent(
 	ctx context.Context, set clustermap.SetID, id record.ExtentID,
 ) (extent.Descriptor, bool, error) {
-	if c.view.GetMap().GetFormatVersion() >= clustermap.FormatVersion3 {
-		query := catalog.ListExtentsQuery{After: id - 1, Last: id, Limit: 1}
-		page, err := callSetJSON[catalog.ExtentPage](ctx, c, set, catalog.OpPeekExtents, query)
-		if err != nil {
-			return extent.Descriptor{}, false, err
-		}
-		if len(page.Extents) == 1 && page.Extents[0].ID == id {
-			return page.Extents[0], true, nil
-		}
+	query := catalog.ListExtentsQuery{After: id - 1, Last: id, Limit: 1}
+	page, err := callSetJSON[catalog.ExtentPage](ctx, c, set, catalog.OpPeekExtents, query)
+	if err != nil {
+		return extent.Descriptor{}, false, err
+	}
+	if len(page.Extents) == 1 && page.Extents[0].ID == id {
+		return page.Extents[0], true, nil
 	}
 	return c.GetExtent(ctx, set, id)
 }

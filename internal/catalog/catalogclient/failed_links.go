@@ -57,7 +57,7 @@ func (l *failedLink) checkLink() {
 	defer cancel()
 	clusterMap, relay := l.client.view.GetMap(), clustermap.NodeID(0)
 	node := clusterMap.GetNode(l.node)
-	if node != nil && clusterMap.GetFormatVersion() >= clustermap.FormatVersion3 && l.client.transport.Ping(ctx, l.node) != nil {
+	if node != nil && l.client.transport.Ping(ctx, l.node) != nil {
 		relay = l.findRelay(clusterMap)
 	}
 	if l.relay.Store(uint32(relay)); relay == 0 {

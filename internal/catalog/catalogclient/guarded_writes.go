@@ -9,8 +9,6 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 )
 
-// callGuarded sends a guarded write at any format version. A leader of a release that lacks these opcodes
-// refuses them, which delays the action, and only for a key that is moving to that leader's set.
 func (c *ObjectClient) callGuarded(
 	ctx context.Context, op catalog.Opcode, target catalog.Target, guard catalog.Guard, payload []byte,
 ) ([]byte, error) {
@@ -21,7 +19,7 @@ func (c *ObjectClient) callGuarded(
 func (c *ObjectClient) ExpireVersion(
 	ctx context.Context, request *catalog.DeleteRequest, guard catalog.Guard,
 ) (catalog.WriteResult, error) {
-	payload := codec.AppendBool(request.Conditions.AppendTo(c.appendSelector(nil, request.Version)), false)
+	payload := codec.AppendBool(request.Conditions.AppendTo(request.Version.AppendTo(nil)), false)
 	return catalog.DecodeWriteResult(c.callGuarded(ctx, catalog.OpGuardedDeleteVersion, request.Target, guard, payload))
 }
 

@@ -2,7 +2,6 @@ package catalogclient
 
 import (
 	"context"
-	"errors"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -18,11 +17,7 @@ func (c *ReportClient) ListBucketUsage(ctx context.Context, set clustermap.SetID
 
 // HasLostEntries reports linearizably whether a set may have lost log entries, and has not released its kept extents since.
 func (c *ReportClient) HasLostEntries(ctx context.Context, set clustermap.SetID) (bool, error) {
-	hasLost, err := callSetJSON[bool](ctx, c.router, set, catalog.OpHasLostEntries, struct{}{})
-	if errors.Is(err, catalog.ErrInvalidRequest) && c.view.GetMap().GetFormatVersion() < clustermap.FormatVersion4 {
-		return false, nil // The leader runs a release without this query.
-	}
-	return hasLost, err
+	return callSetJSON[bool](ctx, c.router, set, catalog.OpHasLostEntries, struct{}{})
 }
 
 // SetProperty stores or deletes a property of a set.

@@ -103,7 +103,7 @@ func (r *route) isRelayBlocking(node, leader clustermap.NodeID) bool {
 // selectRelay returns the node through which the next key operation goes to leader, or zero.
 func (r *route) selectRelay(leader clustermap.NodeID) clustermap.NodeID {
 	clusterMap := r.client.view.GetMap()
-	if leader == 0 || clusterMap.GetFormatVersion() < clustermap.FormatVersion3 || !r.client.transport.AsksForRelays(leader) {
+	if leader == 0 || !r.client.transport.AsksForRelays(leader) {
 		return 0
 	}
 	if current := r.relays.current.Load(); current != nil && current.clusterMap == clusterMap &&

@@ -14,7 +14,7 @@ import (
 func (c *ObjectClient) RequestRestore(
 	ctx context.Context, target catalog.Target, selector catalog.Selector, expiry time.Time,
 ) (isStarted bool, err error) {
-	payload := codec.AppendVarint(c.appendSelector(nil, selector), expiry.UnixMilli())
+	payload := codec.AppendVarint(selector.AppendTo(nil), expiry.UnixMilli())
 	reply, err := c.callKey(ctx, &keyCall{op: catalog.OpRequestRestore, target: target, payload: payload})
 	return codec.NewReader(reply).Bool(), err
 }

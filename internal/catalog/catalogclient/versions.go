@@ -83,7 +83,7 @@ func (c *ObjectClient) PinExtents(ctx context.Context, set clustermap.SetID, ids
 // DeleteVersion adds a marker or permanently deletes a version.
 func (c *ObjectClient) DeleteVersion(ctx context.Context, request *catalog.DeleteRequest) (catalog.WriteResult, error) {
 	call := keyCall{op: catalog.OpDeleteVersion, target: request.Target}
-	call.payload = request.Conditions.AppendTo(c.appendSelector(make([]byte, 0, 32), request.Version))
+	call.payload = request.Conditions.AppendTo(request.Version.AppendTo(make([]byte, 0, 32)))
 	call.payload = codec.AppendBool(call.payload, request.BypassGovernance)
 	if request.Conditions.IsEmpty() {
 		if call.oldestEpoch = request.Version.Sequence.Epoch; request.Version.IsLatest() {
@@ -97,7 +97,7 @@ func (c *ObjectClient) DeleteVersion(ctx context.Context, request *catalog.Delet
 // ErrNoSuchKey for the latest version and ErrNoSuchVersion for any other.
 func (c *ObjectClient) GetVersion(ctx context.Context, request *catalog.GetRequest) (*catalog.Version, error) {
 	call := keyCall{op: catalog.OpGetVersion, target: request.Target, oldestEpoch: request.Version.Sequence.Epoch}
-	call.payload = codec.AppendBool(c.appendSelector(make([]byte, 0, 24), request.Version), request.WithBody)
+	call.payload = codec.AppendBool(request.Version.AppendTo(make([]byte, 0, 24)), request.WithBody)
 	if request.AvoidedBodySet != 0 {
 		call.payload = codec.AppendUvarint(call.payload, request.AvoidedBodySet)
 	}
@@ -142,7 +142,7 @@ func appendPutPayload(dst []byte, request *catalog.PutRequest) []byte {
 
 // UpdateVersion changes a version's tags, retention or legal hold. A marker gives ErrDeleteMarker.
 func (c *ObjectClient) UpdateVersion(ctx context.Context, request *catalog.UpdateRequest) (catalog.WriteResult, error) {
-	payload := codec.AppendBool(c.appendSelector(nil, request.Version), request.BypassGovernance)
+	payload := codec.AppendBool(request.Version.AppendTo(nil), request.BypassGovernance)
 	payload = catalog.AppendOptional(payload, request.Tags, record.AppendPairs)
 	payload = catalog.AppendOptional(payload, request.Retention, func(dst []byte, retention catalog.Retention) []byte {
 		return codec.AppendVarint(append(dst, byte(retention.Mode)), retention.RetainUntil)
@@ -151,9 +151,4 @@ func (c *ObjectClient) UpdateVersion(ctx context.Context, request *catalog.Updat
 	payload = codec.AppendBool(payload, request.LegalHold != nil && !*request.LegalHold)
 	call := keyCall{op: catalog.OpUpdateVersion, target: request.Target, payload: payload, oldestEpoch: request.Version.Sequence.Epoch}
 	return catalog.DecodeWriteResult(c.callKey(ctx, &call))
-}
-
-func (c *router) appendSelector(dst []byte, selector catalog.Selector) []byte {
-	selector.IsNotNull = selector.IsNotNull && c.hasFormatVersion4()
-	return selector.AppendTo(dst)
 }

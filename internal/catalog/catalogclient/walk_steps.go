@@ -17,20 +17,8 @@ const minDistributedBytes = 8 << 10
 
 // Import merges entries into the target's catalog in one log entry, and returns a
 // receipt for each. Their locations must be verified ranges of the target's extents.
+// It sends the records to the target's followers too, so that its leader need not.
 func (c *WalkClient) Import(
-	ctx context.Context, fence catalog.Fence, entries []catalog.WalkEntry,
-) ([]catalog.Receipt, error) {
-	if len(entries) > 0 && c.view.GetMap().GetFormatVersion() >= clustermap.FormatVersion3 {
-		// The target's log may not have reached the map's format version yet.
-		if receipts, err := c.importCompressed(ctx, fence, entries); !errors.Is(err, catalog.ErrStaleSettings) {
-			return receipts, err
-		}
-	}
-	return c.requestReceipts(ctx, catalog.OpImport, fence, entries)
-}
-
-// importCompressed sends the records to the target's followers too, so that its leader need not.
-func (c *WalkClient) importCompressed(
 	ctx context.Context, fence catalog.Fence, entries []catalog.WalkEntry,
 ) ([]catalog.Receipt, error) {
 	payload := catalog.CompressWalkRequest(catalog.EncodeWalkRequest(fence, entries))
@@ -53,9 +41,9 @@ func (c *WalkClient) importCompressed(
 }
 
 func (c *WalkClient) requestReceipts(
-	ctx context.Context, op catalog.Opcode, fence catalog.Fence, entries []catalog.WalkEntry,
+	ctx context.Context, fence catalog.Fence, entries []catalog.WalkEntry,
 ) ([]catalog.Receipt, error) {
-	reply, err := c.callSet(ctx, fence.Target, rpc.ClassBulk, op, catalog.EncodeWalkRequest(fence, entries))
+	reply, err := c.callSet(ctx, fence.Target, rpc.ClassBulk, catalog.OpReadReceipts, catalog.EncodeWalkRequest(fence, entries))
 	if err != nil {
 		return nil, err
 	}
@@ -72,7 +60,7 @@ func (c *WalkClient) requestReceipts(
 func (c *WalkClient) ReadReceipts(
 	ctx context.Context, fence catalog.Fence, entries []catalog.WalkEntry,
 ) ([]catalog.Receipt, error) {
-	receipts, err := c.requestReceipts(ctx, catalog.OpReadReceipts, fence, entries)
+	receipts, err := c.requestReceipts(ctx, fence, entries)
 	if err != nil {
 		return nil, err
 	}

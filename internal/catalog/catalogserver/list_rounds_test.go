@@ -196,20 +196,18 @@ func TestListingDoesNotMissAVersionThatMovesBetweenItsReads(t *testing.T) {
 		},
 		"and the source is released": func(f *fixture) { f.releaseSlots(f.moveKey("key")) },
 	} {
-		for _, format := range []clustermap.FormatVersion{clustermap.BaseFormatVersion, clustermap.FormatVersion3} {
-			t.Run(fmt.Sprintf("%s at format %d", name, format), func(t *testing.T) {
-				runAtFormat(t, 4, format, func(t *testing.T, f *fixture) {
-					f.putVersion("key", "")
-					f.startDecommission()
-					for range 20 {
-						f.putVersion("other", "")
-					}
-					require.NoError(t, f.readAroundMove(func() { move(f) }, func(client *catalogclient.Client) error {
-						keys, err := f.listKeys(client, catalog.ListRequest{Prefix: "key", MaxEntries: 9})
-						return checkKeys(keys, err, "key")
-					}))
-				})
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, 4, func(t *testing.T, f *fixture) {
+				f.putVersion("key", "")
+				f.startDecommission()
+				for range 20 {
+					f.putVersion("other", "")
+				}
+				require.NoError(t, f.readAroundMove(func() { move(f) }, func(client *catalogclient.Client) error {
+					keys, err := f.listKeys(client, catalog.ListRequest{Prefix: "key", MaxEntries: 9})
+					return checkKeys(keys, err, "key")
+				}))
 			})
-		}
+		})
 	}
 }

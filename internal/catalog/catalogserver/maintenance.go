@@ -34,9 +34,6 @@ func (s *Set) purgeTombstones(ctx context.Context, duration time.Duration) error
 
 // purgeAbsentSlots removes, for at most duration, the records that an override has brought back and a reset has discarded.
 func (s *Set) purgeAbsentSlots(ctx context.Context, duration time.Duration) error {
-	if s.store.GetFormatVersion() < clustermap.FormatVersion4 {
-		return nil
-	}
 	for deadline := time.Now().Add(duration); time.Now().Before(deadline); {
 		slot, isFound := s.findDiscardedSlot()
 		if !isFound {

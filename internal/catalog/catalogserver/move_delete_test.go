@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/catalog"
-	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
 func (f *fixture) sendDelete(target catalog.Target, version catalog.Selector) (catalog.WriteResult, error) {
@@ -15,18 +14,16 @@ func (f *fixture) sendDelete(target catalog.Target, version catalog.Selector) (c
 }
 
 func TestDeleteByIDSucceedsWhenTheWalkOvertakesItsSourceRead(t *testing.T) {
-	for _, format := range []clustermap.FormatVersion{clustermap.FormatVersion3, clustermap.FormatVersion4} {
-		runAtFormat(t, 2, format, func(t *testing.T, f *fixture) {
-			marker := f.putMarker("key")
-			f.startDecommission()
-			f.putMarker("other")
-			f.delayRequestsToSource(f.WaitForLeader(2).ID, 200*time.Millisecond)
-			awaitResult := startDelete(f.sendDelete, "key", marker)
-			time.Sleep(5 * roundTrip)
-			f.moveKey("key")
-			result, err := awaitResult()
-			require.NoError(t, err)
-			require.True(t, result.Marker)
-		})
-	}
+	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
+		marker := f.putMarker("key")
+		f.startDecommission()
+		f.putMarker("other")
+		f.delayRequestsToSource(f.WaitForLeader(2).ID, 200*time.Millisecond)
+		awaitResult := startDelete(f.sendDelete, "key", marker)
+		time.Sleep(5 * roundTrip)
+		f.moveKey("key")
+		result, err := awaitResult()
+		require.NoError(t, err)
+		require.True(t, result.Marker)
+	})
 }

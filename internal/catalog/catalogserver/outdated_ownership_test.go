@@ -59,7 +59,7 @@ func TestOverriddenSetServesNoSlotThatHasLeftAndReturned(t *testing.T) {
 }
 
 func TestSetThatIsNoSourceDoesNotAdoptItsOutdatedRecords(t *testing.T) {
-	for _, format := range []clustermap.FormatVersion{clustermap.FormatVersion3, clustermap.NewestFormatVersion} {
+	for _, format := range []clustermap.FormatVersion{clustermap.FormatVersion4, clustermap.NewestFormatVersion} {
 		t.Run(fmt.Sprint("format ", format), func(t *testing.T) {
 			runAtFormat(t, 2, format, func(t *testing.T, f *fixture) {
 				f.putVersion("deleted since the copy", "body")

@@ -17,7 +17,6 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogclient"
-	"github.com/poolstore/poolstore/internal/catalog/listing"
 	"github.com/poolstore/poolstore/internal/catalog/statemachine"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
@@ -204,8 +203,7 @@ func (s *Server) handleSetOperation(ctx context.Context, from clustermap.NodeID,
 	if op == catalog.OpListLeases {
 		return catalog.ServeJSON(payload, func(struct{}) ([]listedLease, error) { return set.pins.listLeases(), nil })
 	}
-	requiresLeader := op == catalog.OpListSealed && listing.RequiresLeader(payload)
-	if statemachine.GetOperationKind(op) == statemachine.KindReplicaQuery && !requiresLeader {
+	if statemachine.GetOperationKind(op) == statemachine.KindReplicaQuery {
 		if op != catalog.OpReadCopy && set.group.HasDiverged() {
 			return nil, fmt.Errorf("%w: the replica of set %d has diverged", catalog.ErrNoReplica, set.ID())
 		}

@@ -145,9 +145,7 @@ func (s *Set) GetSummary() clustermap.SetSummary {
 		summary.Generation = status.Generation
 	}
 	summary.Leader, summary.IsStagingBlocked = s.group.GetLeader(), s.isStagingBlocked.Load()
-	if s.store.GetFormatVersion() >= clustermap.FormatVersion3 {
-		summary.Load = s.load.summarizeWindows(time.Now())
-	}
+	summary.Load = s.load.summarizeWindows(time.Now())
 	summary.IsUnverified = s.isUnverified()
 	summary.Walk, summary.WalkActivity = s.describeWalk()
 	space := s.group.GetVoterSpace()

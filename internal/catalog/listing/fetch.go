@@ -87,12 +87,11 @@ func (c *Lister) predictSources(clusterMap *clustermap.Map) (sets []clustermap.S
 }
 
 func (p *listPages) readPages(ctx context.Context, clusterMap *clustermap.Map, query Query) error {
-	query.isFormat2 = clusterMap.GetFormatVersion() < clustermap.FormatVersion3
 	var plan roundPlan
 	cause := causeRefill
 	if p.owners == nil {
 		p.owners, p.sources = map[clustermap.SetID]*setPage{}, map[clustermap.SetID]*setPage{}
-		plan, cause = p.lister.planFirstRound(clusterMap, query.isFormat2), causeFirst
+		plan, cause = p.lister.planFirstRound(clusterMap), causeFirst
 	} else {
 		plan = p.planRefill(&query)
 	}
@@ -111,13 +110,10 @@ func (p *listPages) readPages(ctx context.Context, clusterMap *clustermap.Map, q
 	return fmt.Errorf("%w: sets %v were not read consistently", errOwnershipChanged, slices.Sorted(maps.Keys(plan)))
 }
 
-func (c *Lister) planFirstRound(clusterMap *clustermap.Map, isFormat2 bool) roundPlan {
-	plan, ownerRoles := roundPlan{}, roleOwner|roleSource
-	if isFormat2 { // each role takes a request of its own
-		ownerRoles = roleOwner
-	}
+func (c *Lister) planFirstRound(clusterMap *clustermap.Map) roundPlan {
+	plan := roundPlan{}
 	for _, assignment := range clusterMap.Assignments {
-		plan.addRoles(ownerRoles, assignment.Owner)
+		plan.addRoles(roleOwner|roleSource, assignment.Owner)
 	}
 	plan.addRoles(roleSource, c.predictSources(clusterMap)...)
 	return plan

@@ -52,14 +52,6 @@ const (
 
 func (r slotRoles) includes(status catalog.SlotStatus) bool { return r&slotRoles(status) != 0 }
 
-// splitIf returns the single roles of r if isSeparate is set, and otherwise r.
-func (r slotRoles) splitIf(isSeparate bool) []slotRoles {
-	if isSeparate && r == roleOwner|roleSource {
-		return []slotRoles{roleOwner, roleSource}
-	}
-	return []slotRoles{r}
-}
-
 // Query asks one set for the rows of its owned slots, its sealed slots, or both.
 type Query struct {
 	setRequest
@@ -71,19 +63,10 @@ type Query struct {
 	start             listPosition
 	entryCount        int // entries that the gateway needs from all sets together
 	growth            int // multiplies the set's share of entryCount
-	// isFormat2 selects the messages of format version 2: one role, no seal epoch, and a reply of only a page.
-	isFormat2 bool
 }
 
 // IsForOwner reports whether the query includes owned slots.
 func (q *Query) IsForOwner() bool { return q.roles.includes(catalog.SlotOwned) }
-
-// RequiresLeader reports whether only a leader may answer the payload of an OpListSealed. A query of format version 2
-// names no seal epoch, so its gateway would keep asking a former leader that has not applied the seal.
-func RequiresLeader(payload []byte) bool {
-	query, err := DecodeQuery(payload)
-	return err == nil && query.isFormat2
-}
 
 // CheckSeal returns ErrReplicaBehind unless slots has the seal that the query requires.
 func (q *Query) CheckSeal(slots catalog.SlotTable) error {
@@ -98,9 +81,6 @@ func (q *Query) encode() []byte {
 	dst = codec.AppendUvarint(codec.AppendString(dst, q.AccessKey), q.SettingsRevision)
 	dst = q.start.appendTo(codec.AppendString(codec.AppendString(dst, q.prefix), q.delimiter))
 	dst = codec.AppendUvarint(codec.AppendUvarint(codec.AppendBool(dst, true), q.entryCount), q.growth)
-	if q.isFormat2 {
-		return dst
-	}
 	return codec.AppendUvarint(codec.AppendUint16(dst, uint16(q.sealedSlot)), q.sealEpoch)
 }
 
@@ -113,10 +93,7 @@ func DecodeQuery(payload []byte) (Query, error) {
 	q.prefix, q.delimiter, q.start = r.String(), r.String(), readListPosition(r)
 	r.Bool() // if false, the gateway discards the rows of an owner that has sources
 	q.entryCount, q.growth = int(r.Size()), int(r.Size())
-	q.isFormat2 = r.Len() == 0
-	if !q.isFormat2 {
-		q.sealedSlot, q.sealEpoch = clustermap.Slot(r.Uint16()), clustermap.Epoch(r.Uvarint())
-	}
+	q.sealedSlot, q.sealEpoch = clustermap.Slot(r.Uint16()), clustermap.Epoch(r.Uvarint())
 	return q, r.Finish()
 }
 
@@ -125,14 +102,7 @@ func (q *Query) decodeReply(reply []byte) (pages []*setPage, err error) {
 	r := codec.NewReader(reply)
 	for _, roles := range q.listScannedRoles() {
 		page := readSetPage(r)
-		page.roles = roles
-		if q.isFormat2 {
-			page.receiptBounds = catalog.ReceiptBounds{
-				{Slots: catalog.GetAllSlots(), Sequence: catalog.GetUnknownReceiptSequence()},
-			}
-		} else {
-			page.position, page.receiptBounds = r.Uvarint(), catalog.ReadReceiptBounds(r)
-		}
+		page.roles, page.position, page.receiptBounds = roles, r.Uvarint(), catalog.ReadReceiptBounds(r)
 		if r.Err() != nil {
 			break
 		}
@@ -146,7 +116,12 @@ func (q *Query) decodeReply(reply []byte) (pages []*setPage, err error) {
 
 // listScannedRoles returns the roles of each page in the reply. Two roles share one scan, unless there is a
 // delimiter: the one row under a common prefix could then stand for only one of them.
-func (q *Query) listScannedRoles() []slotRoles { return q.roles.splitIf(q.delimiter != "") }
+func (q *Query) listScannedRoles() []slotRoles {
+	if q.delimiter != "" && q.roles == roleOwner|roleSource {
+		return []slotRoles{roleOwner, roleSource}
+	}
+	return []slotRoles{q.roles}
+}
 
 func (p *listPosition) appendTo(dst []byte) []byte {
 	return record.AppendSequence(codec.AppendString(dst, p.key), p.after)
@@ -200,7 +175,7 @@ type setPage struct {
 
 	roles         slotRoles
 	round         int                   // of the listing in which the page was read
-	position      uint64                // that the set's log had reached before; zero at format version 2
+	position      uint64                // that the set's log had reached before
 	receiptBounds catalog.ReceiptBounds // of the removals between the query's start and the page's end
 }
 

@@ -57,7 +57,6 @@ func newLargeCluster(t *testing.T, isMoving bool) *largeCluster {
 		c.assignSlots(moved, clustermap.SetID(oldSetCount+1+index%newSetCount), []clustermap.Source{{Set: old, SealEpoch: 2}})
 		c.slots[old] = c.slots[old].UpdateStates(moved, func(s *catalog.SlotState) { s.Status, s.Epoch = catalog.SlotSealed, 2 })
 	}
-	c.clusterMap.FormatVersion = clustermap.FormatVersion3
 	c.storeVersions(t)
 	return c
 }

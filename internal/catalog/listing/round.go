@@ -63,17 +63,15 @@ func (p *listPages) readRound(ctx context.Context, plan roundPlan, query Query, 
 	owners, sources := map[clustermap.SetID]Query{}, []clustermap.SetID(nil)
 	for _, set := range slices.Sorted(maps.Keys(plan)) {
 		query.setRequest = plan[set]
-		for _, query.roles = range plan[set].roles.splitIf(query.isFormat2) {
-			if query.roles == roleSource {
-				sources = append(sources, set)
-				go p.lister.querySet(ctx, set, catalog.OpListSealed, query, sourceReplies)
-			} else {
-				owners[set] = query
-				go p.lister.querySet(ctx, set, catalog.OpList, query, ownerReplies)
-			}
+		if query.roles == roleSource {
+			sources = append(sources, set)
+			go p.lister.querySet(ctx, set, catalog.OpListSealed, query, sourceReplies)
+		} else {
+			owners[set] = query
+			go p.lister.querySet(ctx, set, catalog.OpList, query, ownerReplies)
 		}
 	}
-	mayHedge := cause == causeFirst && len(owners) > 1 && !query.isFormat2
+	mayHedge := cause == causeFirst && len(owners) > 1
 	if err := p.receiveOwnerPages(ctx, ownerReplies, owners, mayHedge); err != nil {
 		return err
 	}

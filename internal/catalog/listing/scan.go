@@ -50,9 +50,7 @@ func ScanPages(view View, slots catalog.SlotTable, position uint64, query Query)
 			scope = query.getScope(end)
 		}
 		reply = scan.page.appendTo(reply, slots, end)
-		if !query.isFormat2 {
-			reply = scan.findReceiptBounds(end).AppendTo(codec.AppendUvarint(reply, position))
-		}
+		reply = scan.findReceiptBounds(end).AppendTo(codec.AppendUvarint(reply, position))
 	}
 	return reply, scope
 }
@@ -102,8 +100,10 @@ func (s *listScan) scanRows() (end *listPosition) {
 	// Keys hash uniformly, so a set's part of a page is binomial. With four standard
 	// deviations, a page of 125 sets rarely needs a second round.
 	share := 0.0
-	for _, role := range s.roles.splitIf(true) {
-		share += s.slots.ComputeShare(catalog.SlotStatus(role))
+	for _, role := range [...]catalog.SlotStatus{catalog.SlotOwned, catalog.SlotSealed} {
+		if s.roles.includes(role) {
+			share += s.slots.ComputeShare(role)
+		}
 	}
 	expected := share * float64(s.entryCount)
 	s.rowLimit = int(min(maxSetPageRows, (expected+4*math.Sqrt(expected*(1-share))+2)*float64(max(1, s.growth))))

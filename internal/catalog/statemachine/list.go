@@ -35,7 +35,7 @@ func serveListSealed(s *Store, payload []byte) ([]byte, error) {
 }
 
 func (s *Store) scanListPages(query listing.Query) (reply []byte, scope listing.Scope, err error) {
-	position := s.getComparablePosition()
+	position := s.GetPosition()
 	err = s.readView(func(view *reader) error {
 		if err := cmp.Or(authorizeList(view.state, &query), query.CheckSeal(view.state.Slots)); err != nil {
 			return err

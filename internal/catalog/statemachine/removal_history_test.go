@@ -51,14 +51,10 @@ func TestGuardsOfTheFormatOfReceipts(t *testing.T) {
 	s := newStoreInRun(t)
 	acquire := catalog.AcquireCommand{Epoch: 4, Handoffs: []catalog.Handoff{{FormatVersion: clustermap.FormatVersion3}}}
 	require.ErrorIs(t, s.applyJSON(catalog.OpAcquire, acquire).err, catalog.ErrStaleSettings)
-	sequence, err := s.VisitImported(importFence, nil, nil)
-	require.NoError(t, err)
-	require.Zero(t, sequence)
-	require.False(t, s.HasReachedReceipts(&KeyOperation{}))
 
 	s.raiseFormat()
 	require.NoError(t, s.applyJSON(catalog.OpAcquire, acquire).err)
-	sequence, err = s.VisitImported(importFence, nil, nil)
+	sequence, err := s.VisitImported(importFence, nil, nil)
 	require.NoError(t, err)
 	require.Equal(t, record.Sequence{Epoch: 4, Position: s.GetPosition()}, sequence)
 	require.True(t, s.HasReachedReceipts(&KeyOperation{}))
@@ -83,8 +79,8 @@ func TestGuardsOfTheFirstKeyOfAWalkedPartition(t *testing.T) {
 }
 
 func TestGuardsOfAListingWithoutABarrier(t *testing.T) {
-	// Bucket 1, no access key, revision, prefix, delimiter or start, and one entry.
-	query := []byte{byte(catalog.ListVersions), byte(catalog.SlotOwned), 1, 0, 0, 0, 0, 0, 0, 0, 1, 1, 1}
+	// Bucket 1, no access key, revision, prefix, delimiter or start, one entry, and no seal.
+	query := []byte{byte(catalog.ListVersions), byte(catalog.SlotOwned), 1, 0, 0, 0, 0, 0, 0, 0, 1, 1, 1, 0, 0, 0}
 	s := newOwnerStore(t)
 	_, _, err := s.ScanListPages(query)
 	require.NoError(t, err)

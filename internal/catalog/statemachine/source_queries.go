@@ -17,9 +17,6 @@ type sourceRequest struct {
 	SourceQuery
 	slot      clustermap.Slot
 	sealEpoch clustermap.Epoch
-	// isFormat2 selects the messages of format version 2, in which the request ends with a position of the source,
-	// and the reply has a position and a flag in place of a sequence. With zeros, the owner passes a second barrier.
-	isFormat2 bool
 }
 
 // sourceReply is the outcome of a sourceRequest.
@@ -32,21 +29,13 @@ type sourceReply struct {
 func (q *sourceRequest) encode() []byte {
 	dst := codec.AppendUvarint(codec.AppendUint16(make([]byte, 0, 128), uint16(q.slot)), q.sealEpoch)
 	dst = codec.AppendUvarint(codec.AppendBytes(codec.AppendBytes(dst, q.lower), q.upper), q.limit)
-	dst = codec.AppendBool(dst, q.isNullLookup)
-	if q.isFormat2 {
-		return append(dst, 0)
-	}
-	return dst
+	return codec.AppendBool(dst, q.isNullLookup)
 }
 
 func decodeSourceRequest(payload []byte) (sourceRequest, error) {
 	r := codec.NewReader(payload)
 	q := sourceRequest{slot: clustermap.Slot(r.Uint16()), sealEpoch: clustermap.Epoch(r.Uvarint())}
 	q.SourceQuery = SourceQuery{r.Bytes(), r.Bytes(), int(r.Size()), r.Bool()}
-	q.isFormat2 = r.Len() > 0
-	if q.isFormat2 {
-		r.Uvarint()
-	}
 	return q, r.Finish()
 }
 
@@ -55,21 +44,13 @@ func (q *SourceQuery) mayOverlap(lower, upper []byte) bool {
 	return q.isNullLookup || bytes.Compare(lower, q.upper) < 0 && bytes.Compare(q.lower, upper) < 0
 }
 
-func (q *sourceRequest) encodeReply(page []byte, highestReceipt record.Sequence) []byte {
-	dst := make([]byte, 0, 16+len(page))
-	if q.isFormat2 {
-		return append(append(dst, 0, 0), page...)
-	}
-	return append(record.AppendSequence(dst, highestReceipt), page...)
+func encodeSourceReply(page []byte, highestReceipt record.Sequence) []byte {
+	return append(record.AppendSequence(make([]byte, 0, 16+len(page)), highestReceipt), page...)
 }
 
-func (q *sourceRequest) decodeReply(data []byte, source clustermap.SetID) (reply sourceReply) {
+func decodeSourceReply(data []byte, source clustermap.SetID) (reply sourceReply) {
 	r := codec.NewReader(data)
-	if q.isFormat2 {
-		_, _, reply.highestReceipt = r.Uvarint(), r.Bool(), catalog.GetUnknownReceiptSequence()
-	} else {
-		reply.highestReceipt = record.ReadSequence(r)
-	}
+	reply.highestReceipt = record.ReadSequence(r)
 	reply.page = readSourcePage(r, source)
 	reply.err = r.Finish()
 	return reply
@@ -87,15 +68,15 @@ func (s *Store) FetchSourceRecords(
 	if !e.isValidFor(state) {
 		*e = sourceRecords{epoch: state.Epoch, sourceCount: len(state.Sources)}
 	}
-	query, isFormat2 := *missing, s.GetFormatVersion() < clustermap.FormatVersion3
+	query := *missing
 	// Pages grow geometrically, so a long scan takes few round trips.
 	query.limit = min(max(1, query.limit)<<min(2*len(e.pages), 16), maxSourcePageRecords)
 	replies := make([]sourceReply, len(state.Sources))
 	fetchReply := func(index int) {
 		source := state.Sources[index]
-		request := sourceRequest{query, q.Header.Slot, source.SealEpoch, isFormat2}
+		request := sourceRequest{query, q.Header.Slot, source.SealEpoch}
 		data, err := read(source.Set, request.encode())
-		replies[index] = request.decodeReply(data, source.Set)
+		replies[index] = decodeSourceReply(data, source.Set)
 		replies[index].err = cmp.Or(err, replies[index].err)
 	}
 	var others sync.WaitGroup
@@ -126,7 +107,7 @@ func (s *Store) FetchSourceRecords(
 // HasReachedReceipts reports whether every later view holds the records that the sources had removed
 // when the operation read them.
 func (s *Store) HasReachedReceipts(q *KeyOperation) bool {
-	reached := record.Sequence{Epoch: q.sourceRecords.epoch, Position: s.getComparablePosition()}
+	reached := record.Sequence{Epoch: q.sourceRecords.epoch, Position: s.GetPosition()}
 	return catalog.HasReachedReceipt(reached, q.sourceRecords.highestReceipt)
 }
 
@@ -150,7 +131,7 @@ func serveReadSource(s *Store, payload []byte) (reply []byte, err error) {
 			lower = record.AppendKeySequence(lower, view.getNullSequence(lower))
 			upper = record.GetSuccessor(lower)
 		}
-		reply = request.encodeReply(view.encodeSourcePage(lower, upper, request.limit), highestReceipt)
+		reply = encodeSourceReply(view.encodeSourcePage(lower, upper, request.limit), highestReceipt)
 		return nil
 	})
 	return reply, err

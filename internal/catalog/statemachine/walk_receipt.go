@@ -19,7 +19,7 @@ func serveReadReceipts(s *Store, payload []byte) ([]byte, error) {
 }
 
 // VisitImported checks fence, and visits each entry with what the set stores under its key, or the zero Value.
-// It returns the sequence of the receipts, which is zero at format version 2.
+// It returns the sequence of the receipts.
 func (s *Store) VisitImported(
 	fence catalog.Fence, entries []catalog.WalkEntry, visit func(entry *catalog.WalkEntry, stored record.Value),
 ) (sequence record.Sequence, err error) {
@@ -38,23 +38,11 @@ func (r *reader) readReceiptSequence(slots clustermap.SlotRange) record.Sequence
 	// Store.position is published after the batch, so it may be below that of the view.
 	reached, err := decodeProgress(r.get([]byte{prefixProgress}))
 	r.check(err)
-	if reached.formatVersion < clustermap.FormatVersion3 {
-		return record.Sequence{}
-	}
 	sequence := record.Sequence{Position: reached.position}
 	for _, state := range r.state.Slots.GetStates(slots) {
 		sequence.Epoch = max(sequence.Epoch, state.Epoch)
 	}
 	return sequence
-}
-
-// getComparablePosition returns a position that every later view has reached. It returns zero while the
-// set's format version is 2, because its receipts then have no sequence with which to compare it.
-func (s *Store) getComparablePosition() uint64 {
-	if hasSequences := s.GetFormatVersion() >= clustermap.FormatVersion3; !hasSequences {
-		return 0
-	}
-	return s.position.Load()
 }
 
 func serveCountTombstones(s *Store, slots clustermap.SlotRange) (int64, error) {

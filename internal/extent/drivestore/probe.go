@@ -44,7 +44,7 @@ func (t *ageTracker) getOldestAge() time.Duration {
 
 // handleProbe replies with the age of the oldest write in progress,
 // the drive's size, whether it is full, its JournalFill, whether its SSD is full or failing, and whether its
-// journal is filling. Builds that support only format version 2 neither send nor read the last two fields.
+// journal is filling.
 func (s *store) handleProbe(context.Context, []byte) ([]byte, error) {
 	if age := s.reads.getOldestAge(); age > maxReadAge {
 		return nil, fmt.Errorf("%w: a read has not returned in %v", protocol.ErrNoDrive, age)

@@ -31,7 +31,7 @@ type storedPiece struct {
 	length   int
 	// index and replyOffset locate the piece's status byte and data in the reply.
 	index, replyOffset int
-	// minFill is the least stripe fill at which the piece has no padding, or 0 at format version 2.
+	// minFill is the least stripe fill at which the piece has no padding.
 	minFill int
 }
 
@@ -165,10 +165,8 @@ func decodePieces(request []byte) (pieces []storedPiece, replyBytes int, err err
 		}
 		pieces[index] = piece
 	}
-	if reader.Len() > 0 {
-		for index := range pieces {
-			pieces[index].minFill = int(reader.Size())
-		}
+	for index := range pieces {
+		pieces[index].minFill = int(reader.Size())
 	}
 	return pieces, replyBytes, reader.Finish()
 }

@@ -16,7 +16,7 @@ import (
 const (
 	MethodGetInventory = rpc.MethodBaseExtent + 64 + iota
 	MethodMarkPage
-	MethodGetHighestID // since format version 3
+	MethodGetHighestID
 )
 
 const (

@@ -38,7 +38,7 @@ const (
 	MethodClaimShard
 )
 
-// The methods of a Packer since format version 3.
+// The methods of a Packer.
 const (
 	MethodLookUpTail = rpc.MethodBaseExtent + 128 + iota
 	MethodWriteStripes
@@ -47,7 +47,7 @@ const (
 	MethodGrantAppend
 )
 
-// MethodWriteCells is a method of a drive since format version 3.
+// MethodWriteCells is a method of a drive.
 const MethodWriteCells = rpc.MethodBaseExtent + 160
 
 // Every request ends with the wire version, the set ID and the admission.Class. Parameters follow the

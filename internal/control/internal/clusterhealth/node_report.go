@@ -24,7 +24,7 @@ type NodeReport struct {
 	// IsVoterStopped is set if the node should run a replica of the control group, and does not.
 	IsVoterStopped bool  `json:"IsVoterStopped,omitempty"`
 	Build          Build `json:"Build"`
-	// LinkDelay is the node's rpc.Link.GetLongTermDelay. It is zero below format version 3.
+	// LinkDelay is the node's rpc.Link.GetLongTermDelay.
 	LinkDelay time.Duration `json:"LinkDelay,omitempty"`
 }
 
@@ -34,7 +34,7 @@ type DriveReport struct {
 	AvailableBytes int64 `json:"AvailableBytes"` // for bodies, which leave a reserve to the catalog
 	Failed         bool  `json:"Failed,omitempty"`
 	Recovering     bool  `json:"Recovering,omitempty"`
-	// IsTakingVote means that Recovering is only due to a vote that has moved to the drive. It needs format version 3.
+	// IsTakingVote means that Recovering is only due to a vote that has moved to the drive.
 	IsTakingVote bool `json:"IsTakingVote,omitempty"`
 	IsUnmeasured bool `json:"IsUnmeasured,omitempty"` // the filesystem did not tell its sizes in time
 }

@@ -40,7 +40,7 @@ type RunRecord struct {
 	ModelSeconds float64 `json:"ModelSeconds,omitempty"`
 	// RunningSeconds is the duration without pauses and stalls. It is zero before format version 3.
 	RunningSeconds float64 `json:"RunningSeconds,omitempty"`
-	// RolledBackMoved has the highest Total.Moved that an override of a source has lowered. It needs format version 4.
+	// RolledBackMoved has the highest Total.Moved that an override of a source has lowered.
 	RolledBackMoved clustermap.Tally `json:"RolledBackMoved,omitzero"`
 	// PoolMachines are the nodes of a decommission's pool at its start and at `pool remove`, which deletes them from the map.
 	// It is empty before format version 4.
@@ -91,7 +91,7 @@ func (r *RunRecord) mergeReports(reports map[clustermap.SetID]clustermap.WalkRep
 // MaxActiveProgress leaves the last percent to the end of a run, which may extend itself.
 const MaxActiveProgress = 0.99
 
-// RunMeasurement is the part of a RunRecord that only the leader's observations give. It needs format version 3.
+// RunMeasurement is the part of a RunRecord that only the leader's observations give.
 type RunMeasurement struct {
 	Run            clustermap.RunID `json:"Run"`
 	Progress       float64          `json:"Progress"`

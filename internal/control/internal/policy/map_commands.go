@@ -118,9 +118,7 @@ func (c *mapCommand) startRun() error {
 	}
 	if pool := change.Map.GetPool(change.Run.Pool); pool != nil {
 		change.Run.PoolName = pool.Name
-		if change.Map.GetFormatVersion() >= clustermap.FormatVersion4 {
-			change.Run.PoolMachines = controlstate.ListPoolMachines(change.Map, pool.ID)
-		}
+		change.Run.PoolMachines = controlstate.ListPoolMachines(change.Map, pool.ID)
 	}
 	change.Operation.Subject, change.Operation.RunID = change.Run.PoolName, change.Run.ID
 	change.Operation.Message = c.settings.GetMigration().DescribePause(change.Operation.Time)

@@ -85,7 +85,7 @@ func (l leaderSample) hasSlowTailAmong(others []leaderSample) bool {
 // It changes the preferred leader in the map, so all nodes also move their other work off the new one.
 // The history of changes is in the map too, so it survives a change of the control leader.
 func ReplaceSlowLeader(s *clusterhealth.Snapshot, next *clustermap.Map) (subjects []string) {
-	if len(s.Handoffs) > 0 || s.Map.GetFormatVersion() < clustermap.FormatVersion3 { // writes wait for handoffs
+	if len(s.Handoffs) > 0 { // writes wait for handoffs
 		return nil
 	}
 	samples := listLeaderSamples(s)
@@ -107,7 +107,7 @@ func ReplaceSlowLeader(s *clusterhealth.Snapshot, next *clustermap.Map) (subject
 // SelectIdleLeaders gives each set of a new pool to a voter whose link delay is clearly below its leader's.
 // Until the set owns a slot that costs clients nothing, whereas ReplaceSlowLeader acts only after they have waited.
 func SelectIdleLeaders(s *clusterhealth.Snapshot, next *clustermap.Map) (subjects []string) {
-	if s.Map.Run != nil || len(s.Handoffs) > 0 || s.Map.GetFormatVersion() < clustermap.FormatVersion3 {
+	if s.Map.Run != nil || len(s.Handoffs) > 0 {
 		return nil
 	}
 	isCandidate := map[clustermap.SetID]bool{}
