@@ -47,7 +47,7 @@ func listGuardGroups() []guardGroup {
 		}},
 		{"catalog/statemachine", "catalog/catalogserver UnreadDelete", [][2]string{
 			{" && !k.bucket.ObjectLock.Enabled", ""},
-			{" && !k.reader.state.settings.AppendOnlyKeys[k.AccessKey]", ""},
+			{" && !k.reader.state.settings.IsAppendOnlyKey(k.AccessKey)", ""},
 			{" && e.highestReceipt.Compare(reply.UnreadSequence) < 0", ""},
 			{"a.queueRemoteDelete(entry.Key, entry.Value, stored)", ""},
 			{"key.Kind() == record.KindVersion && stored.IsLive()", "false"},
