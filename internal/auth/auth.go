@@ -65,6 +65,8 @@ type Identity struct {
 	Key *clustermap.AccessKey
 	// Presigned is set if the signature was in the query string.
 	Presigned bool
+	// SigningTime is the client's time for a signature in the Authorization header, and otherwise zero.
+	SigningTime time.Time
 
 	payloadHash string
 	// The remaining fields seed the chunk signatures of a SigV4 request.

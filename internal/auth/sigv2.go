@@ -50,7 +50,9 @@ func (v *Verifier) verifyHeaderV2(request *http.Request, query url.Values, hostB
 	if err := checkQueryV2(query); err != nil {
 		return Identity{}, err
 	}
-	return v.verifySignatureV2(keyID, signature, formatStringsToSignV2(request, query, hostBucket, date)...)
+	identity, err := v.verifySignatureV2(keyID, signature, formatStringsToSignV2(request, query, hostBucket, date)...)
+	identity.SigningTime = requestTime
+	return identity, err
 }
 
 func (v *Verifier) verifyQueryV2(request *http.Request, query url.Values, hostBucket string) (Identity, error) {

@@ -54,7 +54,9 @@ func (v *Verifier) verifyHeaderV4(request *http.Request, query url.Values, param
 		}
 		claim.payloadHash = EmptyPayloadHash
 	}
-	return v.verifyClaimV4(request, query, &claim, ErrMalformedHeader)
+	identity, err := v.verifyClaimV4(request, query, &claim, ErrMalformedHeader)
+	identity.SigningTime = requestTime
+	return identity, err
 }
 
 // parseRequestTime returns the time of a request and its form in a SigV4 string to sign.

@@ -105,7 +105,7 @@ func (h *KeyHeader) AppendTo(dst []byte) []byte {
 }
 
 // EstimateSize returns a capacity that usually holds the whole request.
-func (h *KeyHeader) EstimateSize() int { return 96 + len(h.Key) + len(h.AccessKey) + len(h.Payload) }
+func (h *KeyHeader) EstimateSize() int { return 128 + len(h.Key) + len(h.AccessKey) + len(h.Payload) }
 
 // ReadKeyHeader reads what KeyHeader.AppendTo wrote.
 func ReadKeyHeader(r *codec.Reader) KeyHeader {

@@ -145,6 +145,7 @@ type Handoff struct {
 	// FormatVersion, which is zero below 3, must have been reached too. A read that began at the old owner
 	// relies on the sequences in the new owner's receipts.
 	FormatVersion clustermap.FormatVersion `json:"FormatVersion,omitempty"`
+	RetrySources  []RetrySource            `json:"RetrySources,omitempty"` // from format version 5
 }
 
 // GetHandoffFormat returns Handoff.FormatVersion for a seal at format version active.
@@ -175,6 +176,8 @@ type SlotState struct {
 	// Sources only shrinks while Epoch is unchanged. For sealed slots it is the
 	// list at the time of the seal. It must not be modified in place.
 	Sources []clustermap.Source `json:"Sources"`
+	// RetrySources is a subset of Sources, from format version 5. It must not be modified in place.
+	RetrySources []RetrySource `json:"RetrySources,omitempty"`
 }
 
 // Relocation replaces the location of one stored record if it still equals Old.

@@ -86,5 +86,6 @@ func (t SlotTable) MarkKeptSlots(kept []clustermap.SlotRange) SlotTable {
 
 // isEquivalent compares everything except the slot ranges.
 func (s *SlotState) isEquivalent(other *SlotState) bool {
-	return s.Status == other.Status && s.Epoch == other.Epoch && slices.Equal(s.Sources, other.Sources)
+	return s.Status == other.Status && s.Epoch == other.Epoch && slices.Equal(s.Sources, other.Sources) &&
+		slices.Equal(s.RetrySources, other.RetrySources)
 }

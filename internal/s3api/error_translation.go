@@ -15,6 +15,7 @@ import (
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/objects"
+	"github.com/poolstore/poolstore/internal/sdkattempt"
 	"github.com/poolstore/poolstore/internal/socket"
 )
 
@@ -51,6 +52,8 @@ var translations = []struct {
 	{catalog.ErrOutcomeUnknown, errOutcomeUnknown},
 	{catalog.ErrNotOwner, errServiceUnavailable},
 	{catalog.ErrStaleSettings, errServiceUnavailable},
+	{sdkattempt.ErrSuperseded, errServiceUnavailable.withMessage("")},
+	{sdkattempt.ErrTooOld, errServiceUnavailable.withMessage("")},
 
 	{auth.ErrMissingCredentials, errAccessDenied},
 	{auth.ErrAccessDenied, errAccessDenied},

@@ -163,6 +163,7 @@ func (h *Handler) serveRequest(r *request) error {
 			return explainMinIOAdminPath(r, err)
 		}
 	}
+	r.attachAttempt()
 	err := r.route.serve(h, r)
 	if errors.Is(err, catalog.ErrNoSuchBucket) && !r.settingsAreCurrent {
 		return h.retryRecreatedBucket(r)

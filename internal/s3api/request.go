@@ -10,6 +10,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/sdkattempt"
 	"github.com/poolstore/poolstore/internal/settings"
 )
 
@@ -52,6 +53,17 @@ func (r *request) getHeader(canonicalName string) string {
 		return values[0]
 	}
 	return ""
+}
+
+// attachAttempt puts the SDK's attempt into the context of a write. A presigned URL
+// or a form has none, because the time of its signature is not that of the attempt.
+func (r *request) attachAttempt() {
+	if r.Method == http.MethodGet || r.Method == http.MethodHead || r.identity.SigningTime.IsZero() {
+		return
+	}
+	if attempt := sdkattempt.ParseRequest(r.Request, r.hostBucket, r.identity.SigningTime); !attempt.IsZero() {
+		r.Request = r.WithContext(sdkattempt.WithAttempt(r.Context(), attempt))
+	}
 }
 
 // setHeader sets a response header. name is sent in the given letter case.

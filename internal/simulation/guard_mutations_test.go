@@ -73,6 +73,21 @@ func listGuardGroups() []guardGroup {
 			{"term := s.set.group.GetLeaderTerm()", "term := s.set.group.GetLeaderTerm()\nif s.current != nil && term != 0 { s.current.term = term }"},
 			{"statemachine.SetKeyWriteTime(w.entry, s.set.server.config.Now().UnixNano())", "_ = statemachine.SetKeyWriteTime"},
 		}},
+		{"catalog/statemachine", "catalog/catalogserver Retry|Retries", [][2]string{
+			{"c.SigningTime <= pending.Horizon", "false"},
+			{"c.SigningTime <= pending.Horizon", "true"},
+			{"Horizon: a.state.RetryHorizon}}, state.RetrySources...)", "Horizon: a.state.RetryHorizon}})"},
+			{"err = a.state.checkRetriesCopied(fence)", ""},
+			{"if command.IsLast {", "if true {"},
+			{"attempt.CheckAge(time.Unix(0, k.now))", "error(nil)"},
+			{"a.decodeRetry(value).MayBeForgotten(time.Unix(command.Time, 0))", "true"},
+		}},
+		{"catalog/statemachine", "Retry|Retries", [][2]string{
+			{"len(attempt.listUncheckedSources(k.slotState)) > 0", "false"},
+			{"state.Epoch < query.SealEpoch", "false && state.Epoch < query.SealEpoch"},
+			{"a.retries[index] = a.state.RetryHorizon", "a.retries[index] = 0"},
+			{" && hasRetrySource(state, command.Source)", ""},
+		}},
 		{"replica", "OverlappedRead", [][2]string{
 			{" && g.published.Load().Term == sample.term", ""},
 			{"index < l.state.commit; index++", "false; index++"},

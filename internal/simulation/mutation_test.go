@@ -44,7 +44,18 @@ func listMutations() []mutation {
 	const discrepancy, lacksRedundancy = `the audit found discrepancies.*`, `without the members in mask \d+`
 	const unreadable = lacksRedundancy + `|the audit could not read everything|UnrecoverableExtents:\[\d+|` +
 		`lack more shards than the parity covers|get\S*: "HTTP 500`
+	const lateAttempt = `has applied the first attempt of call \d+`
 	return []mutation{
+		{
+			"retry is not stored",
+			[]edit{insertAtStart("catalog/statemachine", "applyContext", "storeRetry", "if retry.IsRetry() { return }")},
+			lateAttempt,
+		},
+		{
+			"stored retries stay on the source",
+			[]edit{{"catalog/statemachine", `range command.Retries \{`, "range command.Retries[:0] {"}},
+			lateAttempt,
+		},
 		{
 			"dropped marker",
 			[]edit{

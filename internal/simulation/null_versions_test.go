@@ -28,6 +28,16 @@ type overwriter struct {
 	acknowledged string
 	unknown      []string
 	overwritten  string // the acknowledged body before that
+	// Each write is sent as an SDK's retry. withheld has the first attempts of the acknowledged ones, which a paused
+	// node may still receive at any time, on a connection that seems open.
+	callCount int
+	withheld  []withheldAttempt
+}
+
+type withheldAttempt struct {
+	call         int
+	method, body string
+	startTime    time.Time
 }
 
 func (c *cluster) createOverwriters() (overwriters []*overwriter) {
@@ -50,9 +60,30 @@ func (w *overwriter) sendRequest(request s3client.Request, body string) ([]byte,
 	return conn.Exchange(request, body)
 }
 
+func (w *overwriter) sendAttempt(write withheldAttempt, number int) error {
+	_, err := w.sendRequest(s3client.Request{Method: write.method, Key: w.key, Headers: []s3client.Field{
+		{Name: "amz-sdk-invocation-id", Value: fmt.Sprint(write.call)}, {Name: "amz-sdk-request", Value: fmt.Sprint("attempt=", number)},
+	}}, write.body)
+	return err
+}
+
+// sendLateAttempt requires that the first attempt of a random earlier write fails.
+func (w *overwriter) sendLateAttempt() {
+	const maxDelay = 15 * time.Minute // after which a node would refuse the original signature
+	w.withheld = slices.DeleteFunc(w.withheld, func(write withheldAttempt) bool { return time.Since(write.startTime) > maxDelay })
+	if len(w.withheld) == 0 {
+		return
+	}
+	if write := w.withheld[w.random.IntN(len(w.withheld))]; w.sendAttempt(write, 1) == nil {
+		w.test.Errorf("%s/%s has applied the first attempt of call %d at %v, after its retry", w.bucket, w.key, write.call, time.Now())
+	}
+}
+
 func (w *overwriter) sendWrite(method, body string) {
-	if _, err := w.sendRequest(s3client.Request{Method: method, Key: w.key}, body); err == nil {
-		w.overwritten, w.acknowledged = w.acknowledged, body
+	w.callCount++
+	write := withheldAttempt{w.callCount, method, body, time.Now()}
+	if err := w.sendAttempt(write, 2); err == nil {
+		w.overwritten, w.acknowledged, w.withheld = w.acknowledged, body, append(w.withheld, write)
 	} else if !errors.Is(err, s3client.ErrNotSent) {
 		w.unknown = append(w.unknown, body)
 	}
@@ -66,6 +97,7 @@ func (w *overwriter) run(ctx context.Context) {
 		}
 		w.sendWrite(method, body)
 		time.Sleep(time.Duration(w.random.Int64N(int64(2 * time.Second))))
+		w.sendLateAttempt()
 		_ = w.checkBody() // a fault may fail the read
 		w.checkCommonPrefix()
 		w.checkStaleCondition()
@@ -109,6 +141,7 @@ func (w *overwriter) checkBody() error {
 
 // checkFinalState returns the key's number of versions, which is at most one.
 func (w *overwriter) checkFinalState() int64 {
+	w.sendLateAttempt()
 	var listing []byte
 	w.waitUntil("an overwritten key is read", func() (err error) {
 		query := []s3client.Field{{Name: "prefix", Value: w.key}, {Name: "versions"}}

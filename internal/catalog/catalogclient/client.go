@@ -22,6 +22,7 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/replica"
 	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/sdkattempt"
 	"github.com/poolstore/poolstore/internal/settings"
 	"github.com/poolstore/poolstore/internal/wait"
 )
@@ -330,15 +331,18 @@ func (c *router) attemptKeyCall(
 		ID: catalog.RequestID{Nonce: rand.Uint64(), Position: route.position.Load()}, Payload: call.payload,
 	}
 	request := header.AppendTo(catalog.AppendRequestHeader(make([]byte, 0, header.EstimateSize()), call.op, route.set))
-	request = record.AppendLocation(codec.AppendUvarint(request, call.oldestEpoch), call.body.Location)
-	trailerBytes := positionBytes
-	if c.hasFormatVersion4() {
-		request[0], trailerBytes = catalog.RequestVersionWithRevision, revisionBytes+positionBytes
-	}
+	request = codec.AppendUvarint(request, call.oldestEpoch)
+	request[0] = catalog.RequestVersionWithRevision
 	hasConfirmations := c.view.GetMap().GetFormatVersion() >= clustermap.FormatVersion5
 	if hasConfirmations {
-		request[0], trailerBytes = catalog.RequestVersionWithConfirmation, revisionBytes+positionBytes
+		var attempt sdkattempt.Attempt
+		if !isRead {
+			attempt = sdkattempt.GetAttempt(ctx)
+		}
+		request = attempt.AppendTo(request)
+		request[0] = catalog.RequestVersionWithConfirmation
 	}
+	request = record.AppendLocation(request, call.body.Location)
 	relayedCallCount := route.relayedCallCount.Load()
 	reply, err := route.callLeader(ctx, leaderCall{rpc.ClassInteractive, catalog.MethodKeyOperation, isRead}, request,
 		call.body.Data)
@@ -346,12 +350,10 @@ func (c *router) attemptKeyCall(
 		reply, err = route.confirmWhileQueued(ctx, reply)
 	}
 	switch {
-	case err == nil && len(reply) >= trailerBytes:
-		end := len(reply) - trailerBytes
+	case err == nil && len(reply) >= revisionBytes+positionBytes:
+		end := len(reply) - revisionBytes - positionBytes
 		route.storePosition(binary.BigEndian.Uint64(reply[len(reply)-positionBytes:]))
-		if trailerBytes > positionBytes {
-			c.recordSettingsRevision(binary.BigEndian.Uint64(reply[end:]))
-		}
+		c.recordSettingsRevision(binary.BigEndian.Uint64(reply[end:]))
 		return reply[:end], nil
 	case err == nil:
 		return nil, fmt.Errorf("%w: reply of %d bytes", codec.ErrMalformed, len(reply))

@@ -2,9 +2,11 @@ package catalogclient
 
 import (
 	"context"
+	"encoding/json"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
@@ -43,6 +45,21 @@ func (c *PeerClient) StorePlaceholder(
 // ReadSource sends a query for a key's records to any replica of a source that has applied the seal.
 func (c *PeerClient) ReadSource(ctx context.Context, source clustermap.SetID, query []byte) ([]byte, error) {
 	return c.readSealed(ctx, source, &c.keyHedge, catalog.OpReadSource, query)
+}
+
+// ReadRetries reads stored retries from any replica of a source that has applied the seal.
+func (c *PeerClient) ReadRetries(ctx context.Context, source clustermap.SetID, query catalog.RetryQuery) ([]catalog.StoredRetry, error) {
+	payload, err := json.Marshal(query)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := c.readSealed(ctx, source, &c.keyHedge, catalog.OpReadRetries, payload)
+	if err != nil {
+		return nil, err
+	}
+	r := codec.NewReader(reply)
+	retries := catalog.ReadRetries(r)
+	return retries, r.Finish()
 }
 
 // DropSource removes the fence's source from the source list of its slots at their owner.

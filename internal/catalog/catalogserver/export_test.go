@@ -65,3 +65,9 @@ func (s *Set) SkipPositions(count uint64) error { return s.skipPositions(s.ctx, 
 
 // GetPosition returns the number of locally applied commands.
 func (s *Set) GetPosition() uint64 { return s.store.GetPosition() }
+
+// HasRetries reports whether the replica stores a retry.
+func (s *Set) HasRetries() (bool, error) { return s.store.HasRetries() }
+
+// PurgeRetries runs the hourly purge.
+func (s *Set) PurgeRetries() error { return s.purgeRetries(s.ctx) }

@@ -13,6 +13,7 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/replica"
 	"github.com/poolstore/poolstore/internal/reserve"
+	"github.com/poolstore/poolstore/internal/sdkattempt"
 )
 
 const (
@@ -64,6 +65,9 @@ func (s *Server) handleKeyOperation(_ clustermap.NodeID, request []byte, respond
 	s.config.Transport.GetLink().RecordClient()
 	q := &keyRequest{set: set, kind: statemachine.GetOperationKind(op), respond: respond, requestVersion: version}
 	q.Op, q.Header, q.oldestEpoch = op, catalog.ReadKeyHeader(r), clustermap.Epoch(r.Uvarint())
+	if version >= catalog.RequestVersionWithConfirmation {
+		q.Attempt.Attempt = sdkattempt.ReadAttempt(r)
+	}
 	q.Location, q.data = record.ReadLocation(r), r.Rest()
 	if q.Header.ID.Nonce%stageSampleDivisor == 0 {
 		q.stageStartTime = time.Now()
@@ -150,6 +154,10 @@ func (q *keyRequest) reserveBytes(count int64) bool {
 
 // startOperation begins the steps that end in a read barrier or a proposal.
 func (q *keyRequest) startOperation() {
+	if sources, epoch := q.set.store.ListUncheckedSources(&q.KeyOperation); len(sources) > 0 {
+		go q.checkAttemptAtSources(sources, epoch)
+		return
+	}
 	needsDryRun, isRead := q.set.store.NeedsDryRun(&q.KeyOperation, q.oldestEpoch), q.kind == statemachine.KindKeyRead
 	switch {
 	case isRead && needsDryRun:

@@ -243,6 +243,8 @@ func (s *Set) lead(ctx context.Context, runServices func(context.Context, *Set))
 	if runServices != nil {
 		services.Go(func() { runServices(ctx, s) })
 	}
+	services.Go(func() { s.copyRetries(ctx) })
+	services.Go(func() { s.purgeRetriesPeriodically(ctx) })
 	s.leases.findExpired(nil, false, false)
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()

@@ -29,6 +29,7 @@ type applyContext struct {
 	requests         []byte            // this batch's entry of the request journal
 	cancelled        map[uint64]uint64 // the last valid position of each cancelled request, by nonce
 	gaps             *gapCache
+	retries          *retryFilter // nil until it is used
 	tierChanges      []tierChange
 	usage            usageCounters
 	entryIndex       uint64 // of the present command

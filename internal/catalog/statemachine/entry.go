@@ -101,7 +101,7 @@ func (s *Store) EncodeKeyWrite(buffer []byte, q *KeyOperation, now int64) []byte
 			entry = appendKeyWrite(buffer, q.Op, now, &q.Header, q.Location, &reduced)
 		}
 	}
-	return s.finishEntry(entry)
+	return s.finishEntry(q.Attempt.appendTo(entry))
 }
 
 // SetKeyWriteTime replaces the leader's clock in an entry of EncodeKeyWrite.

@@ -48,7 +48,7 @@ func applySeal(a *applyContext, command catalog.SealCommand) (handoffs []catalog
 				sources := append([]clustermap.Source{self}, state.Sources...)
 				handoffs = append(handoffs, catalog.Handoff{
 					Slots: state.Slots, Sources: sources, SettingsRevision: a.state.settings.Revision,
-					FormatVersion: catalog.GetHandoffFormat(a.formatVersion),
+					FormatVersion: catalog.GetHandoffFormat(a.formatVersion), RetrySources: a.listRetrySources(state, self),
 				})
 			}
 		})
@@ -85,6 +85,7 @@ func applyAcquire(a *applyContext, command catalog.AcquireCommand) (struct{}, er
 		table = table.UpdateStates(handoff.Slots, func(state *catalog.SlotState) {
 			if state.Epoch < command.Epoch {
 				state.Status, state.Epoch, state.Sources = catalog.SlotOwned, command.Epoch, sources
+				state.RetrySources = omitRetrySource(handoff.RetrySources, a.store.set)
 			}
 		})
 	}

@@ -166,6 +166,7 @@ func appendKeyWrite(
 func (a *applyContext) applyKeyWrite(op operation, r *codec.Reader) ([]byte, error) {
 	now, header, location, carried := int64(r.Uint64()), catalog.ReadKeyHeader(r), record.ReadLocation(
 		r), readSourceRecords(r)
+	attempt := readCheckedAttempt(r, a.formatVersion)
 	if err := r.Finish(); err != nil {
 		return nil, undecodableError{err}
 	}
@@ -180,6 +181,9 @@ func (a *applyContext) applyKeyWrite(op operation, r *codec.Reader) ([]byte, err
 		formatVersion: a.formatVersion,
 	}
 	if err := k.bind(&a.reader, &header, op, a.position, &carried); err != nil {
+		return nil, err
+	}
+	if err := a.admitAttempt(k, &attempt); err != nil {
 		return nil, err
 	}
 	if err := a.checkLocation(location); err != nil {

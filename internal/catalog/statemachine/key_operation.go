@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -14,6 +15,7 @@ type KeyOperation struct {
 	Op       catalog.Opcode
 	Header   catalog.KeyHeader
 	Location record.Location // the request's body, in this set's extents
+	Attempt  CheckedAttempt  // zero for a read
 
 	sourceRecords sourceRecords
 	hasPassedGap  bool
@@ -55,6 +57,8 @@ func (s *Store) CheckAdmission(q *KeyOperation) error {
 		return err
 	case !q.Header.ID.IsValidAt(s.position.Load(), maxRequestAge):
 		return catalog.ErrRequestExpired
+	case !q.Attempt.IsZero() && s.GetFormatVersion() < clustermap.FormatVersion5:
+		return fmt.Errorf("%w: set %d has not reached format version %d", catalog.ErrStaleSettings, s.set, clustermap.FormatVersion5)
 	}
 	return s.checkPayload(q.Op, q.Header.Payload)
 }

@@ -28,7 +28,8 @@ func isInvisibleToListings(op catalog.Opcode) bool {
 	switch op {
 	case catalog.OpImportRecords, catalog.OpImportCompressedRecords, catalog.OpRemove, catalog.OpRemoveWithSequence,
 		catalog.OpSaveSegment, catalog.OpDropSegments, catalog.OpPurgeTombstones, catalog.OpCancelRequest,
-		catalog.OpOpenExtent, catalog.OpCloseExtent, catalog.OpDropExtents, catalog.OpRelocate:
+		catalog.OpOpenExtent, catalog.OpCloseExtent, catalog.OpDropExtents, catalog.OpRelocate, catalog.OpMergeRetries,
+		catalog.OpPurgeRetries:
 		return true
 	}
 	return false

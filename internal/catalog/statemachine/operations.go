@@ -51,6 +51,8 @@ func getOperation(op catalog.Opcode) operation { return operations[op] }
 
 func buildOperation(op catalog.Opcode) operation {
 	switch {
+	case op >= catalog.OpConfirmWrite && op <= catalog.OpPurgeRetries:
+		return getRetryOperation(op)
 	case op >= catalog.OpcodeBaseImport:
 		return getImportOperation(op)
 	case op >= catalog.OpcodeBaseReports:

@@ -19,9 +19,10 @@ func applyResetSlots(a *applyContext, command catalog.ResetSlotsCommand) (struct
 		switch {
 		case state.Status != stale.Status || state.Epoch != stale.Epoch:
 		case command.SealEpoch == 0:
-			state.Status, state.Sources = catalog.SlotAbsent, nil
+			state.Status, state.Sources, state.RetrySources = catalog.SlotAbsent, nil, nil
 		case command.SealEpoch > state.Epoch:
 			state.Status, state.Epoch, state.Sources = catalog.SlotSealed, command.SealEpoch, command.Sources
+			state.RetrySources = nil
 		}
 	}))
 	return struct{}{}, nil

@@ -18,6 +18,9 @@ type setState struct {
 
 	PositionSkips clustermap.PositionSkips `json:"PositionSkips,omitempty"`
 
+	// RetryHorizon is at or after the signing time of each attempt that a stored retry supersedes. It is zero before the first.
+	RetryHorizon int64 `json:"RetryHorizon,omitempty"`
+
 	settings *settings.Settings
 	// committed is non-nil while the batch that produced this state is being
 	// written, and is closed afterwards.

@@ -50,6 +50,9 @@ func newNotEmptyError(fence catalog.Fence) error {
 func applyDropSource(a *applyContext, fence catalog.Fence) (struct{}, error) {
 	err := a.state.checkOwnedSinceSeal(fence)
 	if err == nil {
+		err = a.state.checkRetriesCopied(fence)
+	}
+	if err == nil {
 		a.updateSlots(fence.Slots, func(state *catalog.SlotState) {
 			state.Sources = slices.DeleteFunc(slices.Clone(state.Sources),
 				func(source clustermap.Source) bool { return source == fence.Source })
@@ -66,7 +69,9 @@ func applyRelease(a *applyContext, fence catalog.Fence) (struct{}, error) {
 	if a.sumSlots(fence.Slots).Records != 0 {
 		return struct{}{}, newNotEmptyError(fence)
 	}
-	a.updateSlots(fence.Slots, func(state *catalog.SlotState) { state.Status, state.Sources = catalog.SlotAbsent, nil })
+	a.updateSlots(fence.Slots, func(state *catalog.SlotState) {
+		state.Status, state.Sources, state.RetrySources = catalog.SlotAbsent, nil, nil
+	})
 	return struct{}{}, nil
 }
 

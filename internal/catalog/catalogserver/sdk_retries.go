@@ -1,0 +1,110 @@
+package catalogserver
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/admission"
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/replica"
+	"github.com/poolstore/poolstore/internal/wait"
+)
+
+const (
+	// retryPageLength keeps the merge of a page to about two milliseconds.
+	retryPageLength    = 512
+	retryPurgeInterval = time.Hour
+)
+
+// checkAttemptAtSources continues a write unless one of sources, which the slot has at epoch, stores a later attempt of its call.
+func (q *keyRequest) checkAttemptAtSources(sources []clustermap.Source, epoch clustermap.Epoch) {
+	query := catalog.RetryQuery{Slots: clustermap.SlotRange{First: q.Header.Slot, Last: q.Header.Slot}, FirstCall: q.Attempt.Call, Limit: 1}
+	for _, source := range sources {
+		query.SealEpoch = source.SealEpoch
+		retries, err := q.set.server.config.Client.ReadRetries(q.set.ctx, source.Set, query)
+		if err != nil {
+			err = fmt.Errorf("%w: read the stored retries of set %d: %v", catalog.ErrUnavailable, source.Set, err)
+		} else if len(retries) > 0 {
+			err = q.Attempt.CheckAgainst(retries[0].Attempt)
+		}
+		if err != nil {
+			q.finish(nil, err)
+			return
+		}
+	}
+	q.endStage(stageReadSource)
+	q.Attempt.CheckedEpoch = epoch
+	q.startOperation()
+}
+
+// copyRetries copies the stored retries of each slot's sources, until ctx ends. The replica must be the leader.
+func (s *Set) copyRetries(ctx context.Context) {
+	for ctx.Err() == nil {
+		stateChanged, pendingSlots := s.StateChanged(), map[clustermap.Source][]clustermap.SlotRange{}
+		for _, state := range s.GetSlotStates() {
+			for _, pending := range state.RetrySources {
+				if state.Status == catalog.SlotOwned {
+					pendingSlots[pending.Source] = append(pendingSlots[pending.Source], state.Slots)
+				}
+			}
+		}
+		var copies sync.WaitGroup
+		for source, ranges := range pendingSlots {
+			copies.Go(func() {
+				if err := s.copyRetriesFrom(ctx, source, ranges); err != nil && wait.Sleep(ctx, maintenanceInterval) == nil {
+					s.logger.Warn("cannot copy the stored retries of a source", "source", source.Set, "error", err)
+				}
+			})
+		}
+		if copies.Wait(); len(pendingSlots) == 0 {
+			select {
+			case <-stateChanged:
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+func (s *Set) copyRetriesFrom(ctx context.Context, source clustermap.Source, ranges []clustermap.SlotRange) (err error) {
+	for _, slots := range ranges {
+		query := catalog.RetryQuery{Slots: slots, SealEpoch: source.SealEpoch, Limit: retryPageLength}
+		for page := (catalog.MergeRetriesCommand{Slots: slots, Source: source}); !page.IsLast; {
+			if page.Retries, err = s.server.config.Client.ReadRetries(ctx, source.Set, query); err != nil {
+				return err
+			}
+			if page.IsLast = len(page.Retries) < query.Limit; !page.IsLast {
+				last := page.Retries[len(page.Retries)-1] // the next page begins with it again
+				query.Slots.First, query.FirstCall = last.Slot, last.Call
+			}
+			command := replica.BackgroundCommand{Data: page.Encode(), Cost: len(page.Retries)}
+			if _, err := s.proposeBackground(ctx, admission.ClassMove, catalog.OpMergeRetries, command); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// purgeRetriesPeriodically runs until ctx ends. The replica must be the leader.
+func (s *Set) purgeRetriesPeriodically(ctx context.Context) {
+	for delay := time.Minute; wait.Sleep(ctx, delay) == nil; delay = retryPurgeInterval {
+		if err := s.purgeRetries(ctx); err != nil && ctx.Err() == nil {
+			s.logger.Warn("cannot purge the stored retries", "error", err)
+		}
+	}
+}
+
+func (s *Set) purgeRetries(ctx context.Context) error {
+	command := catalog.PurgeRetriesCommand{Time: s.server.config.Now().Unix()}
+	hasMore, err := s.store.HasRetries()
+	for ; hasMore && err == nil; err = wait.Sleep(ctx, purgeInterval) {
+		if command.Cursor, err = proposeJSON[[]byte](ctx, s, catalog.OpPurgeRetries, command); err != nil {
+			return err
+		}
+		hasMore = len(command.Cursor) > 0
+	}
+	return err
+}

@@ -1,0 +1,183 @@
+package catalogserver_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/rpc/rpctest"
+	"github.com/poolstore/poolstore/internal/sdkattempt"
+)
+
+// pagedCallCount retries need three pages.
+const pagedCallCount = 1100
+
+// newAttemptContext returns the context of an attempt whose client seems connected.
+func (f *fixture) newAttemptContext(call int, number uint16, signingTime time.Time) context.Context {
+	attempt := sdkattempt.Attempt{Call: sdkattempt.CallID{byte(call), byte(call >> 8)}, Number: number, SigningTime: signingTime.Unix()}
+	return sdkattempt.WithAttempt(f.t.Context(), attempt)
+}
+
+// sendAttempt adds a marker to a key that depends on call.
+func (f *fixture) sendAttempt(call int, number uint16, signingTime time.Time) error {
+	request := &catalog.DeleteRequest{Target: newTarget(fmt.Sprint("key-", call/2))}
+	return discardResult(f.client.DeleteVersion(f.newAttemptContext(call, number, signingTime), request))
+}
+
+// requireAttempts sends one attempt of each of the first callCount calls at once.
+func (f *fixture) requireAttempts(callCount int, number uint16, signingTime time.Time, expected error) {
+	f.t.Helper()
+	var calls errgroup.Group
+	results := make([]error, callCount)
+	for call := range callCount {
+		calls.Go(func() error { results[call] = f.sendAttempt(call, number, signingTime); return nil })
+	}
+	require.NoError(f.t, calls.Wait())
+	for call, err := range results {
+		require.ErrorIs(f.t, err, expected, "call %d", call)
+	}
+}
+
+func (f *fixture) hasRetrySources(owner clustermap.SetID) bool {
+	return len(f.WaitForLeader(owner).Set.GetSlotStates()[0].RetrySources) > 0
+}
+
+func (f *fixture) waitUntilRetriesCopied(owner clustermap.SetID) {
+	require.Eventually(f.t, func() bool { return !f.hasRetrySources(owner) }, time.Minute, 10*time.Millisecond)
+}
+
+func (f *fixture) pauseSet(set clustermap.SetID) {
+	for _, node := range catalog.GetVoters(f.View.GetMap(), set) {
+		f.Network.Pause(rpctest.GetAddress(node))
+	}
+}
+
+func TestRetryOfAnyKindSupersedesItsFirstAttempt(t *testing.T) {
+	for kind := range new(writeSubject).listKeyWrites() {
+		t.Run(kind, func(t *testing.T) {
+			runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+				subject := f.createWriteSubject()
+				write, signingTime := subject.listKeyWrites()[kind], time.Now()
+				require.NoError(t, write(f.newAttemptContext(1, 2, signingTime)))
+				f.putVersion("key", "later")
+				expected := subject.describeKey()
+				require.ErrorIs(t, write(f.newAttemptContext(1, 1, signingTime)), sdkattempt.ErrSuperseded)
+				require.Equal(t, expected, subject.describeKey())
+			})
+		})
+	}
+}
+
+func TestRefusedRetrySupersedesItsFirstAttempt(t *testing.T) {
+	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+		subject := f.createWriteSubject()
+		writes := subject.listKeyWrites()
+		require.NoError(t, writes["legal hold"](t.Context()))
+		require.ErrorIs(t, writes["delete"](f.newAttemptContext(1, 2, time.Now())), catalog.ErrObjectLocked)
+		release := &catalog.UpdateRequest{Target: subject.target, Version: subject.version, LegalHold: new(false)}
+		require.NoError(t, discardResult(f.client.UpdateVersion(t.Context(), release)))
+		require.ErrorIs(t, writes["delete"](f.newAttemptContext(1, 1, time.Now())), sdkattempt.ErrSuperseded)
+		f.requireBody("key", subject.version, "first")
+	})
+}
+
+func TestRetriesSurviveARestartOfEveryNode(t *testing.T) {
+	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+		signingTime := time.Now()
+		f.requireAttempts(2, 2, signingTime, nil)
+		f.requireAttempts(2, 3, signingTime, nil)
+		disks := map[clustermap.NodeID]*drivetest.FS{}
+		for _, node := range catalog.GetVoters(f.View.GetMap(), 1) {
+			disks[node] = f.CrashNode(node)
+		}
+		for node, disk := range disks {
+			f.StartNode(node, disk)
+		}
+		f.requireAttempts(2, 2, signingTime, sdkattempt.ErrSuperseded)
+		f.requireAttempts(2, 4, signingTime, nil)
+	})
+}
+
+func TestRetriesHoldThroughHandoffsBeforeAndAfterTheyAreCopied(t *testing.T) {
+	for _, owners := range [][]clustermap.SetID{{2}, {2, 3}, {2, 1}} {
+		t.Run(fmt.Sprint(owners), func(t *testing.T) {
+			runWithFixture(t, 3, func(t *testing.T, f *fixture) {
+				signingTime, lastOwner := time.Now(), owners[len(owners)-1]
+				f.requireAttempts(pagedCallCount, 2, signingTime, nil)
+				f.delayRequestsToSource(f.WaitForLeader(2).ID, 300*time.Millisecond)
+				f.delayRequestsToSource(f.WaitForLeader(3).ID, 300*time.Millisecond)
+				for _, owner := range owners {
+					f.HandOff(catalogtest.GetAllSlots(), owner)
+					require.NoError(t, f.sendAttempt(pagedCallCount+int(owner), 2, time.Now().Add(time.Hour)))
+				}
+				require.True(t, lastOwner == 1 || f.hasRetrySources(lastOwner))
+				f.requireAttempts(pagedCallCount, 1, signingTime, sdkattempt.ErrSuperseded)
+				f.waitUntilRetriesCopied(lastOwner)
+				for set := clustermap.SetID(1); set <= 3; set++ {
+					if set != lastOwner {
+						f.pauseSet(set)
+					}
+				}
+				f.requireAttempts(pagedCallCount, 1, signingTime, sdkattempt.ErrSuperseded)
+				require.ErrorIs(t, f.sendAttempt(pagedCallCount+int(owners[0]), 1, signingTime), sdkattempt.ErrSuperseded)
+			})
+		})
+	}
+}
+
+func TestSourceThatFailsBeforeItsRetriesAreCopiedDelaysOnlyTheAttemptsThatItMaySupersede(t *testing.T) {
+	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
+		signingTime := time.Now()
+		f.requireAttempts(1, 2, signingTime, nil)
+		handoffs := f.beginHandoff()
+		f.pauseSet(1)
+		require.NoError(t, f.client.Acquire(t.Context(), 2, 2, handoffs))
+		require.ErrorIs(t, f.sendAttempt(0, 1, signingTime), catalog.ErrUnavailable)
+		require.NoError(t, f.sendAttempt(1, 1, signingTime.Add(41*time.Minute)))
+		f.putVersion("key", "without an attempt")
+		fence := catalog.Fence{Source: handoffs[0].Sources[0], Target: 2, Slots: clustermap.SlotRange{}}
+		require.ErrorIs(t, f.client.DropSource(t.Context(), fence), catalog.ErrUnavailable)
+
+		f.Network.Heal()
+		f.waitUntilRetriesCopied(2)
+		require.NoError(t, f.client.DropSource(t.Context(), fence))
+		require.ErrorIs(t, f.sendAttempt(0, 1, signingTime), sdkattempt.ErrSuperseded)
+	})
+}
+
+func TestRetriesArePurgedOnceTheirFirstAttemptsAreTooOld(t *testing.T) {
+	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+		signingTime, leader := time.Now(), f.WaitForLeader(1)
+		f.requireAttempts(pagedCallCount, 2, signingTime, nil)
+		leader.ClockSkew.Store(int64(23 * time.Hour))
+		require.NoError(t, leader.Set.PurgeRetries())
+		f.requireAttempts(pagedCallCount, 1, signingTime, sdkattempt.ErrSuperseded)
+
+		leader.ClockSkew.Store(int64(25 * time.Hour))
+		time.Sleep(2 * time.Minute) // the term's first purge
+		hasRetries, err := leader.Set.HasRetries()
+		require.NoError(t, err)
+		require.False(t, hasRetries)
+		f.requireAttempts(1, 1, signingTime, sdkattempt.ErrTooOld)
+	})
+}
+
+func TestRetriesAreNotStoredAtFormatVersion4(t *testing.T) {
+	runAtFormat(t, 1, clustermap.FormatVersion4, func(t *testing.T, f *fixture) {
+		f.requireAttempts(1, 2, time.Now(), nil)
+		hasRetries, err := f.WaitForLeader(1).Set.HasRetries()
+		require.NoError(t, err)
+		require.False(t, hasRetries)
+		f.UpgradeFormat()
+		f.requireAttempts(1, 2, time.Now(), nil)
+		f.requireAttempts(1, 1, time.Now(), sdkattempt.ErrSuperseded)
+	})
+}
