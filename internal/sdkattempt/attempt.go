@@ -95,7 +95,8 @@ func (a Attempt) CheckAgainst(retry Attempt) error {
 // CheckAge returns ErrTooOld if a retry of the attempt may have been forgotten at now.
 func (a Attempt) CheckAge(now time.Time) error {
 	if signingTime := time.Unix(a.SigningTime, 0); now.Sub(signingTime) > MaxAge {
-		return fmt.Errorf("%w: at %s", ErrTooOld, signingTime.UTC().Format(time.RFC3339))
+		return fmt.Errorf("%w: at %s, and the leader's clock shows %s", ErrTooOld, signingTime.UTC().Format(time.RFC3339),
+			now.UTC().Format(time.RFC3339))
 	}
 	return nil
 }

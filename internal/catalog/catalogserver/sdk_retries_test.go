@@ -90,7 +90,7 @@ func TestRefusedRetrySupersedesItsFirstAttempt(t *testing.T) {
 }
 
 func TestRetriesSurviveARestartOfEveryNode(t *testing.T) {
-	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+	runWithFixture(t, 1, func(_ *testing.T, f *fixture) {
 		signingTime := time.Now()
 		f.requireAttempts(2, 2, signingTime, nil)
 		f.requireAttempts(2, 3, signingTime, nil)

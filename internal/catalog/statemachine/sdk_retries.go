@@ -155,12 +155,13 @@ func (a *applyContext) admitAttempt(k *keyContext, attempt *CheckedAttempt) erro
 }
 
 func (r *reader) listRetries(query catalog.RetryQuery) (retries []catalog.StoredRetry) {
-	r.scan(encodeRetryKey(query.Slots.First, query.FirstCall), []byte{prefixRetry + 1}, func(key, value []byte) bool {
-		slot := clustermap.Slot(binary.BigEndian.Uint16(key[1:]))
-		if slot <= query.Slots.Last {
-			retries = append(retries, catalog.StoredRetry{Slot: slot, Attempt: r.decodeRetry(value)})
-		}
-		return slot <= query.Slots.Last && len(retries) < query.Limit
+	upper := []byte{prefixRetry + 1}
+	if query.Slots.Last < catalog.GetAllSlots().Last {
+		upper = encodeRetryKey(query.Slots.Last+1, sdkattempt.CallID{})
+	}
+	r.scan(encodeRetryKey(query.Slots.First, query.FirstCall), upper, func(key, value []byte) bool {
+		retries = append(retries, catalog.StoredRetry{Slot: clustermap.Slot(binary.BigEndian.Uint16(key[1:])), Attempt: r.decodeRetry(value)})
+		return len(retries) < query.Limit
 	})
 	return retries
 }
