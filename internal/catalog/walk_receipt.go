@@ -48,7 +48,7 @@ func (r *Receipt) CheckCovers(source *WalkEntry) error {
 		return errors.New("target has no such record")
 	case r.digest != record.ComputeDigest(source.Key, source.Value):
 		return errors.New("target record differs in its immutable part")
-	case source.Value.HasLocation() && r.needsBody && r.locatedBytes != source.Value.Size():
+	case source.Value.HasLocation() && r.needsBody && r.locatedBytes != source.Value.StoredSize():
 		return errors.New("target record has no body in the target's extents")
 	}
 	order := r.revision.Compare(source.Value.Revision())

@@ -134,7 +134,7 @@ func (b *batchCopy) copySmallVersions() error {
 		copied := &b.copies[index]
 		if copied.err = errs[index]; copied.err == nil {
 			versions, bodies = append(versions, copied.ForeignVersion), append(bodies, copied.body)
-			copied.body, bodyBytes = nil, bodyBytes+copied.Size
+			copied.body, bodyBytes = nil, bodyBytes+copied.GetStoredSize()
 		}
 	}
 	b.addReceivedBytes(bodyBytes)

@@ -51,7 +51,7 @@ func (h *historyScan) visitRecord(stored storedRecord) error {
 	if err == nil {
 		h.addVersion(&versionState{
 			sequence: stored.key.Sequence(), modTime: stored.value.DecodeSummary().ModTime,
-			size: stored.value.Size(), isMarker: stored.value.IsMarker(), Mutable: mutable,
+			size: stored.value.PlainSize(), isMarker: stored.value.IsMarker(), Mutable: mutable,
 		})
 	}
 	return h.skipCorruptKey(err)

@@ -192,7 +192,7 @@ func (r *remoteScrub) visitRecord(ctx context.Context, stored storedRecord) erro
 		version := LostVersion{
 			Bucket: stored.key.Bucket(), Key: stored.key.ObjectKey(), Sequence: stored.key.Sequence(), Remote: mutable.Remote,
 		}
-		if err := r.checkVersion(ctx, version, stored.value.Size()); err != nil {
+		if err := r.checkVersion(ctx, version, stored.value.StoredSize()); err != nil {
 			return err
 		}
 	}

@@ -37,10 +37,10 @@ func (s *Service) transitionVersion(ctx context.Context, d decision, uploads *up
 	if err != nil {
 		return err
 	}
-	startTime, timeout := time.Now(), uploads.getTimeout(version.Size)
+	startTime, timeout := time.Now(), uploads.getTimeout(version.GetStoredSize())
 	uploadCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	intent.Remote.Object = client.NewObjectName(s.config.View.GetMap().ClusterID, version.Size)
+	intent.Remote.Object = client.NewObjectName(s.config.View.GetMap().ClusterID, version.GetStoredSize())
 	intent.DueTime = s.config.Now().Add(timeout + intentGracePeriod).UnixNano()
 	d.tier, d.isSameTier = intent.Remote.Tier, client.HasLocation
 	err = s.writeGuarded(ctx, d, func(guard catalog.Guard) error { return service.BeginTransition(ctx, transition, guard) })
@@ -48,12 +48,12 @@ func (s *Service) transitionVersion(ctx context.Context, d decision, uploads *up
 		return err
 	}
 	err = client.Upload(uploadCtx, intent.Remote.Object, tier.Source{
-		Size: version.Size, CRC: version.BodyCRC,
+		Size: version.GetStoredSize(), CRC: version.BodyCRC,
 		Open: func(offset, length int64) (io.ReadCloser, error) {
-			return service.OpenBody(uploadCtx, version, offset, length)
+			return service.OpenStoredBody(uploadCtx, version, offset, length)
 		},
 	})
-	uploads.recordUpload(version.Size, startTime, timeout, err)
+	uploads.recordUpload(version.GetStoredSize(), startTime, timeout, err)
 	if err != nil {
 		return errors.Join(err, s.abandonUpload(ctx, intent))
 	}

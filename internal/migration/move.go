@@ -151,7 +151,7 @@ func (m *mover) checkBodies(g *bodyGroup) {
 		}
 		m.moveFailures[body.entryIndex], m.bodyOffsets[body.entryIndex] = failure, offset
 		m.written[body.entryIndex] = &g.copier.written
-		start, offset = start+int(body.rangeCount), offset+body.value.Size()
+		start, offset = start+int(body.rangeCount), offset+body.value.StoredSize()
 	}
 }
 
@@ -240,7 +240,7 @@ func (m *mover) relocateEntries(start, end int) []catalog.WalkEntry {
 		}
 		entry := m.entries[i]
 		if entry.Value.HasLocation() {
-			location = m.copied.AppendSlice(location[:0], m.bodyOffsets[i], entry.Value.Size())
+			location = m.copied.AppendSlice(location[:0], m.bodyOffsets[i], entry.Value.StoredSize())
 			arena, entry.Value = entry.Value.RelocateInto(arena, location)
 			location = entry.Value.AppendRanges(location[:0])
 			if m.moveFailures[i] = m.written[i].checkLocation(location, entry.Value.DecodeSummary().BodyCRC); m.moveFailures[i].isFailure() {

@@ -103,13 +103,13 @@ func (l *largeBody) commitIfComplete(a *attempt) (gaps []byteSpan, failures []ca
 	}
 	if !m.moveFailures[0].isFailure() {
 		var crc uint64
-		gaps, m.copied, crc = joinSegments(progress.Segments, value.Size())
-		if l.setSavedBytes(value.Size() - sumLengths(gaps)); len(gaps) > 0 {
+		gaps, m.copied, crc = joinSegments(progress.Segments, value.StoredSize())
+		if l.setSavedBytes(value.StoredSize() - sumLengths(gaps)); len(gaps) > 0 {
 			return gaps, nil, nil
 		}
 		m.moveFailures[0] = checkBodyCRC(value, crc)
 		m.written[0] = &writtenRanges{stream: m.copied}
-		m.written[0].addData(int(value.Size()), crc, true)
+		m.written[0].addData(int(value.StoredSize()), crc, true)
 	}
 	if err := m.commitRecords(a.ctx); err != nil {
 		return nil, nil, err

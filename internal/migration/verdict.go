@@ -42,8 +42,8 @@ func checkSourceRecord(value record.Value, location record.Location) moveFailure
 	switch {
 	case !value.IsIntact():
 		cause = fmt.Errorf("source %w", record.ErrCorrupt)
-	case len(location) > 0 && location.Size() != value.Size():
-		cause = fmt.Errorf("source location has %d bytes and the version has %d", location.Size(), value.Size())
+	case len(location) > 0 && location.Size() != value.StoredSize():
+		cause = fmt.Errorf("source location has %d bytes and the version has %d", location.Size(), value.StoredSize())
 	}
 	return newMoveFailure(clustermap.FailureUnreadable, cause)
 }

@@ -54,7 +54,7 @@ func (s *Service) pullParts(ctx context.Context, request *catalog.CompleteReques
 		}
 		_, owner := s.GetOwner(request.Bucket, request.Key)
 		for _, part := range page.Parts {
-			if listRequest.AfterPart = int(part.PartNumber); isListed[part.PartNumber] && part.Size > 0 && part.BodySet != owner {
+			if listRequest.AfterPart = int(part.PartNumber); isListed[part.PartNumber] && part.GetStoredSize() > 0 && part.BodySet != owner {
 				group.Go(func() error { return s.pullPart(ctx, &part) })
 			}
 		}
@@ -67,11 +67,11 @@ func (s *Service) pullParts(ctx context.Context, request *catalog.CompleteReques
 // pullPart verifies its copy as the walk does: the reader checks the CRC taken at
 // upload, and each target drive reads back what it stored.
 func (s *Service) pullPart(ctx context.Context, part *catalog.Version) error {
-	source, err := s.OpenBody(ctx, part, 0, part.Size)
+	source, err := s.OpenStoredBody(ctx, part, 0, part.GetStoredSize())
 	if err != nil {
 		return err
 	}
-	err = s.streamAndCommit(ctx, catalog.Target{Bucket: part.Bucket, Key: part.Key}, source, part.Size, func(body storedBody) error {
+	err = s.streamAndCommit(ctx, catalog.Target{Bucket: part.Bucket, Key: part.Key}, source, part.GetStoredSize(), func(body storedBody) error {
 		if err := body.writer.Verify(); err != nil {
 			return err
 		}

@@ -22,11 +22,11 @@ func (s *Service) Restore(ctx context.Context, request *catalog.RestoreRequest) 
 // FetchRestoredCopy reads a version from its tier, checks it against the CRC taken
 // at upload, and commits it as the local copy that task asks for.
 func (s *Service) FetchRestoredCopy(ctx context.Context, task *catalog.Task, version *catalog.Version) error {
-	source, err := s.OpenBody(ctx, version, 0, version.Size)
+	source, err := s.OpenStoredBody(ctx, version, 0, version.GetStoredSize())
 	if err != nil {
 		return err
 	}
-	err = s.storeBody(ctx, task.Target, source, version.Size, func(body storedBody) error {
+	err = s.storeBody(ctx, task.Target, source, version.GetStoredSize(), func(body storedBody) error {
 		return s.CommitRestore(ctx, task, body.Body)
 	})
 	return errors.Join(err, source.Close())

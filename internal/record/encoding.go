@@ -28,7 +28,7 @@ func (r *Record) AppendValue(dst []byte) []byte {
 }
 
 func (r *Record) appendLiveValue(dst []byte, flags byte) []byte {
-	flags |= selectFlag(r.Foreign.Pass != 0, flagImported)
+	flags |= selectFlag(r.Foreign.Pass != 0, flagImported) | selectFlag(r.IsTransformed(), flagTransformed)
 	dst = append(dst, valueFormatVersion, flags|selectFlag(r.Marker, flagMarker)|selectFlag(r.Null, flagNull))
 	dst = codec.AppendUint16(dst, uint16(r.Slot))
 	header := dst[len(dst)-headerBytes:]
@@ -72,8 +72,9 @@ func (v Value) DecodeSalvaged() (Record, error) {
 // Summary holds the immutable fields that decode without allocation, unless the version is imported.
 type Summary struct {
 	ModTime   int64
-	Size      int64
-	BodyCRC   uint64
+	Size      int64  // of the plain bytes
+	BodyCRC   uint64 // of the stored bytes
+	Transform Transform
 	MD5       [16]byte
 	PartCount int
 	Algorithm ChecksumAlgorithm
@@ -178,7 +179,7 @@ func appendSection(dst, header, fields []byte) []byte {
 
 func appendImmutableFields(dst []byte, immutable *Immutable) []byte {
 	dst = codec.AppendUint64(dst, uint64(immutable.ModTime))
-	dst = codec.AppendUvarint(dst, immutable.Size)
+	dst = appendSizes(dst, immutable)
 	if immutable.Foreign.Pass != 0 {
 		dst = immutable.Foreign.AppendTo(dst)
 	}
@@ -192,14 +193,14 @@ func appendImmutableFields(dst []byte, immutable *Immutable) []byte {
 	dst = codec.AppendBytes(dst, immutable.Checksum.Value)
 	dst = AppendPairs(dst, immutable.Headers)
 	for _, part := range immutable.Parts {
-		dst = codec.AppendUvarint(codec.AppendUint16(dst, part.Number), part.Size)
-		dst = codec.AppendBytes(dst, part.Checksum)
+		dst = appendPart(dst, part, immutable.IsTransformed())
 	}
 	return AppendSequence(dst, immutable.Origin)
 }
 
 func (v Value) readSummary(reader *codec.Reader) Summary {
-	summary := Summary{ModTime: int64(reader.Uint64()), Size: reader.Size()}
+	summary := Summary{ModTime: int64(reader.Uint64())}
+	summary.Size, summary.Transform = v.readSizes(reader)
 	if v.IsImported() {
 		summary.Foreign = ReadForeign(reader)
 	}
@@ -217,14 +218,16 @@ func (v Value) readImmutableFields(reader *codec.Reader) Immutable {
 	immutable := Immutable{
 		ModTime: summary.ModTime, Marker: isMarker, Size: summary.Size, BodyCRC: summary.BodyCRC, MD5: summary.MD5,
 	}
-	immutable.Foreign = summary.Foreign
+	immutable.Transform, immutable.Foreign = summary.Transform, summary.Foreign
 	if isMarker {
 		return immutable
 	}
 	immutable.Checksum = Checksum{summary.Algorithm, summary.Composite, readByteCopy(reader)}
 	immutable.Headers = ReadPairs(reader)
 	for range summary.PartCount {
-		immutable.Parts = append(immutable.Parts, Part{reader.Uint16(), reader.Size(), readByteCopy(reader)})
+		part := v.readPart(reader)
+		part.Checksum = append([]byte(nil), part.Checksum...)
+		immutable.Parts = append(immutable.Parts, part)
 	}
 	immutable.Origin = ReadSequence(reader)
 	return immutable

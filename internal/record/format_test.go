@@ -24,7 +24,7 @@ func TestFormat1RecordStillMoves(t *testing.T) {
 		Immutable: Immutable{
 			ModTime: 1e18, Null: true, Size: 7, BodyCRC: 8, MD5: [16]byte{1},
 			Checksum: Checksum{ChecksumCRC32, true, []byte("1234")},
-			Headers:  []clustermap.Pair{{Name: "h", Value: "v"}}, Parts: []Part{{1, 7, []byte("5678")}},
+			Headers:  []clustermap.Pair{{Name: "h", Value: "v"}}, Parts: []Part{{1, 7, []byte("5678"), 0}},
 			Origin: Sequence{1, 4},
 		},
 		Mutable: Mutable{
@@ -45,4 +45,5 @@ func TestFormat1RecordStillMoves(t *testing.T) {
 	actual, err := Decode(key, imported)
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
+	require.Equal(t, data, expected.Encode().Bytes(), "a plain body must keep its encoding")
 }

@@ -13,6 +13,8 @@ type PlaceholderFields struct {
 	Null          bool
 	HasObjectLock bool  // of the record's bucket
 	Now           int64 // Unix nanoseconds
+	// MayBeTransformed is false below format version 5, where that flag can only be damage.
+	MayBeTransformed bool
 }
 
 // IsPlaceholder reports whether v replaces a record of which no intact copy was left.
@@ -22,14 +24,19 @@ func (v Value) IsPlaceholder() bool { return v.hasFlag(flagPlaceholder) }
 // and deleted, but Decode returns ErrCorrupt. It keeps the location and each section that
 // matches its digest. An unknown Object Lock state becomes unlimited governance retention.
 func NewPlaceholder(corrupt Value, fields PlaceholderFields) Value {
+	if corrupt.IsTransformed() && !fields.MayBeTransformed {
+		corrupt = corrupt.Clone()
+		corrupt.data[1] &^= flagTransformed
+	}
 	salvaged := Record{Identity: Identity{Slot: fields.Slot}, Location: corrupt.Location()}
 	if section := corrupt.getImmutableSection(); matchesDigest(corrupt.data, section) {
 		salvaged.Immutable = corrupt.readImmutableFields(codec.NewReader(section[digestBytes:]))
 	} else {
 		// The walk checks BodyCRC against the body, so a wrong one cannot pass unnoticed.
+		summary := corrupt.DecodeSummary()
 		salvaged.Immutable = Immutable{
-			ModTime: fields.Now, Marker: corrupt.IsMarker() && corrupt.size == 0,
-			Size: corrupt.size, BodyCRC: corrupt.DecodeSummary().BodyCRC,
+			ModTime: fields.Now, Marker: corrupt.IsMarker() && corrupt.storedSize == 0,
+			Size: corrupt.PlainSize(), BodyCRC: summary.BodyCRC, Transform: summary.Transform,
 		}
 	}
 	if matchesDigest(corrupt.data, corrupt.getMutableSection()) {
@@ -38,8 +45,14 @@ func NewPlaceholder(corrupt Value, fields PlaceholderFields) Value {
 		salvaged.retainIndefinitely()
 	}
 	salvaged.Null = fields.Null
+	storedSize := salvaged.GetStoredSize()
 	if corrupt.HasLocation() || !salvaged.IsTiered() {
-		salvaged.Size = salvaged.Location.Size()
+		storedSize = salvaged.Location.Size()
+	}
+	if salvaged.IsTransformed() && storedSize > 0 && !salvaged.Marker {
+		salvaged.Transform.StoredSize = storedSize
+	} else {
+		salvaged.Size, salvaged.Transform = storedSize, Transform{}
 	}
 	return mustParse(salvaged.appendLiveValue(nil, flagPlaceholder))
 }

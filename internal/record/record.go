@@ -64,21 +64,24 @@ type Checksum struct {
 // Part describes one part of a completed multipart version.
 type Part struct {
 	Number   uint16
-	Size     int64
+	Size     int64 // of the plain bytes
 	Checksum []byte
+	// StoredSize is the part's Transform.StoredSize, so zero unless the part is transformed.
+	StoredSize int64
 }
 
 // Immutable is the part of a record that never changes.
 type Immutable struct {
-	ModTime  int64 // Unix nanoseconds; never used for ordering
-	Marker   bool
-	Null     bool
-	Size     int64
-	BodyCRC  uint64   // CRC64NVME of the whole body, computed at upload
-	MD5      [16]byte // the ETag, which has the suffix -len(Parts) if there are parts
-	Checksum Checksum
-	Headers  []clustermap.Pair // lowercase names, user metadata (x-amz-meta-*) included
-	Parts    []Part
+	ModTime   int64 // Unix nanoseconds; never used for ordering
+	Marker    bool
+	Null      bool
+	Size      int64  // of the plain bytes; see GetStoredSize
+	BodyCRC   uint64 // CRC64NVME of all stored bytes, computed at upload
+	Transform Transform
+	MD5       [16]byte // the ETag, which has the suffix -len(Parts) if there are parts
+	Checksum  Checksum
+	Headers   []clustermap.Pair // lowercase names, user metadata (x-amz-meta-*) included
+	Parts     []Part
 	// Origin is the upload that produced a multipart version, or the version of an intent or a restore.
 	Origin  Sequence
 	Foreign Foreign

@@ -34,7 +34,7 @@ func newFullRecord() Record {
 			ModTime: 1e18, Null: true, Size: 30, BodyCRC: 77, MD5: [16]byte{1, 2},
 			Checksum: Checksum{ChecksumSHA1, true, []byte{4, 5}},
 			Headers:  []clustermap.Pair{{Name: "content-type", Value: "video/mp4"}},
-			Parts:    []Part{{1, 20, []byte{6}}, {3, 10, nil}},
+			Parts:    []Part{{1, 20, []byte{6}, 0}, {3, 10, nil, 0}},
 			Origin:   Sequence{1, 1},
 		},
 		Mutable: Mutable{
@@ -46,10 +46,48 @@ func newFullRecord() Record {
 	}
 }
 
+func newTransformedRecord() Record {
+	transformed := newFullRecord()
+	transformed.Size, transformed.Transform = 25, Transform{StoredSize: 30, PlainCRC: 88}
+	transformed.Parts[0].Size, transformed.Parts[0].StoredSize = 15, 20
+	return transformed
+}
+
+func TestTransformedRecordHasBothSizes(t *testing.T) {
+	original := newTransformedRecord()
+	value := original.Encode()
+	_, err := ParseNewValue(value.WithoutLocation().Bytes())
+	require.NoError(t, err)
+	damaged := value.Clone()
+	damaged.getImmutableSection()[0] ^= 1
+	for _, actual := range []Value{value, NewPlaceholder(damaged, PlaceholderFields{MayBeTransformed: true})} {
+		require.EqualValues(t, 25, actual.PlainSize())
+		require.EqualValues(t, 30, actual.StoredSize())
+		require.EqualValues(t, 30, actual.Tally(KindVersion).Bytes)
+		require.EqualValues(t, 77, actual.DecodeSummary().BodyCRC)
+	}
+	empty := Record{Immutable: Immutable{Transform: Transform{StoredSize: 16}}}
+	require.True(t, empty.Encode().NeedsBody())
+	empty.Transform = Transform{PlainCRC: 1}
+	_, err = ParseNewValue(empty.Encode().Bytes())
+	require.ErrorContains(t, err, "must have stored bytes")
+}
+
+func TestPlaceholderBelowFormatVersion5IsNeverTransformed(t *testing.T) {
+	original := newFullRecord()
+	damaged := original.Encode()
+	damaged.data[1] ^= flagTransformed
+	salvaged, err := NewPlaceholder(damaged, PlaceholderFields{Null: true}).DecodeSalvaged()
+	require.NoError(t, err)
+	require.Equal(t, original.Immutable, salvaged.Immutable)
+	require.Equal(t, original.Mutable, salvaged.Mutable)
+}
+
 func TestEncodeRoundTrip(t *testing.T) {
 	identity := Identity{Slot: 1, Kind: KindVersion, Bucket: 1, Key: "k", Sequence: Sequence{1, 1}}
 	for _, expected := range []Record{
 		newFullRecord(),
+		newTransformedRecord(),
 		{Identity: identity, Tombstone: true},
 		{Identity: identity, Immutable: Immutable{ModTime: 5, Marker: true}},
 		{Identity: identity},
@@ -84,13 +122,15 @@ func TestParseIDRejectsMistypedID(t *testing.T) {
 }
 
 func TestEveryBitFlipBeforeTheLocationIsDetected(t *testing.T) {
-	original := newFullRecord()
-	data := original.Encode().WithoutLocation().Bytes()
-	for bit := range 8 * len(data) {
-		damaged := bytes.Clone(data)
-		damaged[bit/8] ^= 1 << (bit % 8)
-		value, err := ParseValue(damaged)
-		require.True(t, err != nil || !value.IsIntact(), "bit %d", bit)
+	transformed := Record{Immutable: newTransformedRecord().Immutable}
+	for _, original := range []Record{newFullRecord(), transformed} {
+		data := original.Encode().WithoutLocation().Bytes()
+		for bit := range 8 * len(data) {
+			damaged := bytes.Clone(data)
+			damaged[bit/8] ^= 1 << (bit % 8)
+			value, err := ParseValue(damaged)
+			require.True(t, err != nil || !value.IsIntact(), "bit %d", bit)
+		}
 	}
 }
 
@@ -156,8 +196,9 @@ func TestLocationSlice(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	seed := newFullRecord()
-	f.Add([]byte(seed.AppendKey(nil)), seed.Encode().Bytes())
+	for _, seed := range []Record{newFullRecord(), newTransformedRecord()} {
+		f.Add([]byte(seed.AppendKey(nil)), seed.Encode().Bytes())
+	}
 	f.Fuzz(func(t *testing.T, key, data []byte) {
 		value, err := ParseValue(data)
 		if err != nil || Key(key).Validate() != nil {
@@ -166,7 +207,9 @@ func FuzzDecode(f *testing.F) {
 		value.Revision()
 		value.Tally(Key(key).Kind())
 		if value.IsLive() {
-			require.Equal(t, value.Size(), value.DecodeSummary().Size)
+			require.Equal(t, value.PlainSize(), value.DecodeSummary().Size)
+			_, err := NewPlaceholder(value, PlaceholderFields{MayBeTransformed: len(data)%2 == 0}).DecodeSalvaged()
+			require.NoError(t, err)
 		}
 		decoded, err := Decode(key, value)
 		if err != nil {

@@ -24,9 +24,7 @@ func ParseNewValue(data []byte) (Value, error) {
 		fields.Bytes() // checksum
 		skipPairs(fields)
 		for range summary.PartCount {
-			fields.Uint16()
-			fields.Size()
-			fields.Bytes()
+			value.readPart(fields)
 		}
 		ReadSequence(fields)
 	}

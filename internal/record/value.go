@@ -22,6 +22,7 @@ const (
 	flagNull
 	flagPlaceholder
 	flagImported
+	flagTransformed
 	knownFlags = 1<<iota - 1
 )
 
@@ -47,7 +48,7 @@ const (
 // with it, so it covers every later hop, log and table.
 type Value struct {
 	data           []byte
-	size           int64
+	storedSize     int64
 	immutableStart uint32
 	immutableEnd   uint32
 	mutableStart   uint32
@@ -73,7 +74,7 @@ func ParseValue(data []byte) (Value, error) {
 		value.mutableStart = value.locationStart - uint32(len(mutable))
 		fields := codec.NewReader(immutable)
 		fields.Raw(digestBytes + modTimeBytes)
-		value.size = fields.Size()
+		value.storedSize = fields.Size()
 		if fields.Err() != nil || len(mutable) > 0 && len(mutable) <= digestBytes {
 			reader.Failf("record sections of %d and %d bytes are truncated", len(immutable), len(mutable))
 		}
@@ -132,12 +133,9 @@ func (v Value) IsTiered() bool { return v.getMutableFlags()&flagTiered != 0 }
 // Slot returns the slot of an existing value.
 func (v Value) Slot() clustermap.Slot { return clustermap.Slot(binary.BigEndian.Uint16(v.data[2:])) }
 
-// Size returns the size of the body, local or not.
-func (v Value) Size() int64 { return v.size }
-
 // NeedsBody reports whether a body for v must exist in the extents of some set.
 func (v Value) NeedsBody() bool {
-	return v.size > 0 && v.getMutableFlags()&(flagTiered|flagRestored) != flagTiered
+	return v.storedSize > 0 && v.getMutableFlags()&(flagTiered|flagRestored) != flagTiered
 }
 
 // HasLocation reports whether v points into extents. A value that needs a body and
@@ -199,7 +197,7 @@ func (v Value) ComputeMutableDigest() uint64 { return xxh3.Hash(v.getMutableSect
 // Tally returns what the record adds to the counters of the set that stores it.
 func (v Value) Tally(kind Kind) (tally clustermap.Tally) {
 	if v.HasLocation() {
-		tally.Bytes = v.size
+		tally.Bytes = v.storedSize
 	}
 	// A revision without its body is counted by the set that holds the body.
 	if kind != KindVersion || !v.IsLive() || v.NeedsBody() && !v.HasLocation() {

@@ -90,7 +90,7 @@ func getVersionChecksum(version *record.Immutable) record.Checksum {
 	if version.Checksum.Algorithm != record.ChecksumNone {
 		return version.Checksum
 	}
-	return record.Checksum{Algorithm: record.ChecksumCRC64NVME, Value: binary.BigEndian.AppendUint64(nil, version.BodyCRC)}
+	return record.Checksum{Algorithm: record.ChecksumCRC64NVME, Value: binary.BigEndian.AppendUint64(nil, version.GetPlainCRC())}
 }
 
 func (r *request) setChecksumHeaders(value record.Checksum, partCount int) {

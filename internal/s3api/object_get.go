@@ -43,7 +43,7 @@ func (h *Handler) getObject(r *request) error {
 		h.startObjectResponse(r, version, selected)
 		return nil
 	}
-	if version.Body == nil {
+	if version.Body == nil || version.IsTransformed() {
 		return h.streamBody(r, version, selected)
 	}
 	h.startObjectResponse(r, version, selected)

@@ -8,6 +8,11 @@ import (
 
 // AppendForeign stores an imported version as the latest of its key.
 func (c *ObjectClient) AppendForeign(ctx context.Context, request *catalog.ForeignAppend) (catalog.WriteResult, error) {
+	for index := range request.Versions {
+		if err := c.checkStorable(&request.Versions[index].Immutable); err != nil {
+			return catalog.WriteResult{}, err
+		}
+	}
 	call := keyCall{op: catalog.OpAppendForeign, target: request.Target, payload: request.Encode(), body: request.Body}
 	if c.view.GetMap().Run == nil { // the slot has probably no source, so a dry run would find nothing to read
 		call.oldestEpoch = catalog.ReadsNoVersion

@@ -11,6 +11,9 @@ import (
 func (c *ObjectClient) PutSelfCopy(
 	ctx context.Context, request *catalog.PutRequest, source catalog.SourceCondition,
 ) (catalog.WriteResult, error) {
+	if err := c.checkStorable(&request.Immutable); err != nil {
+		return catalog.WriteResult{}, err
+	}
 	return catalog.DecodeWriteResult(c.callKey(ctx, &keyCall{
 		op: catalog.OpPutSelfCopy, target: request.Target, body: request.Body,
 		payload: appendPutPayload(source.AppendTo(nil), request),

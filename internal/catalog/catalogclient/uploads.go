@@ -55,6 +55,9 @@ func (c *ObjectClient) CreateUpload(
 func (c *ObjectClient) PutPart(
 	ctx context.Context, request *catalog.PutRequest, upload record.Sequence, number uint16,
 ) (catalog.WriteResult, error) {
+	if err := c.checkStorable(&request.Immutable); err != nil {
+		return catalog.WriteResult{}, err
+	}
 	part := record.Record{Immutable: request.Immutable}
 	payload := part.AppendValue(codec.AppendUint16(record.AppendSequence(nil, upload), number))
 	return catalog.DecodeWriteResult(c.callKey(ctx, &keyCall{

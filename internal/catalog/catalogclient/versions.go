@@ -2,6 +2,7 @@ package catalogclient
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -127,12 +128,24 @@ func (c *ObjectClient) GetVersion(ctx context.Context, request *catalog.GetReque
 
 // PutVersion creates a version.
 func (c *ObjectClient) PutVersion(ctx context.Context, request *catalog.PutRequest) (catalog.WriteResult, error) {
+	if err := c.checkStorable(&request.Immutable); err != nil {
+		return catalog.WriteResult{}, err
+	}
 	call := keyCall{op: catalog.OpPutVersion, target: request.Target, body: request.Body}
 	call.payload = appendPutPayload(make([]byte, 0, 192), request)
 	if request.Conditions.IsEmpty() {
 		call.oldestEpoch = catalog.ReadsNoVersion
 	}
 	return catalog.DecodeWriteResult(c.callKey(ctx, &call))
+}
+
+// checkStorable refuses a record at which a replica of the last release would stop.
+func (c *router) checkStorable(immutable *record.Immutable) error {
+	if active := c.view.GetMap().GetFormatVersion(); immutable.IsTransformed() && active < clustermap.FormatVersion5 {
+		return fmt.Errorf("%w: a transformed body needs format version %d, and the cluster has %d",
+			catalog.ErrInvalidRequest, clustermap.FormatVersion5, active)
+	}
+	return nil
 }
 
 func appendPutPayload(dst []byte, request *catalog.PutRequest) []byte {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/record"
 )
 
 func TestSetServesNothingUntilItsLogIsRaised(t *testing.T) {
@@ -32,4 +33,27 @@ func TestSetServesNothingUntilItsLogIsRaised(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTransformedBodyNeedsFormatVersion5(t *testing.T) {
+	runAtFormat(t, 1, clustermap.FormatVersion4, func(t *testing.T, f *fixture) {
+		transform := record.Transform{StoredSize: 6, PlainCRC: 1}
+		put := newPutRequest("key", "stored")
+		put.Immutable.Size, put.Immutable.Transform = 5, transform
+		imported := newForeignAppend(1, "stored", record.Sequence{})
+		imported.Versions[0].Size, imported.Versions[0].Transform = 5, transform
+		imported.Versions = append(imported.Versions, newForeignAppend(1, "plain", record.Sequence{}).Versions...)
+		imported.Body.Data = []byte("storedplain")
+		requireRefusal := func(_ catalog.WriteResult, err error) { require.ErrorContains(t, err, "needs format version 5") }
+		requireRefusal(f.client.PutVersion(t.Context(), put))
+		requireRefusal(f.client.PutSelfCopy(t.Context(), put, catalog.SourceCondition{}))
+		requireRefusal(f.client.PutPart(t.Context(), put, record.Sequence{Epoch: 1, Position: 1}, 1))
+		requireRefusal(f.client.AppendForeign(t.Context(), imported))
+
+		f.UpgradeFormat()
+		f.setImport(clustermap.ImportActive, 1)
+		first := f.appendForeign(imported)
+		require.EqualValues(t, 5, f.requireBody("key", catalog.Selector{Sequence: first}, "stored").Size)
+		f.requireBody("key", catalog.Selector{}, "plain")
+	})
 }

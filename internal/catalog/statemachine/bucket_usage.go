@@ -62,8 +62,8 @@ func (a *applyContext) countUsage(key record.Key, value record.Value, sign int64
 }
 
 func addRecordUsage(usage *catalog.BucketUsage, kind record.Kind, value record.Value, tally clustermap.Tally, sign int64) {
-	if kind == record.KindPart {
-		usage.UploadBytes += sign * tally.Bytes
+	if kind == record.KindPart && tally.Bytes > 0 {
+		usage.UploadBytes += sign * value.PlainSize()
 	}
 	if tally.Versions == 0 {
 		return
@@ -79,7 +79,7 @@ func addRecordUsage(usage *catalog.BucketUsage, kind record.Kind, value record.V
 	counted := &usage.Tiers[index]
 	counted.Versions += sign
 	counted.Markers += sign * tally.Markers
-	counted.Bytes += sign * value.Size()
+	counted.Bytes += sign * value.PlainSize()
 }
 
 func (a *applyContext) writeUsage() {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -60,7 +61,7 @@ func applyStorePlaceholder(a *applyContext, command catalog.PlaceholderCommand) 
 	if stored, err := record.ParseValue(a.get(command.Key)); err == nil && !stored.IsIntact() {
 		key := command.Key
 		placeholder := record.NewPlaceholder(proposed.WithLocation(stored.Location()), record.PlaceholderFields{
-			Slot: command.Slot, Now: command.Now,
+			Slot: command.Slot, Now: command.Now, MayBeTransformed: a.formatVersion >= clustermap.FormatVersion5,
 			Null:          key.Kind() == record.KindVersion && a.getNullSequence(key.Prefix()) == key.Sequence(),
 			HasObjectLock: a.state.settings.GetBucketSummary(key.Bucket()).ObjectLock.Enabled,
 		})

@@ -67,7 +67,7 @@ func evaluateForeignAppend(k *keyContext, request foreignAppend) ([]byte, error)
 		if err := k.checkImportPass(request.versions[index].summary.Foreign.Pass); err != nil {
 			return nil, err
 		}
-		bodyBytes += request.versions[index].summary.Size
+		bodyBytes += request.versions[index].value.StoredSize()
 	}
 	if err := k.checkBodySize(bodyBytes); err != nil {
 		return nil, err
@@ -87,12 +87,12 @@ func evaluateForeignAppend(k *keyContext, request foreignAppend) ([]byte, error)
 	sequence, offset := k.sequence, int64(0)
 	for index := range request.versions {
 		value, summary := request.versions[index].value, &request.versions[index].summary
-		value = value.Stamp(k.slot, summary.ModTime, value.IsNull(), k.location.Slice(offset, summary.Size))
+		value = value.Stamp(k.slot, summary.ModTime, value.IsNull(), k.location.Slice(offset, value.StoredSize()))
 		k.writes = append(k.writes, stagedWrite{key: k.encodeKey(record.KindVersion, sequence), value: value})
 		if id := summary.Foreign.ID; id != "" { // an alias's key says everything, and a marker is the shortest value
 			k.insert(&record.Record{Identity: k.getAliasIdentity(id, sequence), Immutable: record.Immutable{Marker: true}})
 		}
-		sequence.Position, offset = sequence.Position+1, offset+summary.Size
+		sequence.Position, offset = sequence.Position+1, offset+value.StoredSize()
 	}
 	k.extraPositions = len(request.versions) - 1
 	return k.describeInsert(), nil

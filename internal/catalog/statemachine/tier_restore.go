@@ -99,7 +99,7 @@ func evaluateCommitRestore(k *keyContext, task catalog.Task) ([]byte, error) {
 	mutable.RestoreOngoing = false
 	k.replaceMutable(version, &mutable, k.location)
 	k.insertRestoreTask(version, &mutable)
-	return nil, k.checkBodySize(version.value.Size())
+	return nil, k.checkBodySize(version.value.StoredSize())
 }
 
 // endRestore frees a restored copy or cancels an ongoing restore, if task is the version's next step.

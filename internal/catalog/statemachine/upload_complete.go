@@ -107,9 +107,21 @@ func getPartChecksum(part *record.Record, algorithm record.ChecksumAlgorithm) []
 	case part.Checksum.Algorithm:
 		return part.Checksum.Value
 	case record.ChecksumCRC64NVME:
-		return codec.AppendUint64(nil, part.BodyCRC)
+		return codec.AppendUint64(nil, part.GetPlainCRC())
 	}
 	return nil
+}
+
+// appendPartBody extends the sizes and CRCs of version by those of part. One transformed part makes version transformed.
+func appendPartBody(version, part *record.Immutable) {
+	if version.IsTransformed() || part.IsTransformed() {
+		version.Transform = record.Transform{
+			StoredSize: version.GetStoredSize() + part.GetStoredSize(),
+			PlainCRC:   checksum.CombineCRC64(version.GetPlainCRC(), part.GetPlainCRC(), part.Size),
+		}
+	}
+	version.BodyCRC = checksum.CombineCRC64(version.BodyCRC, part.BodyCRC, part.GetStoredSize())
+	version.Size += part.Size
 }
 
 // assembleVersion turns the record of an upload into that of its version.
@@ -126,11 +138,10 @@ func assembleVersion(version *record.Record, parts []record.Record, request *cat
 				checksum.GetName(algorithm))
 		}
 		version.Parts = append(version.Parts, record.Part{
-			Number: part.PartNumber, Size: part.Size, Checksum: partChecksum,
+			Number: part.PartNumber, Size: part.Size, Checksum: partChecksum, StoredSize: part.Transform.StoredSize,
 		})
 		version.Location = append(version.Location, part.Location...)
-		version.BodyCRC = checksum.CombineCRC64(version.BodyCRC, part.BodyCRC, part.Size)
-		version.Size += part.Size
+		appendPartBody(&version.Immutable, &part.Immutable)
 	}
 	version.MD5, version.Origin = request.ComputeMD5(), request.Upload
 	version.Checksum = checksum.CombineParts(algorithm, isComposite ||

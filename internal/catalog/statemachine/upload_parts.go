@@ -43,7 +43,7 @@ func decodePutPart(payload []byte) (record.Record, error) {
 func evaluatePutPart(k *keyContext, part record.Record) ([]byte, error) {
 	identity := k.getIdentity(record.KindPart, k.sequence)
 	identity.Upload, identity.PartNumber = part.Upload, part.PartNumber
-	err := k.checkBodySize(part.Size)
+	err := k.checkBodySize(part.GetStoredSize())
 	if err == nil {
 		_, err = k.requireUpload(identity.Upload)
 	}
@@ -60,7 +60,7 @@ func evaluatePutPart(k *keyContext, part record.Record) ([]byte, error) {
 
 func (k *keyContext) checkBodySize(expected int64) error {
 	if size := k.location.Size(); size != expected {
-		return fmt.Errorf("%w: record of %d bytes has a body of %d bytes", catalog.ErrInvalidRequest, expected, size)
+		return fmt.Errorf("%w: record of %d stored bytes has a body of %d bytes", catalog.ErrInvalidRequest, expected, size)
 	}
 	return nil
 }
@@ -79,7 +79,7 @@ func evaluatePullPart(k *keyContext, pulled record.Identity) ([]byte, error) {
 		return nil, err
 	}
 	k.replaceMutable(part, &record.Mutable{}, k.location)
-	return nil, k.checkBodySize(part.value.Size())
+	return nil, k.checkBodySize(part.value.StoredSize())
 }
 
 func (k *keyContext) hasLocalBody(merged *mergedRecord) bool {

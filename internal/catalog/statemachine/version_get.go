@@ -23,7 +23,7 @@ func evaluateGet(k *keyContext, payload []byte) ([]byte, error) {
 	if !version.value.IsIntact() {
 		return nil, record.ErrCorrupt
 	}
-	if withBody && version.value.Size() <= catalog.MaxInlineBodyBytes {
+	if withBody && version.value.StoredSize() <= catalog.MaxInlineBodyBytes {
 		k.attachedBody = catalog.Body{Set: version.bodySet, Location: version.value.Location()}
 	}
 	reply := record.AppendSequence(make([]byte, 0, 32+len(version.value.Bytes())), version.key.Sequence())

@@ -42,9 +42,9 @@ func (k *keyContext) insertVersion(
 func (k *keyContext) insertEncodedVersion(
 	value record.Value, location record.Location, conditions *catalog.Conditions,
 ) (catalog.WriteResult, error) {
-	if bodySize := location.Size(); !value.IsLive() || !value.IsTiered() && bodySize != value.Size() {
-		return catalog.WriteResult{}, fmt.Errorf("%w: version of %d bytes has a body of %d bytes",
-			catalog.ErrInvalidRequest, value.Size(), bodySize)
+	if bodySize := location.Size(); !value.IsLive() || !value.IsTiered() && bodySize != value.StoredSize() {
+		return catalog.WriteResult{}, fmt.Errorf("%w: version of %d stored bytes has a body of %d bytes",
+			catalog.ErrInvalidRequest, value.StoredSize(), bodySize)
 	}
 	if err := k.checkConditions(catalog.Selector{}, conditions); err != nil {
 		return catalog.WriteResult{}, err

@@ -327,10 +327,13 @@ func (c *Cluster) RequireRunCompletes() control.RunStatus {
 	return run
 }
 
-// SendS3Request signs and serves one request.
-func (s *Server) SendS3Request(method, path string, body []byte) *httptest.ResponseRecorder {
+// SendS3Request signs and serves one request. headers has names and values in turn.
+func (s *Server) SendS3Request(method, path string, body []byte, headers ...string) *httptest.ResponseRecorder {
 	request, recorder := httptest.NewRequest(method, path, bytes.NewReader(body)), httptest.NewRecorder()
 	request.Header.Set("Content-Length", fmt.Sprint(len(body)))
+	for header := range slices.Chunk(headers, 2) {
+		request.Header.Set(header[0], header[1])
+	}
 	auth.NewSigner(cmp.Or(s.accessKey, AccessKey), SecretKey, "us-east-1").Sign(request, auth.HashPayload(body), time.Now())
 	s.ServeHTTP(recorder, request)
 	return recorder
