@@ -135,6 +135,7 @@ func (a *Agent) registerHandlers() {
 	handleMethod(transport, methodExchangeAddresses, a.addresses.handleExchangeAddresses)
 	handleMethod(transport, methodGetReplicaStatus, a.recoverer.handleGetReplicaStatus)
 	handleMethod(transport, methodScheduleKeyRevocation, a.recoverer.handleScheduleKeyRevocation)
+	handleMethod(transport, methodDeleteKeptReplicas, a.voterHost.handleDeleteKeptReplicas)
 	handleOnLeader(a, methodSync, (*coordinator).handleSync)
 	handleOnLeader(a, methodRegisterWaiting, (*coordinator).handleRegisterWaiting)
 	handleOnLeader(a, methodExecute, (*coordinator).handleExecute)

@@ -38,6 +38,7 @@ const (
 	_
 	_
 	methodScheduleKeyRevocation
+	methodDeleteKeptReplicas
 )
 
 // Methods served by the control leader.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/replica"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
@@ -75,4 +76,12 @@ func (a *Agent) HasControlReplicaLeader() bool {
 func (a *Agent) ScheduleKeyRevocation(ctx context.Context) error {
 	_, err := a.recoverer.handleScheduleKeyRevocation(ctx, revocationRequest{IsRevoking: true})
 	return err
+}
+
+// SetReplicaStatusError makes the node answer `cluster recover` with err, or as usual if that is nil.
+func (a *Agent) SetReplicaStatusError(err error) {
+	handleMethod(a.config.Transport, methodGetReplicaStatus, func(ctx context.Context, set clustermap.SetID) (*replica.Status, error) {
+		status, statusErr := a.recoverer.handleGetReplicaStatus(ctx, set)
+		return status, errors.Join(err, statusErr)
+	})
 }

@@ -1,11 +1,11 @@
 package control_test
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -175,24 +175,16 @@ func interruptControlOverride(c *nodetest.Cluster, survivor *nodetest.Server, fe
 	c.GetStatus()
 }
 
-// The links are down for the polls of the replicas, and up for the probes that follow them.
-func TestOverrideIsRefusedWhenFencedNodesReturnDuringItsChecks(t *testing.T) {
-	nodetest.RunWithCluster(t, []int{5}, func(t *testing.T, c *nodetest.Cluster) {
-		isolated, _, otherNames := isolateFollowerAndRevoke(c)
-		request := control.RecoveryRequest{Set: 1, Fence: otherNames, LastResortOptions: control.LastResortOptions{IsDryRun: true}}
-		refusalCount := 0
-		for healingDelay := time.Duration(0); healingDelay < 15*time.Second; healingDelay += 500 * time.Millisecond {
-			healing := time.AfterFunc(healingDelay, c.Heal)
-			_, err := isolated.GetAgent().ForceRecovery(t.Context(), request)
-			require.Error(t, err, healingDelay)
-			if strings.Contains(err.Error(), "still reaches") {
-				refusalCount++
-			}
-			healing.Stop()
-			isolateServer(c, isolated)
-			time.Sleep(10 * time.Second)
-		}
-		require.NotZero(t, refusalCount)
+// A link that returns between the poll of the replicas and the probes looks like this.
+func TestFencedNodeThatAnswersMustReportItsReplicaGone(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.CrashServers(c.Servers[0])
+		c.Servers[1].Drives[0].FailOperations()
+		time.Sleep(time.Minute)
+		c.Servers[1].GetAgent().SetReplicaStatusError(context.DeadlineExceeded)
+		require.ErrorContains(t, c.Servers[2].RecoverGroup(1, "node-1", "node-2"), "still reaches node-2")
+		c.Servers[1].GetAgent().SetReplicaStatusError(nil)
+		require.NoError(t, c.Servers[2].RecoverGroup(1, "node-1", "node-2"))
 	})
 }
 

@@ -73,6 +73,7 @@ func (h *voterHost) runVoterLoop() {
 			h.config.Logger.Error("cannot run the control replica", "error", err)
 		}
 		h.reportMisplacedVoter()
+		h.reportKeptVoters()
 		if time.Since(scrubTime) >= ScrubInterval {
 			scrubTime = time.Now()
 			if err := h.scrubFiles(); err != nil && h.ctx.Err() == nil {
@@ -97,7 +98,11 @@ func (h *voterHost) reconcileVoter() error {
 	})
 	if current := h.voter.Load(); current != nil && current.group.Err() != nil {
 		h.config.Logger.Error("control replica stopped", "drive", current.drive.Path, "error", current.group.Err())
-		h.closeVoter()
+		if h.closeVoter(); errors.Is(current.group.Err(), replica.ErrSuperseded) {
+			if err := h.keepVoter(current.drive); err != nil {
+				return fmt.Errorf("keep the superseded replica under another name: %w", err)
+			}
+		}
 	}
 	_, errs := mapConcurrently(drives, func(local LocalDrive) ([]string, error) {
 		return callDrive(&h.agent.driveCalls, "list "+local.UUID, func() ([]string, error) {
@@ -184,7 +189,7 @@ func (h *voterHost) startVoter(local LocalDrive) error {
 	defer close(started)
 	opened.group, err = h.agent.services.Replicas.StartGroup(replica.GroupConfig{
 		ID: replica.ControlGroup, Node: h.agent.GetNodeID(), FS: local.FS, Directory: voterLogDirectory,
-		StateMachine: machine, LogBytes: voterLogBytes,
+		StateMachine: machine, LogBytes: voterLogBytes, KeepsSuperseded: true,
 		// Only the view that `cluster init` installed has version 0.
 		MayBootstrap:    h.agent.view.Load().stamp.Version == 0,
 		GetVoters:       func() []clustermap.NodeID { return h.listDesiredVoters(machine) },
@@ -196,6 +201,11 @@ func (h *voterHost) startVoter(local LocalDrive) error {
 	})
 	if err == nil {
 		h.voter.Store(opened)
+		h.agent.workers.Go(func() {
+			if <-opened.group.Done(); errors.Is(opened.group.Err(), replica.ErrSuperseded) {
+				h.voterWakeup.notifyAll()
+			}
+		})
 	}
 	return err
 }

@@ -96,6 +96,10 @@ func (n *Node) sweepFormerDrives() {
 			if !slices.ContainsFunc(names, func(name string) bool { return strings.Contains(name, former.UUID) }) {
 				continue
 			}
+			// Such a catalog stays for an operator, like any other that is kept.
+			if n.reportKeptCatalogs(former.Set, catalogLocation{n.config.CatalogFS, getCatalogDirectory(former.UUID)}) {
+				continue
+			}
 			if err := n.deleteFormerDriveFiles(former); err == nil {
 				n.config.Logger.Info("deleted a replaced drive's files in catalog-dir", "uuid", former.UUID, "set", former.Set)
 			} else {
@@ -131,7 +135,7 @@ func (n *Node) deleteFormerDriveFiles(former clustermap.FormerDrive) error {
 		return fmt.Errorf("the replica belongs to node %d", owner)
 	}
 	storage := n.getReplicaStorage(former.Set, catalogLocation{ssd, directory})
-	storage.Node = cmp.Or(owner, storage.Node)
+	storage.Node, storage.IsReleased = cmp.Or(owner, storage.Node), true
 	if err := storage.Delete(ctx); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

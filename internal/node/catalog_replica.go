@@ -50,11 +50,17 @@ type catalogLocation struct {
 	directory  string
 }
 
+func (n *Node) getCatalogLocation(opened *drive.Drive) catalogLocation {
+	if external := n.config.CatalogFS; external != nil {
+		return catalogLocation{external, getCatalogDirectory(opened.GetUUID())}
+	}
+	return catalogLocation{opened, driveCatalogDirectory}
+}
+
 // superviseReplica keeps the drive's catalog replica running until ctx ends or the drive fails.
 func (d *localDrive) superviseReplica(ctx context.Context, opened *drive.Drive, assigned clustermap.Drive) {
-	location := catalogLocation{opened, driveCatalogDirectory}
-	if external := d.node.config.CatalogFS; external != nil {
-		location = catalogLocation{external, getCatalogDirectory(opened.GetUUID())}
+	location := d.node.getCatalogLocation(opened)
+	if d.node.config.CatalogFS != nil {
 		d.recordCatalogMount(opened)
 	}
 	defer d.node.faults.ClearReport(fault.KindCatalogFull, d.Path)
@@ -63,15 +69,19 @@ func (d *localDrive) superviseReplica(ctx context.Context, opened *drive.Drive, 
 	defer host.ClearMark(group)
 	for backoff := (wait.Backoff{Min: minReopenDelay, Max: maxReopenDelay}); ; {
 		start := time.Now()
+		d.node.reportKeptCatalogs(assigned.Set, location)
 		err := d.runReplica(ctx, opened, assigned, location)
 		if ctx.Err() != nil {
 			return
+		}
+		if errors.Is(err, replica.ErrSuperseded) {
+			err = d.keepReplica(assigned.Set, location)
 		}
 		if errors.Is(err, errObsoleteReplica) {
 			d.deleteReplica(ctx, assigned.Set, location, 0)
 			continue
 		}
-		if err == nil { // the watchdog has closed it, and its device responds again
+		if err == nil { // it was kept, or the watchdog has closed it and its device responds again
 			continue
 		}
 		d.logger.Error("catalog replica stopped", "set", assigned.Set, "error", err)
@@ -127,6 +137,7 @@ func (d *localDrive) runReplica(
 		ID: assigned.Set, Node: assigned.Node, FS: location.filesystem, Directory: location.directory,
 		LogBytes:        d.node.config.LogBytes,
 		MayBootstrap:    assigned.Founder && isFirst,
+		KeepsSuperseded: true,
 		GetStoredCommit: mark.getMark,
 		IsDriveRestored: mark.isDriveRestored,
 		GetWitnessedCommit: func(ctx context.Context) (clustermap.CommitMark, error) {

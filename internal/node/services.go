@@ -111,8 +111,8 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	n.workers.Go(n.sweepFormerDrives)
 	logger.Info("joined the cluster", "cluster", view.GetMap().ClusterID, "node_id", id)
 	return control.Services{Replicas: s.Replicas, Catalog: s.Catalog.ControlClient, IsBucketEmpty: s.Catalog.IsBucketEmpty, IsTierInUse: s.Catalog.IsTierInUse,
-		FindScrubBlocker: scanner.FindRetirementBlocker,
-		GetShardHealth:   n.getShardHealth, ListReplicas: n.listReplicas, ListReadSets: s.Objects.ListReadSets}, nil
+		FindScrubBlocker: scanner.FindRetirementBlocker, DeleteKeptCatalogs: n.deleteKeptCatalogs,
+		GetShardHealth: n.getShardHealth, ListReplicas: n.listReplicas, ListReadSets: s.Objects.ListReadSets}, nil
 }
 
 func (n *Node) getDataServices() admin.DataServices {

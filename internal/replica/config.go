@@ -91,6 +91,8 @@ type GroupConfig struct {
 	// RecordOverride, if set, must succeed before the replica accepts an operator's override.
 	// After one, the log may lack entries whose results are in use outside the group.
 	RecordOverride func() error
+	// KeepsSuperseded means that the owner handles ErrSuperseded. Otherwise such a replica discards its log.
+	KeepsSuperseded bool
 	// Lead, if set, runs in a new goroutine for each term in which this replica
 	// leads, after all entries of earlier terms are applied. ctx ends with the
 	// leadership. Calls never overlap, and Close waits for the last one.

@@ -14,6 +14,9 @@ import (
 	"github.com/poolstore/poolstore/internal/drive"
 )
 
+// LogDirectoryName is the name of GroupConfig.Directory within Storage.Directory.
+const LogDirectoryName = "log"
+
 // removedInfix follows the directory name of a replica that has lost its vote and awaits deletion.
 const removedInfix = ".removed-"
 
@@ -38,6 +41,8 @@ type Storage struct {
 	CopyCount int
 	// IsOnOtherDrive is set if the node's running replica has the same directory name on another filesystem.
 	IsOnOtherDrive bool
+	// IsReleased means that an operator has given up what the group's overrides have lost, so Delete keeps nothing for that.
+	IsReleased bool
 }
 
 // ReadOwner returns the node whose replica wrote the log in directory, or zero if there is no log.
@@ -54,6 +59,7 @@ func ReadOwner(filesystem drive.FS, directory string) (clustermap.NodeID, error)
 // Delete vacates Directory, whose replica must not be running, once the group has removed its vote.
 // While fewer than CopyCount voters store that removal, as after an override, the files stay under
 // another name, so that a new replica can become one of the copies. DeleteRemoved then finishes.
+// A replica that may hold entries which an override has lost goes to Keep instead.
 func (s Storage) Delete(ctx context.Context) error {
 	if _, err := s.FS.List(s.Directory); err != nil {
 		return err
@@ -61,8 +67,14 @@ func (s Storage) Delete(ctx context.Context) error {
 	if g := s.Host.getGroup(s.Group); g != nil && !s.IsOnOtherDrive && strings.HasPrefix(g.config.Directory+"/", s.Directory+"/") {
 		return fmt.Errorf("%w: it is running", ErrStillNeeded)
 	}
-	if err := s.checkRemovalStored(ctx, 1); err != nil {
+	generation, err := s.checkRemovalStored(ctx, 1)
+	if err != nil {
 		return err
+	}
+	if mustKeep, err := s.mustKeep(generation); err != nil {
+		return err
+	} else if mustKeep {
+		return s.Keep()
 	}
 	// The rename also keeps a crash from leaving half a replica.
 	if err := s.FS.Rename(s.Directory, s.Directory+removedInfix+rand.Text()); err != nil {
@@ -87,7 +99,7 @@ func (s Storage) DeleteRemoved(ctx context.Context) error {
 	}
 	for _, name := range names {
 		if err == nil && strings.HasPrefix(name, path.Base(s.Directory)+removedInfix) {
-			if err = s.checkRemovalStored(ctx, s.CopyCount); err == nil {
+			if _, err = s.checkRemovalStored(ctx, s.CopyCount); err == nil {
 				err = s.FS.RemoveAll(path.Join(parent, name))
 			}
 		}
@@ -95,18 +107,18 @@ func (s Storage) DeleteRemoved(ctx context.Context) error {
 	return err
 }
 
-// checkRemovalStored returns nil if the current membership has no replica of s.Node
+// checkRemovalStored returns the generation of the current membership if that has no replica of s.Node
 // except one that runs, and copyCount of its voters have durably stored it.
-func (s Storage) checkRemovalStored(ctx context.Context, copyCount int) error {
+func (s Storage) checkRemovalStored(ctx context.Context, copyCount int) (generation uint64, err error) {
 	p := s.Host.pollNodes(ctx, s.Group, append(slices.Clone(s.Voters), s.Node), pollRequest{})
 	members := p.GetMembership()
 	if _, hasLeader := p.FindConfirmedLeader(); !hasLeader {
-		return fmt.Errorf("%w: the other voters have no quorum", ErrStillNeeded)
+		return 0, fmt.Errorf("%w: the other voters have no quorum", ErrStillNeeded)
 	}
 	if slices.ContainsFunc(slices.Concat(members.Voters, members.Learners), func(id uint64) bool {
 		return getNode(id) == s.Node && id != p.Reports[s.Node].ID
 	}) {
-		return fmt.Errorf("%w: the group has not removed its vote", ErrStillNeeded)
+		return 0, fmt.Errorf("%w: the group has not removed its vote", ErrStillNeeded)
 	}
 	// A poll with a term is answered after the log writes before it. Every voter is past term 1 already.
 	synced := s.Host.pollNodes(ctx, s.Group, getNodes(members.Voters), pollRequest{MinimumTerm: 1})
@@ -118,7 +130,7 @@ func (s Storage) checkRemovalStored(ctx context.Context, copyCount int) error {
 		}
 	}
 	if storedCount < copyCount {
-		return fmt.Errorf("%w: %d voters have stored its removal, and %d must", ErrStillNeeded, storedCount, copyCount)
+		return 0, fmt.Errorf("%w: %d voters have stored its removal, and %d must", ErrStillNeeded, storedCount, copyCount)
 	}
-	return nil
+	return members.Generation, nil
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
-// Every override starts a generation, and a replica that meets a higher generation discards its log.
+// Every override starts a generation, and a replica that meets a higher generation leaves its log behind, as kept.go says.
 // The survivors of two overrides may share no replica and no witness, so the clock orders the generations.
 
 // minClockGeneration separates the generations that are Unix milliseconds from the counted ones of earlier releases.
@@ -57,7 +57,9 @@ func (l *raftLoop) bootstrap(voters []uint64, markedGeneration uint64) {
 func (l *raftLoop) becomeOnlyVoter(markedGeneration uint64) {
 	l.restartRaft(func() {
 		l.replaceIdentity("it starts a generation")
-		l.startGeneration(l.getNextGeneration(markedGeneration), []uint64{l.state.id})
+		generation := l.getNextGeneration(markedGeneration)
+		l.recordOwnFork(generation, l.storage.getLast())
+		l.startGeneration(generation, []uint64{l.state.id})
 	})
 	l.timer.deadline = l.now
 }
@@ -83,13 +85,14 @@ func (l *raftLoop) advanceGeneration() time.Time {
 		next.Generation = l.getNextGeneration(0)
 		next.Version++
 		if l.proposeMembership(raftpb.ConfChangeUpdateNode, l.state.id, next) {
+			l.recordOwnFork(next.Generation, l.recovery.overriddenLast)
 			l.group.logger.Info("starting a generation with the same voters", "generation", next.Generation)
 		}
 	}
 	return time.Time{}
 }
 
-// observeGeneration discards a log that an override has left behind, and reports whether the replica has reached generation.
+// observeGeneration discards or keeps a log that an override has left behind, and reports whether the replica has reached generation.
 //
 // An unapplied entry may start a higher one. If it never committed, adopting it would make a live group discard its
 // logs. If it did, its voters need this log. So the replica stays silent until p shows that they have no quorum left.
@@ -110,6 +113,10 @@ func (l *raftLoop) observeGeneration(generation uint64, p poll) (isReached bool)
 				getNodes(logged.Voters), logged.Generation)
 			return false
 		}
+	}
+	if g := l.group; g.config.KeepsSuperseded && g.host.mayHoldLostEntries(g.config.ID, l.storage, generation) {
+		l.stopAsSuperseded(generation, fmt.Sprintf("an override has started generation %d", generation))
+		return false
 	}
 	if l.storage.getLast().Index > 0 || len(l.state.membership.Voters) > 0 { // a restore adopts voters before it has a log
 		l.rejoin("an override has replaced the membership", false)

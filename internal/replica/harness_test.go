@@ -137,6 +137,7 @@ type testCluster struct {
 	restoreCount         atomic.Int64
 	snapshotPaddingBytes int
 	initialVoterCount    int
+	keepsSuperseded      bool  // of the replicas that start from now on
 	logBytes             int64 // of the replicas that start from now on, unless zero
 }
 
@@ -188,7 +189,7 @@ func (c *testCluster) start(nodes ...nodeID) {
 			ID: 7, Node: node, FS: c.disks[node], Directory: "log", StateMachine: machine,
 			MayBootstrap: int(node) <= c.initialVoterCount, LogBytes: cmp.Or(c.logBytes, 256<<10),
 			GetVoters:   func() []nodeID { return *c.voters.Load() },
-			HasConflict: bytes.Equal,
+			HasConflict: bytes.Equal, KeepsSuperseded: c.keepsSuperseded,
 			GetWitnessedCommit: func(context.Context) (clustermap.CommitMark, error) {
 				if hook := c.onWitnessQuery.Load(); hook != nil {
 					(*hook)(node)

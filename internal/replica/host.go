@@ -12,6 +12,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/replica/recovery"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
@@ -35,9 +36,12 @@ type Host struct {
 
 	mutex  sync.RWMutex
 	groups map[GroupID]*Group
+	forks  map[GroupID]recovery.Fork
 
 	stoppedReplies sync.Map // of stoppedReply by GroupID
 	isDriveLost    func(GroupID) bool
+	// supersedingGenerations has, by GroupID, the generation for which the last replica has stopped with ErrSuperseded.
+	supersedingGenerations sync.Map
 	// missingCommits has, by GroupID, the CommitMark that verifyColdStart has found the leader to lack.
 	// It keeps the reopened replica from rejoining the voters that have yet to hear the witness.
 	missingCommits sync.Map
@@ -72,6 +76,7 @@ func NewHost(config HostConfig) *Host {
 		logger:      config.Logger,
 		metrics:     newMetrics(config.Registerer),
 		groups:      make(map[GroupID]*Group),
+		forks:       make(map[GroupID]recovery.Fork),
 		isDriveLost: config.IsDriveLost,
 	}
 	if h.logger == nil {
@@ -144,12 +149,15 @@ func decodeRequest[Request any](data []byte) (id GroupID, request Request, err e
 func registerHandler[Request any](
 	h *Host, method rpc.Method, serve func(*Group, context.Context, Request) ([]byte, error),
 ) {
-	h.transport.Handle(method, func(ctx context.Context, _ clustermap.NodeID, data []byte) ([]byte, error) {
+	h.transport.Handle(method, func(ctx context.Context, from clustermap.NodeID, data []byte) ([]byte, error) {
 		id, request, err := decodeRequest[Request](data)
 		if err != nil {
 			return nil, err
 		}
 		if g := h.getGroup(id); g != nil && g.Err() == nil {
+			if poll, isPoll := any(request).(pollRequest); isPoll {
+				g.fetchFork(ctx, from, poll.Generation)
+			}
 			return serve(g, ctx, request)
 		} else if method == methodPoll {
 			return h.servePollWithoutReplica(id)

@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/poolstore/poolstore/internal/knownissue"
 )
 
@@ -45,24 +43,5 @@ func TestKnownIssueColdStartWaitsForAStoppedLogThatCannotBeCopied(t *testing.T) 
 		c.start(1)
 		c.waitUntilSettled()
 		knownissue.ExpectFailure(t, "bug-cold-start-waits-for-full-replica.md", violation)
-	})
-}
-
-func TestFencedMajorityBehindAPartitionAcknowledgesNothing(t *testing.T) {
-	runCluster(t, 3, 3, func(t *testing.T, c *testCluster) {
-		c.commitCommands(5)
-		c.isolate(1)
-		time.Sleep(10 * time.Second)
-		c.mayDiverge.Store(true)
-		require.NoError(t, c.getReplica(1).host.ForceRecovery(t.Context(), 7, c.getNodes(), 2, 3))
-		c.waitUntil("a commit on node 1", func() bool { return c.proposeAt(1) == nil })
-		time.Sleep(time.Minute)
-		var violation error
-		for _, node := range []nodeID{2, 3} {
-			if c.proposeAt(node) == nil {
-				violation = fmt.Errorf("the fenced node %d has acknowledged a command", node)
-			}
-		}
-		knownissue.ExpectFailure(t, "bug-fenced-majority-acknowledges.md", violation)
 	})
 }

@@ -148,7 +148,7 @@ func (g *Group) serveOverride(ctx context.Context, request overrideRequest) ([]b
 		if l.leaderID == 0 {
 			g.logger.Warn("operator override: recovering without the absent voters; acknowledged writes may be lost")
 			l.recovery.overriddenGeneration, l.recovery.fenced = l.state.membership.Generation, request.Fenced
-			l.recovery.overrideDeadline = l.now.Add(overrideDuration)
+			l.recovery.overriddenLast, l.recovery.overrideDeadline = l.storage.getLast(), l.now.Add(overrideDuration)
 		}
 		reply(nil)
 	})

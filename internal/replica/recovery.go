@@ -28,6 +28,7 @@ type recoveryState struct {
 	fenced           []clustermap.NodeID // the nodes whose voters the last override gives up
 	// overriddenGeneration is the generation in which the replica has accepted an override, or zero.
 	overriddenGeneration uint64
+	overriddenLast       position // the end of the log at that time
 	isIdentitySaved      bool
 }
 
@@ -53,6 +54,9 @@ func (l *raftLoop) reconcileWithStateMachine() {
 	switch {
 	case state.id == 0 && applied == 0:
 		state.id = newReplicaID(g.config.Node)
+		if generation, exists := g.host.supersedingGenerations.Load(g.config.ID); exists {
+			state.membership.Generation = generation.(uint64)
+		}
 	case getNode(state.id) != g.config.Node || applied < storage.base.Index || applied > storage.getLast().Index:
 		l.discardLog()
 		l.replaceIdentity("the log does not continue the state machine")
@@ -99,7 +103,11 @@ func (l *raftLoop) checkAcknowledgedEntry(heartbeat *raftpb.Message) bool {
 	match := position{Term: heartbeat.GetLogTerm(), Index: heartbeat.GetIndex()}
 	local := l.storage.getPosition(match.Index)
 	if match.Index > l.storage.getLast().Index || match.Term != 0 && local.Term != 0 && local != match {
-		l.rejoin("the log has lost acknowledged entries", match.Index > l.state.commit)
+		if isContradicted := match.Index <= l.state.commit; isContradicted && l.group.config.KeepsSuperseded {
+			l.stopAsSuperseded(l.state.membership.Generation, "its committed entries contradict the leader's")
+		} else {
+			l.rejoin("the log has lost acknowledged entries", !isContradicted)
+		}
 		return false
 	}
 	if match.Term == 0 || l.restoring {
@@ -147,6 +155,7 @@ func (l *raftLoop) getReport() report {
 		IsRecovered: l.isRecovered(), IsLeader: l.getRole() == RoleLeader,
 		IsOverridden: l.now.Before(l.recovery.overrideDeadline), Fenced: l.recovery.fenced,
 		IsRestoring: l.state.restoring.Index != 0, StoredCommit: stored, MayRecoverAsLearner: true, ServesOverride: true,
+		Fork:             l.group.host.getFork(l.group.config.ID),
 		IsDriveRestored:  l.group.config.IsDriveRestored != nil && l.group.config.IsDriveRestored(),
 		IsLogUnconfirmed: !l.group.IsLogConfirmed(),
 	}

@@ -102,6 +102,7 @@ func (g *Group) fetchSnapshot(leader peer, replicaID uint64) error {
 	if err := leader.callJSON(ctx, methodOpenSnapshot, openSnapshotRequest{replicaID}, &header); err != nil {
 		return err
 	}
+	g.fetchFork(ctx, leader.node, header.Membership.Generation)
 	isPrepared, err := queryLoop(g.ctx, g, func(l *raftLoop, reply func(bool)) { reply(l.prepareRestore(header)) })
 	if err != nil || !isPrepared {
 		return errors.Join(err, errors.New("replica cannot restore this snapshot now"))

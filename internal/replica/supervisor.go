@@ -117,6 +117,7 @@ func (h *Host) pollNodes(ctx context.Context, group GroupID, nodes []clustermap.
 		calls.Go(func() {
 			var r report
 			err := peer{h.transport, group, node}.callJSON(ctx, methodPoll, request, &r)
+			h.recordFork(group, r.Fork)
 			mutex.Lock()
 			defer mutex.Unlock()
 			switch isValid := err == nil && getNode(r.ID) == node; {

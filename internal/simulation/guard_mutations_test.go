@@ -217,6 +217,23 @@ func listGuardGroups() []guardGroup {
 		{"control", "node CannotReadItsMap", [][2]string{
 			{" || drive.IsResourceError(err)", ""},
 		}},
+		{"control", "IsolatedNodeOverrides|AnyNodeReaches|FencedNodeThatAnswers|OnlyFencedNodesKnow|FailedOverride", [][2]string{
+			{"attendance.AnsweringNodeCount <= attendance.NodeCount/2", "false"},
+			{"len(reached[index]) > 0", "false"},
+			{"_, hasAnswered := group.answers[node]", "hasAnswered := r.agent.pingNode(ctx, node) == nil"},
+			{"len(keyIDs) == 0 || ", "true || "},
+			{" || c.group.GetStatus().Generation <= scheduled.Generation", ""},
+			{"stored.Generation < next.Generation", "true"},
+		}},
+		{"replica", "control Kept", [][2]string{
+			{"g.config.KeepsSuperseded && g.host.mayHoldLostEntries", "false && g.host.mayHoldLostEntries"},
+			{"h.recordFork(group, r.Fork)", ""},
+		}},
+		{"replica", "Superseded|DeletionKeeps", [][2]string{
+			{"generation <= 1 || s.IsReleased", "true"},
+			{"isContradicted && l.group.config.KeepsSuperseded", "false"},
+			{"state.membership.Generation = generation.(uint64)", "_ = generation"},
+		}},
 		{"control/internal/policy", "control NeedsForce|OnlyByForce", [][2]string{
 			{"len(workingNodes) > 0 && !c.Force", "false"},
 			{"set.CountCompleteDrives() < set.Pool.DataShards && ", "false && "},

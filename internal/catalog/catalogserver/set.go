@@ -40,6 +40,8 @@ type SetConfig struct {
 	GetStoredCommit    func() clustermap.CommitMark
 	IsDriveRestored    func() bool
 	LogBytes           int64
+	// KeepsSuperseded means that the caller handles replica.ErrSuperseded.
+	KeepsSuperseded bool
 	// Lead, if set, runs for each term in which this replica leads. ctx ends with the term.
 	Lead func(ctx context.Context, set *Set)
 }
@@ -80,7 +82,10 @@ type Set struct {
 }
 
 // GetLogDirectory returns the directory of the Raft log within SetConfig.Directory.
-func GetLogDirectory(directory string) string { return path.Join(directory, "log") }
+func GetLogDirectory(directory string) string { return path.Join(directory, replica.LogDirectoryName) }
+
+// GetReserveDirectory returns the directory of the space reserve within SetConfig.Directory.
+func GetReserveDirectory(directory string) string { return path.Join(directory, "reserve") }
 
 // OpenSet opens and starts the local replica of a set.
 func (s *Server) OpenSet(config SetConfig) (*Set, error) {
@@ -119,6 +124,7 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 		GetStoredCommit:    config.GetStoredCommit,
 		IsDriveRestored:    config.IsDriveRestored,
 		ContradictsMark:    set.store.ContradictsMark,
+		KeepsSuperseded:    config.KeepsSuperseded,
 		RecordOverride:     set.override.recordOverride,
 		LogBytes:           config.LogBytes,
 		GetRequestShare: func() float64 {

@@ -3,7 +3,6 @@ package catalogserver
 import (
 	"cmp"
 	"fmt"
-	"path"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -29,7 +28,7 @@ const (
 
 // openReserve returns the replica's reserve, and changes config so that all writes may use it.
 func openReserve(config *SetConfig) (*reserve.Reserve, error) {
-	held, err := reserve.Open(config.FS, path.Join(config.Directory, "reserve"))
+	held, err := reserve.Open(config.FS, GetReserveDirectory(config.Directory))
 	if err != nil {
 		return nil, err
 	}

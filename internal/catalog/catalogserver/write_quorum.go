@@ -37,10 +37,12 @@ func (s *Set) getPool() (*clustermap.Pool, error) {
 
 // needsWriteQuorum is false for the entries with which a leader starts its term, and for the control group's.
 // That group stores them too, and cannot give the set new drives before they are applied.
+// Nor may the release wait for voters, because their kept catalogs can take the space that they need.
 func needsWriteQuorum(op catalog.Opcode) bool {
 	switch op {
 	case catalog.OpKeepExtents, catalog.OpSkipPositions, catalog.OpSkipUnconfirmedExtentIDs, catalog.OpRaiseFormat,
-		catalog.OpApplySettings, catalog.OpApplyEpoch, catalog.OpSeal, catalog.OpAcquire:
+		catalog.OpApplySettings, catalog.OpApplyEpoch, catalog.OpSeal, catalog.OpAcquire,
+		catalog.OpReleaseKeptExtentsForKey:
 		return false
 	default:
 		return true

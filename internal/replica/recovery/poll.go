@@ -25,6 +25,8 @@ type Report struct {
 	MayRecoverAsLearner bool `json:"MayRecoverAsLearner,omitempty"`
 	// ServesOverride is unset in that release, which takes overrides only as a field of a poll.
 	ServesOverride bool `json:"ServesOverride,omitempty"`
+	// Fork is that of the highest generation of which the replica's process has heard one.
+	Fork Fork `json:"Fork,omitzero"`
 	// StoredCommit is from GroupConfig.GetStoredCommit.
 	StoredCommit clustermap.CommitMark `json:"StoredCommit,omitzero"`
 	// IsDriveRestored is from GroupConfig.IsDriveRestored.
