@@ -81,7 +81,7 @@ func newObjectPartsXML(r *request, version *catalog.Version) (page *objectPartsX
 		return nil, err
 	}
 	for index, part := range version.Parts {
-		number := getPartNumber(version, index)
+		number := uint16(index + 1)
 		if int(number) <= page.PartNumberMarker {
 			continue
 		}

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/catalog"
-	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -50,80 +49,32 @@ func TestListedPartNumbersSelectTheListedParts(t *testing.T) {
 	})
 }
 
-func TestImportedVersionKeepsThePartNumbersOfItsSource(t *testing.T) {
-	version := &catalog.Version{}
-	version.Foreign.ID, version.Size = "source-id", 30
-	version.Parts = []record.Part{{Number: 3, Size: 10}, {Number: 5, Size: 20}}
-	read := func(method, number string) (selection, error) {
-		return selectPart(&request{Request: &http.Request{Method: method}, query: url.Values{"partNumber": {number}}}, version)
-	}
-	page, err := newObjectPartsXML(&request{Request: &http.Request{}}, version)
-	require.NoError(t, err)
-	for index, listed := range page.Part {
-		require.Equal(t, version.Parts[index].Number, listed.PartNumber)
-		selected, err := read(http.MethodGet, fmt.Sprint(listed.PartNumber))
-		require.NoError(t, err)
-		require.Equal(t, listed.Size, selected.length)
-	}
-	for _, method := range []string{http.MethodGet, http.MethodHead} {
-		selected, err := read(method, "1")
-		require.NoError(t, err)
-		require.Equal(t, &version.Parts[0], selected.part)
-	}
-}
-
-// Each subset of the numbers 1 to 6 is one version.
-func TestNoPartOfAnImportedVersionIsTakenForAnother(t *testing.T) {
+// Earlier releases stored the source's numbers. Each subset of the numbers 1 to 6 is one such version.
+func TestPartsOfAnImportedVersionAreNumberedFromOne(t *testing.T) {
 	for subset := 1; subset < 1<<6; subset++ {
 		version := &catalog.Version{}
 		version.Foreign.ID = "source-id"
 		for bit := range uint16(6) {
 			if subset>>bit&1 == 1 {
-				version.Parts = append(version.Parts, record.Part{Number: bit + 1, Size: 1})
+				version.Parts = append(version.Parts, record.Part{Number: bit + 1, Size: int64(bit) + 1})
+				version.Size += int64(bit) + 1
 			}
 		}
 		selectNumber := func(number int) (selection, error) {
-			return selectPart(&request{Request: &http.Request{Method: http.MethodGet}, query: url.Values{"partNumber": {fmt.Sprint(number)}}}, version)
+			return selectPart(&request{query: url.Values{"partNumber": {strconv.Itoa(number)}}}, version)
 		}
-		hasDownloadFailed, isDownloadCorrect := false, true // by the numbers from 1 to the parts count
-		for index, part := range version.Parts {
-			selected, err := selectNumber(int(part.Number))
-			if index == 0 && part.Number == 2 && len(version.Parts) > 1 {
-				require.ErrorContains(t, err, "InvalidPart")
-			} else {
-				require.NoError(t, err)
-				require.EqualValues(t, index, selected.offset)
-			}
-			selected, err = selectNumber(index + 1)
-			hasDownloadFailed, isDownloadCorrect = hasDownloadFailed || err != nil, isDownloadCorrect && selected.offset == int64(index)
+		page, err := newObjectPartsXML(&request{Request: &http.Request{}}, version)
+		require.NoError(t, err)
+		var offset int64
+		for index, listed := range page.Part {
+			require.EqualValues(t, index+1, listed.PartNumber, "parts %v", version.Parts)
+			selected, err := selectNumber(index + 1)
+			require.NoError(t, err)
+			require.Equal(t, selection{offset, listed.Size, true, &version.Parts[index]}, selected)
+			offset += selected.length
 		}
-		require.True(t, hasDownloadFailed || isDownloadCorrect, "parts %v", version.Parts)
+		require.Equal(t, version.Size, offset)
+		_, err = selectNumber(len(version.Parts) + 1)
+		require.ErrorContains(t, err, "InvalidPart")
 	}
-}
-
-// selectImportedPartsByPosition requests the numbers from 1 to the parts count, and returns the first refusal.
-func selectImportedPartsByPosition(t *testing.T, numbers ...uint16) error {
-	version := &catalog.Version{}
-	version.Foreign.ID = "source-id"
-	for _, number := range numbers {
-		version.Parts = append(version.Parts, record.Part{Number: number, Size: 1})
-	}
-	for index := range numbers {
-		selected, err := selectPart(&request{query: url.Values{"partNumber": {fmt.Sprint(index + 1)}}}, version)
-		if err != nil {
-			return err
-		}
-		require.EqualValues(t, index, selected.offset, "parts %v", numbers)
-	}
-	return nil
-}
-
-func TestImportedVersionWithGapsIsDownloadedByPosition(t *testing.T) {
-	for _, numbers := range [][]uint16{{1, 3}, {3, 5}, {1, 4, 5}, {10, 20, 30}, {1, 2, 9999, 10000}} {
-		require.NoError(t, selectImportedPartsByPosition(t, numbers...), "parts %v", numbers)
-	}
-}
-
-func TestKnownIssueImportedVersionWithAnAmbiguousNumberIsDownloadedByPosition(t *testing.T) {
-	knownissue.ExpectFailure(t, "bug-imported-parts-with-gaps.md", selectImportedPartsByPosition(t, 1, 3, 5))
 }

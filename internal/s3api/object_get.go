@@ -144,42 +144,16 @@ func parseRangeBound(text string) (int64, bool) {
 	return int64(bound), err == nil
 }
 
-// getPartNumber returns the number that reads use for a part. SDKs download the parts from 1 to their count, so
-// it closes the gaps between the numbers of the upload. An imported version keeps the numbers of its source.
-func getPartNumber(version *catalog.Version, index int) uint16 {
-	if version.Foreign != (record.Foreign{}) {
-		return version.Parts[index].Number
-	}
-	return uint16(index + 1)
-}
-
-// hasAmbiguousPartNumber reports whether one part's number is another part's position.
-func hasAmbiguousPartNumber(version *catalog.Version) bool {
-	for index := range version.Parts {
-		if number := int(getPartNumber(version, index)); number != index+1 && number <= len(version.Parts) {
-			return true
-		}
-	}
-	return false
-}
-
+// selectPart takes partNumber as a position from 1, because SDKs download the parts from 1 to their count. The
+// stored numbers are those of the upload, or of an import's source, and may have gaps.
 func selectPart(r *request, version *catalog.Version) (selection, error) {
 	number, err := parsePartNumber(r.query.Get("partNumber"))
 	if err != nil {
 		return selection{}, err
 	}
-	index := len(version.Parts) - 1
-	for index >= 0 && getPartNumber(version, index) != number {
-		index--
-	}
-	// A client that counts from 1 gets every part by its position or, if a number is ambiguous, an error at one of them.
-	if number == 1 || int(number) <= len(version.Parts) && !hasAmbiguousPartNumber(version) {
-		index = int(number) - 1
-	} else if number == 2 && index == 0 && len(version.Parts) > 1 {
-		return selection{}, errInvalidPart.withMessage("Part number 2 is ambiguous, because it is the version's first part. Request it as number 1.")
-	}
-	if index < 0 {
-		return selection{}, errInvalidPart.withMessage("The version has no part with the number %d; it has %d parts.", number, max(len(version.Parts), 1))
+	index, partCount := int(number)-1, max(len(version.Parts), 1)
+	if index >= partCount {
+		return selection{}, errInvalidPart.withMessage("The version has no part with the number %d; it has %d parts.", number, partCount)
 	}
 	selected := selection{length: version.Size}
 	if len(version.Parts) > 0 {
