@@ -88,7 +88,7 @@ func (c *Client) StartImport(ctx context.Context, request importer.StartRequest)
 func (c *Client) EndImport(
 	ctx context.Context, kind control.OperationKind, bucket string, options importer.FinishOptions,
 ) (importer.Status, error) {
-	options.Comparison.Differences = nil
+	options.Comparison = options.Comparison.GetPosition()
 	return callRoute[importer.Status](ctx, c, c.signer, routeImportEnd,
 		importEndRequest{control.NewOperationID(), kind, bucket, options})
 }
@@ -126,8 +126,7 @@ func (c *Client) CompareImport(
 	ctx context.Context, request importer.CompareRequest, onProgress func(importer.Comparison) error,
 ) (importer.Comparison, error) {
 	for total := request.Previous; ; {
-		request.Previous = total
-		request.Previous.Differences = nil
+		request.Previous = total.GetPosition()
 		reply, err := queryRoute[importer.Comparison](ctx, c, routeImportCompare, request)
 		if failure, ok := errors.AsType[*Error](err); ok && failure.isTransient() && total.Subject != "" &&
 			wait.Sleep(ctx, runPollInterval) == nil {

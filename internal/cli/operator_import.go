@@ -16,6 +16,7 @@ import (
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/display"
 	"github.com/poolstore/poolstore/internal/importer"
+	"github.com/poolstore/poolstore/internal/importer/source"
 )
 
 func newImportCommand() *cobra.Command {
@@ -67,9 +68,10 @@ func newImportStartCommand() *cobra.Command {
 		}
 		if !s.isJSON {
 			s.printLine("Started pass %d of the import of %s.", status.Pass, status.Bucket)
+			s.printStatistics("  ", display.ListUncopiedSettings(status.UncopiedSettings))
 		}
 		if f.shouldWait {
-			return s.followImport()
+			return s.followImport(status.UncopiedSettings)
 		}
 		return s.printResult(status,
 			func() { s.printLine("Next: `poolstore import status %s --wait` follows it.", status.Bucket) })
@@ -85,6 +87,8 @@ source of the previous one. Run the last passes with the source's writes stopped
 		"send no requests to find changed tags and locks; not for the last pass")
 	flags.BoolVar(&options.HasOpaqueETags, "opaque-etags", false,
 		"the source's ETags are no MD5 digests; count such bodies as unchecked")
+	flags.BoolVar(&options.AcceptsPlaintext, "accept-plaintext", false,
+		"store the versions that the source encrypts without encryption")
 	flags.BoolVar(&f.isDryRun, "dry-run", false, "show what the source holds and what the pass would delete; change nothing")
 	flags.BoolVar(&options.IsForced, "force", false, "allow another source, or the deletion of a large share of the bucket")
 	flags.BoolVar(&f.shouldWait, "wait", false, "follow the pass to its end")
@@ -113,13 +117,13 @@ func (f *importFlags) addSourceFlags(command *cobra.Command) {
 
 func (f *importFlags) completeRequest(s *operatorSession) (err error) {
 	f.request.Bucket = s.getArgument(0)
-	source := &f.request.Source
+	store := &f.request.Source
 	if f.keysFile != "" {
 		if f.request.Unlisted, err = readUnlistedKeys(f.keysFile); err != nil {
 			return fmt.Errorf("--keys-file %s: %w", f.keysFile, err)
 		}
 	}
-	if source.URLs = splitNames([]string{f.urls}); len(source.URLs) == 0 {
+	if store.URLs = splitNames([]string{f.urls}); len(store.URLs) == 0 {
 		for _, name := range []string{
 			"source-bucket", "region", "access-key", "secret-key-file", "session-token-file", "remote-ca-file",
 		} {
@@ -129,21 +133,21 @@ func (f *importFlags) completeRequest(s *operatorSession) (err error) {
 		}
 		return nil
 	}
-	source.Bucket = strings.TrimSpace(source.Bucket)
-	source.AccessKey = cmp.Or(strings.TrimSpace(source.AccessKey), readTrimmedVariable("POOLSTORE_SOURCE_ACCESS_KEY"))
-	if source.AccessKey == "" {
+	store.Bucket = strings.TrimSpace(store.Bucket)
+	store.AccessKey = cmp.Or(strings.TrimSpace(store.AccessKey), readTrimmedVariable("POOLSTORE_SOURCE_ACCESS_KEY"))
+	if store.AccessKey == "" {
 		return errors.New("--access-key of the source is required")
 	}
-	source.SecretKey, err = readSecretInput(f.secretFile, "secret-key-file", "POOLSTORE_SOURCE_SECRET_KEY")
+	store.SecretKey, err = readSecretInput(f.secretFile, "secret-key-file", "POOLSTORE_SOURCE_SECRET_KEY")
 	if err != nil {
 		return err
 	}
 	if variable := "POOLSTORE_SOURCE_SESSION_TOKEN"; f.tokenFile != "" || readTrimmedVariable(variable) != "" {
-		if source.SessionToken, err = readSecretInput(f.tokenFile, "session-token-file", variable); err != nil {
+		if store.SessionToken, err = readSecretInput(f.tokenFile, "session-token-file", variable); err != nil {
 			return err
 		}
 	}
-	source.CACertificates, err = readRemoteCertificates(f.caFile)
+	store.CACertificates, err = readRemoteCertificates(f.caFile)
 	return err
 }
 
@@ -172,7 +176,7 @@ func newImportStatusCommand() *cobra.Command {
 	var shouldWait bool
 	command := newOperatorCommand("status BUCKET", "Show the current or last pass", func(s *operatorSession) error {
 		if shouldWait {
-			return s.followImport()
+			return s.followImport(nil)
 		}
 		status, err := s.client.GetImport(s.ctx, importer.StatusQuery{Bucket: s.getArgument(0)})
 		if err != nil {
@@ -194,7 +198,8 @@ func checkPassCompleted(status importer.Status) error {
 	return fmt.Errorf("the import of bucket %s did not complete: %s", status.Bucket, status.RefusalReason)
 }
 
-func (s *operatorSession) followImport() error {
+// followImport adds uncopied, from the reply to a start, to the status that it prints.
+func (s *operatorSession) followImport(uncopied []source.UncopiedSetting) error {
 	progress := s.newProgressDisplay()
 	status, err := s.client.FollowImport(s.ctx, s.getArgument(0), func(status importer.Status, pollErr error) {
 		var notice, line string
@@ -209,6 +214,7 @@ func (s *operatorSession) followImport() error {
 	if progress.endDisplay(); err != nil {
 		return err
 	}
+	status.UncopiedSettings = uncopied
 	return errors.Join(s.printImport(status), checkPassCompleted(status))
 }
 

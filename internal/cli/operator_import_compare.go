@@ -86,8 +86,11 @@ func (s *operatorSession) previewPass(request importer.StartRequest) error {
 		return difference.Kind != importer.DifferenceExtra && difference.Kind != importer.DifferenceUnverified
 	})
 	return s.printResult(found, func() {
-		s.printStatistics("", display.ListSurveyStatistics(found))
+		s.printStatistics("", slices.Concat(display.ListSurveyStatistics(found), display.ListUncopiedSettings(found.UncopiedSettings)))
 		s.printDifferences(found.Differences, found.ExtraVersions+found.UnverifiedVersions)
+		if found.RefusalReason != "" {
+			s.printLine("\nThe start would be refused: %s.", found.RefusalReason)
+		}
 		s.printLine("\nThis was a dry run: nothing was changed.")
 	})
 }

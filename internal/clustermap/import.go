@@ -21,6 +21,9 @@ const (
 // A set that applies 50,000 entries a second needs 178 years to use them.
 const ImportSequenceSpan = 1 << 48
 
+// MaxRetentionYears bounds a new retention and a bucket's default retention, also one that an import would copy.
+const MaxRetentionYears = 100
+
 // ImportSource is a bucket in another S3 store.
 type ImportSource struct {
 	URLs           []string `json:"urls"`
@@ -29,7 +32,7 @@ type ImportSource struct {
 	AccessKey      string   `json:"access_key,omitempty"`
 	SecretKey      string   `json:"secret_key,omitempty"`
 	CACertificates string   `json:"ca_certificates,omitempty"` // PEM
-	// SessionToken belongs to temporary credentials. It needs FormatVersion3.
+	// SessionToken belongs to temporary credentials.
 	SessionToken string `json:"session_token,omitempty"`
 }
 
@@ -38,6 +41,16 @@ type UnlistedVersion struct {
 	Key       string `json:"key"`
 	VersionID string `json:"version_id,omitempty"`
 }
+
+// OperationSupport says whether a source implements an S3 operation.
+type OperationSupport string
+
+// The values of OperationSupport.
+const (
+	OperationSupportUnknown OperationSupport = ""
+	OperationSupported      OperationSupport = "supported"
+	OperationUnsupported    OperationSupport = "unsupported"
+)
 
 // ImportOptions are the choices of one pass.
 type ImportOptions struct {
@@ -48,8 +61,12 @@ type ImportOptions struct {
 	SkipsAttributes bool `json:"listing_only,omitempty"`
 	// HasOpaqueETags says that the source's ETags are no MD5 digests, although they look like them.
 	HasOpaqueETags bool `json:"opaque_etags,omitempty"`
-	// IsForced lets the pass delete a large share of the bucket. It needs FormatVersion3.
+	// IsForced lets the pass delete a large share of the bucket.
 	IsForced bool `json:"force,omitempty"`
+	// AcceptsPlaintext lets the pass store versions that the source encrypts without encryption. It needs FormatVersion5.
+	AcceptsPlaintext bool `json:"accept_plaintext,omitempty"`
+	// ObjectAttributes is what the start of the pass has found of GetObjectAttributes. It is stored from FormatVersion5.
+	ObjectAttributes OperationSupport `json:"object_attributes,omitempty"`
 	// Unlisted is sorted by key. The versions of one key are in the source's order, newest first.
 	Unlisted []UnlistedVersion `json:"unlisted,omitzero"`
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/importer"
+	"github.com/poolstore/poolstore/internal/importer/source"
 )
 
 // FormatImportTitle names an import and its pass.
@@ -145,10 +146,30 @@ func ListSurveyStatistics(survey importer.Comparison) []Statistic {
 		{"Later passes", fmt.Sprintf("the listing, a HEAD of each version, and requests for the tags and locks of %s versions",
 			humanize.Comma(survey.HeadVersions))},
 	}
+	if survey.EncryptedVersions > 0 {
+		statistics = append(statistics, Statistic{"Encrypted", fmt.Sprintf("%s versions, which a pass stores as plaintext "+
+			"with --accept-plaintext, and refuses without", humanize.Comma(survey.EncryptedVersions))})
+	}
 	for _, class := range slices.Sorted(maps.Keys(survey.StorageClasses)) {
 		total := survey.StorageClasses[class]
 		statistics = append(statistics, Statistic{"Storage class",
 			fmt.Sprintf("%s: %s versions, %s", class, humanize.Comma(total.Versions), FormatBytes(total.Bytes))})
+	}
+	return statistics
+}
+
+// ListUncopiedSettings names the source bucket's settings that an import does not copy, and those that it could not read.
+func ListUncopiedSettings(settings []source.UncopiedSetting) (statistics []Statistic) {
+	namesByError := map[string][]string{}
+	for _, setting := range settings {
+		namesByError[setting.ReadError] = append(namesByError[setting.ReadError], setting.Name)
+	}
+	for _, readError := range slices.Sorted(maps.Keys(namesByError)) {
+		if names := strings.Join(namesByError[readError], ", "); readError == "" {
+			statistics = append(statistics, Statistic{"Settings not copied", names})
+		} else {
+			statistics = append(statistics, Statistic{"Not readable, not copied", fmt.Sprintf("%s (%s)", names, readError)})
+		}
 	}
 	return statistics
 }

@@ -40,6 +40,7 @@ func resolveOptions(request *StartRequest, bucket *clustermap.Bucket) (options c
 			options.ConnectionCount = previous.ConnectionCount
 		}
 		options.HasOpaqueETags = options.HasOpaqueETags || previous.HasOpaqueETags
+		options.AcceptsPlaintext = options.AcceptsPlaintext || previous.AcceptsPlaintext
 		if options.Source.Bucket == "" {
 			options.Source.Bucket = previous.Source.Bucket
 		}
@@ -74,27 +75,6 @@ func (s *Service) findBucket(ctx context.Context, name string) (control.ImportRe
 	return s.config.Agent.GetImport(ctx, control.ImportQuery{Bucket: name})
 }
 
-// inspectSource takes a nil target if the importing bucket does not exist yet.
-func (s *Service) inspectSource(
-	ctx context.Context, store clustermap.ImportSource, target *clustermap.Bucket,
-) (source.BucketSettings, error) {
-	client, err := source.NewClient(source.Config{
-		ImportSource: store, ConnectionCount: 1, MaxAttempts: commandAttempts, Transport: s.config.SourceTransport,
-		TargetImportID: cmp.Or(target, &clustermap.Bucket{}).GetImportID(),
-	})
-	if err != nil {
-		return source.BucketSettings{}, err
-	}
-	defer client.Close()
-	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
-	defer cancel()
-	settings, err := client.InspectBucket(ctx)
-	if err != nil {
-		return settings, fmt.Errorf("the source is not usable: %v; check its URL, region, bucket and credentials", err)
-	}
-	return settings, nil
-}
-
 // Start begins the next pass, which fences any earlier one. It creates the bucket if necessary.
 func (s *Service) Start(ctx context.Context, request StartRequest) (Status, error) {
 	found, err := s.findBucket(ctx, request.Bucket)
@@ -105,13 +85,19 @@ func (s *Service) Start(ctx context.Context, request StartRequest) (Status, erro
 	if err := cmp.Or(err, checkNextPass(found.Bucket, &options.Source, request.IsForced)); err != nil {
 		return Status{}, err
 	}
-	if !s.hasFormatVersion3() {
-		if options.IsForced = false; options.Source.SessionToken != "" {
-			return Status{}, fmt.Errorf("a session token needs cluster format version %d; run `poolstore cluster upgrade`",
-				clustermap.FormatVersion3)
+	if options.AcceptsPlaintext {
+		if err := s.checkFormatVersion5("--accept-plaintext"); err != nil {
+			return Status{}, err
 		}
 	}
-	settings, err := s.inspectSource(ctx, options.Source, found.Bucket)
+	report, err := s.inspectSource(ctx, options.Source, found.Bucket, true)
+	if err == nil {
+		err = report.checkSettings(&options)
+	}
+	if options.ObjectAttributes = clustermap.OperationSupportUnknown; s.hasFormatVersion5() {
+		options.ObjectAttributes = report.ObjectAttributes
+	}
+	settings := report.BucketSettings
 	checked := found.Bucket
 	switch {
 	case err != nil:
@@ -121,13 +107,11 @@ func (s *Service) Start(ctx context.Context, request StartRequest) (Status, erro
 		if err = checkProtectionsKept(found.Bucket, settings); err == nil {
 			err = s.checkDeletions(ctx, found, options)
 		}
-	case !options.IsForced:
-		err = s.checkDeletions(ctx, found, options)
 	}
 	if err != nil {
 		return Status{}, err
 	}
-	return s.updateImport(ctx, request.Bucket, func(bucket *clustermap.Bucket) error {
+	status, err := s.updateImport(ctx, request.Bucket, func(bucket *clustermap.Bucket) error {
 		current := bucket.Import
 		if err := checkNotEnded(bucket); err != nil {
 			return err
@@ -147,6 +131,8 @@ func (s *Service) Start(ctx context.Context, request StartRequest) (Status, erro
 		bucket.Versioning, bucket.ObjectLock = settings.Versioning, settings.ObjectLock
 		return nil
 	})
+	status.UncopiedSettings = report.uncopied
+	return status, err
 }
 
 // isSamePass reports whether bucket still has the pass of expected or, before the first pass, its claim.

@@ -65,9 +65,15 @@ func (s *Service) Compare(ctx context.Context, request CompareRequest) (Comparis
 	if err := cmp.Or(err, optionsErr); err != nil {
 		return Comparison{}, err
 	}
+	var findings StartFindings
 	if request.Previous.Subject == "" {
-		if _, err := s.inspectSource(ctx, options.Source, found.Bucket); err != nil {
+		report, err := s.inspectSource(ctx, options.Source, found.Bucket, request.IsDryRun)
+		if err != nil {
 			return Comparison{}, err
+		}
+		findings.UncopiedSettings = report.uncopied
+		if err := report.checkSettings(&options); err != nil && request.IsDryRun {
+			findings.RefusalReason = err.Error()
 		}
 	}
 	c, err := s.newComparer(found.Bucket, &options, request.IsDryRun)
@@ -75,7 +81,9 @@ func (s *Service) Compare(ctx context.Context, request CompareRequest) (Comparis
 		return Comparison{}, err
 	}
 	defer c.source.Close()
-	return c.continueComparison(ctx, request.Previous)
+	comparison, err := c.continueComparison(ctx, request.Previous)
+	comparison.StartFindings = findings
+	return comparison, err
 }
 
 // newComparer takes a nil bucket for an empty one. The caller closes the comparer's source.

@@ -35,6 +35,7 @@ func (c *Comparison) checkPositions(job *keyJob, copies []versionPair, isFromKno
 		}
 	}
 	currentIndex := listedIndexes[copies[len(copies)-1].original.ID]
+	firstVersionIndex := slices.IndexFunc(listed, func(version source.Version) bool { return !version.IsMarker })
 	noncurrent := slices.DeleteFunc(slices.Clone(copies[:len(copies)-1]), func(pair versionPair) bool {
 		return pair.original.IsUnlisted // --keys-file or an earlier listing has ordered it
 	})
@@ -49,8 +50,9 @@ func (c *Comparison) checkPositions(job *keyJob, copies []versionPair, isFromKno
 	contradictsListing := findInversions(indexes, func(a, b int) int { return cmp.Compare(b, a) })
 	contradictsTimes := findInversions(times, time.Time.Compare)
 	for position, pair := range noncurrent {
-		// Only between the current version and an ordinary one is an entry certain to be listed by its age.
-		isListedByAge := isFromKnownStore || currentIndex < indexes[position] && indexes[position] < lastOrdinaryIndex
+		// Only behind the current entry and a version, and before an ordinary one, is an entry certain to be listed by its age.
+		isListedByAge := isFromKnownStore || !job.IsOrderUnproven && indexes[position] < lastOrdinaryIndex &&
+			currentIndex < indexes[position] && firstVersionIndex <= indexes[position]
 		var cause string
 		switch {
 		case !mayBeListedApart(pair.original):

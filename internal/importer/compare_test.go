@@ -38,11 +38,13 @@ func newTestComparer(t *testing.T, store *sourcetest.Store) *comparer {
 
 func TestStepsAndSplitsFindEveryVersion(t *testing.T) {
 	for name, behavior := range map[string]sourcetest.Behavior{
-		"AWS":       {MaxPageVersions: 7},
-		"MinIO":     {MaxPageVersions: 20, HasOpaqueMarkers: true, HasInvalidMetadata: true},
-		"cached":    {MaxPageVersions: 20, HasOpaqueMarkers: true, HasListingCaches: true},
-		"RGW":       {MaxPageVersions: 7, HasUnencodedMarkers: true},
-		"SeaweedFS": {MaxPageVersions: 40, FillsPagesByDirectory: true, Server: "SeaweedFS"},
+		"AWS":           {MaxPageVersions: 7},
+		"MinIO":         {MaxPageVersions: 20, HasOpaqueMarkers: true, HasInvalidMetadata: true},
+		"cached":        {MaxPageVersions: 20, HasOpaqueMarkers: true, HasListingCaches: true},
+		"markers last":  {MaxPageVersions: 7, GroupsMarkers: "last"},
+		"markers first": {MaxPageVersions: 40, GroupsMarkers: "first"},
+		"RGW":           {MaxPageVersions: 7, HasUnencodedMarkers: true},
+		"SeaweedFS":     {MaxPageVersions: 40, FillsPagesByDirectory: true, Server: "SeaweedFS"},
 	} {
 		for seed := range uint64(8) {
 			store, random := sourcetest.NewStore(behavior), rand.New(rand.NewPCG(seed, 1))

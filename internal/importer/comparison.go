@@ -50,6 +50,21 @@ type Comparison struct {
 	MissingObjects int64 `json:"missing_objects"`
 	// Differences has up to maxNamedDifferences of each kind.
 	Differences []Difference `json:"differences,omitempty"`
+	// StartFindings is set in the first reply to a dry run.
+	StartFindings
+}
+
+// StartFindings is what the start of a pass would report.
+type StartFindings struct {
+	UncopiedSettings []source.UncopiedSetting `json:"uncopied_settings,omitempty"`
+	// RefusalReason says why the source's settings or encryption would prevent the start.
+	RefusalReason string `json:"obstacle,omitempty"`
+}
+
+// GetPosition returns c without the fields that a request need not repeat.
+func (c Comparison) GetPosition() Comparison {
+	c.Differences, c.StartFindings = nil, StartFindings{}
+	return c
 }
 
 // IsComplete reports whether every key was compared.
@@ -62,10 +77,11 @@ func (c *Comparison) CountDifferences() int64 {
 	return max(c.MissingVersions, c.MissingObjects) + c.ExtraVersions + c.DifferentVersions + c.UnverifiedVersions
 }
 
-// Advance replaces c with the reply to a request that had c without its Differences.
+// Advance replaces c with the reply to a request that had the position of c.
 func (c *Comparison) Advance(reply Comparison) {
 	if reply.Subject == c.Subject {
 		reply.Differences = limitDifferences(append(c.Differences, reply.Differences...))
+		reply.StartFindings = c.StartFindings
 	}
 	*c = reply
 }

@@ -92,10 +92,7 @@ func listHosts(urls []string) (hosts []string) {
 // checkDeletions refuses a pass that would delete a large share of the bucket. It compares a small bucket
 // whole. Of a large one it compares a sample, and the pass itself then stops deleting at the limit.
 func (s *Service) checkDeletions(ctx context.Context, found control.ImportRecord, options clustermap.ImportOptions) error {
-	advice := "`--dry-run` names them, and `--force` deletes them"
-	if !s.hasFormatVersion3() {
-		advice += " after `poolstore cluster upgrade`"
-	}
+	const advice = "`--dry-run` names them, and `--force` deletes them"
 	// Otherwise each further pass would delete its own share.
 	if last := &found.Progress; !found.Bucket.Import.IsForced && last.Counts.FailedVersions > 0 &&
 		countAllowedDeletions(last) <= 0 {
@@ -134,8 +131,4 @@ func countAllowedDeletions(checkpoint *clustermap.ImportProgress) int64 {
 		versionCount = max(checkpoint.Counts.Versions, assumedBucketVersions)
 	}
 	return getDeletionLimit(versionCount) - checkpoint.Counts.DeletedVersions - checkpoint.UnconfirmedDeletions
-}
-
-func (s *Service) hasFormatVersion3() bool {
-	return s.config.Agent.GetMap().GetFormatVersion() >= clustermap.FormatVersion3
 }

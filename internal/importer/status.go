@@ -9,6 +9,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/importer/source"
 )
 
 // The states of an import that has ended. Until then it has the state of its newest pass.
@@ -45,6 +46,8 @@ type Status struct {
 	// RefusalReason says why the import cannot be finished, and what to do.
 	RefusalReason string                     `json:"obstacle,omitempty"`
 	Failures      []clustermap.ImportFailure `json:"failures,omitempty"`
+	// UncopiedSettings is set only in the reply to a start.
+	UncopiedSettings []source.UncopiedSetting `json:"uncopied_settings,omitempty"`
 }
 
 // IsActive reports whether the pass is still working.

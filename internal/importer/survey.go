@@ -24,6 +24,8 @@ type Survey struct {
 	StorageClasses map[string]ClassTotal `json:"storage_classes"`
 	// HeadVersions have tags and locks that the listing does not show. Each later pass sends a request for each.
 	HeadVersions int64 `json:"versions_needing_head"`
+	// EncryptedVersions are those that the listing shows as encrypted, which only MinIO's does.
+	EncryptedVersions int64 `json:"encrypted_versions,omitempty"`
 }
 
 func (s *Survey) addSurvey(other *Survey) {
@@ -31,6 +33,7 @@ func (s *Survey) addSurvey(other *Survey) {
 	s.Markers, s.Bytes = s.Markers+other.Markers, s.Bytes+other.Bytes
 	s.TieredVersions, s.TieredBytes = s.TieredVersions+other.TieredVersions, s.TieredBytes+other.TieredBytes
 	s.HeadVersions += other.HeadVersions
+	s.EncryptedVersions += other.EncryptedVersions
 	for class, total := range other.StorageClasses {
 		s.addToClass(class, total)
 	}
@@ -60,6 +63,9 @@ func (s *Survey) addVersions(versions []source.Version) {
 		}
 		if version.Attributes == nil {
 			s.HeadVersions++
+		}
+		if version.IsEncrypted {
+			s.EncryptedVersions++
 		}
 	}
 }

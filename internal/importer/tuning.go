@@ -77,6 +77,8 @@ const (
 	// A command gives up on the source after commandAttempts or commandTimeout, because an operator waits.
 	commandAttempts = 3
 	commandTimeout  = 30 * time.Second
+	// commandConnections read the source's settings, about 20, in three round trips.
+	commandConnections = 8
 	// splitTimeout ends the probes of a split, which only affect the speed. It allows 30 of a second each.
 	splitTimeout = 30 * time.Second
 

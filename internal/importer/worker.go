@@ -115,6 +115,7 @@ func (s *Service) newWorker(bucket *clustermap.Bucket) (*worker, error) {
 	client, err := source.NewClient(source.Config{
 		ImportSource: options.Source, ConnectionCount: max(connectionCount, minNodeConnections),
 		HasOpaqueETags: options.HasOpaqueETags, HasObjectLock: bucket.ObjectLock.Enabled,
+		AllowsEncrypted: allowsEncryptedVersions(options), ObjectAttributes: options.ObjectAttributes,
 		TargetImportID: bucket.GetImportID(), Transport: s.config.SourceTransport,
 	})
 	if err != nil {

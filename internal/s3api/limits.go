@@ -20,6 +20,6 @@ const (
 	maxCORSRules         = 100
 	maxNewerVersions     = 100 // a rule's NewerNoncurrentVersions, which the catalog counts at apply
 	maxRuleIDLength      = 255
-	maxRetentionYears    = 100
+	maxRetentionYears    = clustermap.MaxRetentionYears
 	maxDays              = 365 * maxRetentionYears // of a retention, a lifecycle action or a restore
 )

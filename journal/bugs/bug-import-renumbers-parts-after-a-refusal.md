@@ -10,6 +10,7 @@
 
 **Cost.** A key that may not read attributes, which the manual requires, imports no multipart version.
 
-**Open.** A proxy's transient 501 or empty 200 still passes for such a store, also for the versions after it. No fix was tried.
+**Later.** A proxy's transient 501 still passed for such a store, and a flag in the client made that last for all further versions. Now each start
+asks once, and the pass keeps that answer. Parts are [numbered from 1](bug-imported-parts-with-gaps.md) in any case.
 
-**Tests.** `TestPartsAreNumberedFromOneOnlyIfTheStoreLacksAttributes`; `TestKnownIssueTransientNotImplementedRenumbersParts` is expected to fail.
+**Tests.** `TestOnlyAStoreWithoutAttributesHasItsPartsFoundWithoutThem`, `TestTransientNotImplementedFailsOnlyItsOwnVersion`.

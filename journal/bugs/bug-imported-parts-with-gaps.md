@@ -8,7 +8,7 @@
 
 **Fix.** Positions work too, unless one part's number is another part's position.
 
-**Still open.** With the parts 1, 3 and 5, number 3 can mean either of two parts, and the request does not say which. No rule satisfies all of these:
+**It stayed open for a time.** With the parts 1, 3 and 5, number 3 can mean either of two parts, and the request does not say which. No rule satisfies all of these:
 
 | Requirement | Without it |
 |---|---|
@@ -27,4 +27,7 @@ The last is given up, because that failure is visible. MinIO RELEASE.2025-01-20 
 One more rule was rejected by reading: report the highest number as the parts count, and answer each gap as an empty part.
 `x-amz-mp-parts-count` would then contradict the ETag and the source, and `Content-Range` cannot describe an empty part.
 
-**Tests.** `TestImportedVersionWithGapsIsDownloadedByPosition`; `TestKnownIssueImportedVersionWithAnAmbiguousNumberIsDownloadedByPosition` is expected to fail.
+**The later fix** gives up the first requirement instead: ETags and checksums do not depend on the numbers, and MinIO itself cannot serve them.
+Every read numbers parts by position, so versions that were stored with gaps need no change.
+
+**Test.** `TestPartsOfAnImportedVersionAreNumberedFromOne`.

@@ -185,7 +185,6 @@ func (c bucketClient) describeVersion(target string) string {
 	var details struct {
 		Tags  []struct{ Key, Value string } `xml:"TagSet>Tag"`
 		Parts []struct {
-			PartNumber     int
 			ChecksumSHA256 string
 		} `xml:"ObjectParts>Part"`
 	}
@@ -214,7 +213,8 @@ func TestImportFromLiveMinIO(t *testing.T) {
 	}
 
 	a.setRate(1 << 20)
-	a.MustRunCLI(a.listStartArguments()...)
+	a.requireRefusal("--accept-plaintext", a.listStartArguments()...)
+	a.MustRunCLI(a.listStartArguments("--accept-plaintext")...)
 	for _, node := range a.Nodes {
 		time.Sleep(time.Second)
 		a.waitUntilStoppable(node)

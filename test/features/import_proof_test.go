@@ -204,3 +204,30 @@ func testRefusedPrefix(e *emulatedImport) {
 	e.finishImport()
 	require.Positive(e.t, refusalCount.Load())
 }
+
+// putTiedHistory alternates versions and markers that all have one time, and ends with a marker if count is even.
+func (e *emulatedImport) putTiedHistory(key string, count int) {
+	for index := range count {
+		e.PutVersion(sourcetest.Version{Key: key, IsMarker: index%2 == 1, ModTime: time.Unix(10, 0)})
+	}
+}
+
+// Neither a page nor the times show the order of the tied keys, and the longest spans several pages.
+func testGroupedMarkers(e *emulatedImport) {
+	e.PutRandomVersions(6, 200)
+	for _, count := range []int{2, 3, 4, 45} {
+		e.putTiedHistory(fmt.Sprint("tied-", count), count)
+	}
+	e.finishImport()
+}
+
+// The store refuses the pages of one entry that would show the order.
+func testGroupedMarkersOfUnprovenOrder(e *emulatedImport) {
+	e.putTiedHistory("tied", 7)
+	e.SetInterceptor(func(writer http.ResponseWriter, request *http.Request) bool {
+		query := request.URL.Query()
+		return query.Get("max-keys") == "1" && query.Has("metadata") && query.Has("prefix") &&
+			writeS3Error(writer, http.StatusBadRequest, "InvalidArgument")
+	})
+	e.requireRefusedFinish(`Unordered:? +3\n`)
+}

@@ -118,6 +118,12 @@ func TestImportFromStoresThatDifferFromAWS(t *testing.T) {
 		"late-branches": {sourcetest.Behavior{HasOpaqueMarkers: true, HasListingCaches: true, MaxPageVersions: 5}, testEmptiedBranches},
 		"many-steps":    {sourcetest.Behavior{MaxPageVersions: 5}, testDeletionLimitOfConcurrentSteps},
 
+		"grouped-last":      {sourcetest.Behavior{GroupsMarkers: "last", MaxPageVersions: 20}, testGroupedMarkers},
+		"grouped-first":     {sourcetest.Behavior{GroupsMarkers: "first", MaxPageVersions: 20}, testGroupedMarkers},
+		"grouped-unproven":  {sourcetest.Behavior{GroupsMarkers: "first", MaxPageVersions: 4}, testGroupedMarkersOfUnprovenOrder},
+		"encrypted-version": {run: testEncryptedVersion},
+		"uncopied-settings": {run: testUncopiedSettings},
+		"long-retention":    {run: testLongDefaultRetention},
 		"changed-metadata":  {run: testChangedMetadata},
 		"other-row":         {run: testRowOfAnotherVersion},
 		"proxied-markers":   {sourcetest.Behavior{FillsPagesByDirectory: true, MaxPageVersions: 20}, testSkippedMarkerOfUnknownStore},
@@ -492,7 +498,7 @@ func testDeletionLimitOfConcurrentSteps(e *emulatedImport) {
 		}
 	})
 	e.SetInterceptor(func(_ http.ResponseWriter, request *http.Request) bool {
-		if query := request.URL.Query(); query.Has("tagging") && !strings.Contains(request.URL.Path, "/a/") {
+		if query := request.URL.Query(); query.Has("tagging") && query.Has("versionId") && !strings.Contains(request.URL.Path, "/a/") {
 			deleteVersions() // the pass has divided the bucket
 		} else if query.Has("versionId") && len(query) == 1 {
 			time.Sleep(200 * time.Millisecond) // so that the deleting steps overlap

@@ -227,7 +227,8 @@ func TestImportKeepsEveryVersionAsItWas(t *testing.T) {
 	status = a.runPass("--listing-only")
 	require.Equal(t, []int64{1, 2, 0}, []int64{status.CopiedVersions, status.DeletedVersions, status.UpdatedVersions})
 	// One GET is for the new body. The start and the step each ask for the two deleted versions.
-	require.Equal(t, []int64{5, 0}, []int64{source.getCount.Load(), source.headCount.Load()})
+	// The HEAD is the start's check for encryption.
+	require.Equal(t, []int64{5, 1}, []int64{source.getCount.Load(), source.headCount.Load()})
 	require.Zero(t, a.runPass("--listing-only").ChangedVersions)
 	a.requireRefusal("did not compare tags and locks", "import", "finish", bucketName)
 	require.EqualValues(t, 2, a.runPass().UpdatedVersions)

@@ -44,8 +44,18 @@ func (c *Client) OpenBody(ctx context.Context, key string, version *Version) (*B
 	if b.header, err = b.openStream(); err != nil {
 		return nil, err
 	}
+	if encryption := describeEncryption(b.header); encryption != "" && !c.config.AllowsEncrypted {
+		b.Close()
+		return nil, fmt.Errorf("%w: it is encrypted there (%s), and would be stored here as plaintext; "+
+			"--accept-plaintext allows that", ErrUnreadable, encryption)
+	}
 	b.digests = newBodyDigests(b.header, parts)
 	return b, nil
+}
+
+// describeEncryption returns the algorithm of a version's server-side encryption, or "".
+func describeEncryption(header http.Header) string {
+	return cmp.Or(header.Get("X-Amz-Server-Side-Encryption"), header.Get("X-Amz-Server-Side-Encryption-Customer-Algorithm"))
 }
 
 // openStream requests the bytes from b.offset on.

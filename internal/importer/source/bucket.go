@@ -32,14 +32,52 @@ type objectLockDocument struct {
 	} `xml:"Rule>DefaultRetention"`
 }
 
-// InspectBucket returns the bucket's settings, after checking that the credentials can read all that
-// an import needs. The client must have MaxAttempts.
-func (c *Client) InspectBucket(ctx context.Context) (BucketSettings, error) {
-	settings, err := c.ReadSettings(ctx)
-	if err != nil {
-		return settings, err
+// Inspection is what a command finds out about a source before it starts.
+type Inspection struct {
+	BucketSettings
+	IsMinIO bool
+	// ObjectAttributes is unknown if the first page of the bucket has no version that the source delivers.
+	ObjectAttributes clustermap.OperationSupport
+	// EncryptedKey has a version with server-side encryption, or is empty. Only the bucket's first page is examined.
+	EncryptedKey string
+
+	server string // the Server header
+}
+
+// InspectBucket also checks that the credentials can read all that an import needs. The client must have MaxAttempts.
+func (c *Client) InspectBucket(ctx context.Context) (found Inspection, err error) {
+	if found.BucketSettings, err = c.ReadSettings(ctx); err != nil {
+		return found, err
 	}
-	return settings, c.checkPermissions(ctx, settings.ObjectLock.Enabled)
+	page, err := c.listPage(ctx, listingQuery{maxVersions: pageVersions})
+	if err != nil {
+		return found, fmt.Errorf("list the versions of source bucket %s: %w", c.config.Bucket, err)
+	}
+	if found.server, found.IsMinIO = page.server, page.isFromMinIO(); len(page.Elements) == 0 {
+		return found, nil
+	}
+	index := slices.IndexFunc(page.Elements, func(element listedVersion) bool { return !element.convert().IsMarker })
+	sample := &page.Elements[max(index, 0)]
+	version := sample.convert()
+	if !version.IsMarker {
+		found.ObjectAttributes = c.detectObjectAttributes(ctx, sample.Key, version.ID)
+		found.EncryptedKey = c.findEncryptedKey(ctx, &page, sample)
+	}
+	return found, c.checkPermissions(ctx, sample.Key, version.ID, found.ObjectLock.Enabled)
+}
+
+// findEncryptedKey examines the page's metadata, or sample's headers if the page has none. OpenBody checks each version.
+func (c *Client) findEncryptedKey(ctx context.Context, page *listingPage, sample *listedVersion) string {
+	if index := slices.IndexFunc(page.Elements, func(element listedVersion) bool { return element.convert().IsEncrypted }); index >= 0 {
+		return page.Elements[index].Key
+	}
+	if sample.UserMetadata == nil {
+		header, err := c.getHeader(ctx, newVersionRequest(http.MethodHead, sample.Key, sample.convert().ID))
+		if err == nil && describeEncryption(header) != "" {
+			return sample.Key
+		}
+	}
+	return ""
 }
 
 // ReadSettings returns the bucket's settings.
@@ -84,11 +122,7 @@ func (c *Client) readObjectLock(ctx context.Context) (lock clustermap.ObjectLock
 
 // checkPermissions asks for the tags and locks of one version. Without these permissions
 // a store omits the headers without an error, and the import would lose them.
-func (c *Client) checkPermissions(ctx context.Context, hasObjectLock bool) error {
-	key, versionID, err := c.findAnyVersion(ctx)
-	if err != nil || key == "" {
-		return err
-	}
+func (c *Client) checkPermissions(ctx context.Context, key, versionID string, hasObjectLock bool) error {
 	subresources := []string{"tagging"}
 	if hasObjectLock {
 		subresources = append(subresources, "retention", "legal-hold")
@@ -101,19 +135,4 @@ func (c *Client) checkPermissions(ctx context.Context, hasObjectLock bool) error
 		}
 	}
 	return nil
-}
-
-// findAnyVersion returns an empty key if the first page of the bucket is empty. It prefers a version to a marker.
-func (c *Client) findAnyVersion(ctx context.Context) (key, versionID string, err error) {
-	page, err := c.listPage(ctx, listingQuery{maxVersions: pageVersions})
-	if err != nil {
-		return "", "", fmt.Errorf("list the versions of source bucket %s: %w", c.config.Bucket, err)
-	}
-	for index := range page.Elements {
-		version := page.Elements[index].convert()
-		if key, versionID = page.Elements[index].Key, version.ID; !version.IsMarker {
-			break
-		}
-	}
-	return key, versionID, nil
 }

@@ -53,8 +53,11 @@ type Config struct {
 	clustermap.ImportSource
 	ConnectionCount int
 	HasOpaqueETags  bool
-	HasObjectLock   bool // the bucket has it enabled
-	PageVersions    int  // the size of a listing page; zero is the largest
+	// AllowsEncrypted lets OpenBody read a version that the source stores encrypted.
+	AllowsEncrypted  bool
+	ObjectAttributes clustermap.OperationSupport // of GetObjectAttributes, as InspectBucket has found
+	HasObjectLock    bool                        // the bucket has it enabled
+	PageVersions     int                         // the size of a listing page; zero is the largest
 	// TargetImportID identifies the importing bucket, whose own listings are refused. It may be empty.
 	TargetImportID string
 	// MaxAttempts, unless zero, ends the retries of a request. It is for commands that an operator waits for.
@@ -73,8 +76,6 @@ type Client struct {
 	probeContext context.Context
 	cancelProbes context.CancelFunc
 
-	// ignoresAttributes is set once the source has answered GetObjectAttributes with an object's body.
-	ignoresAttributes atomic.Bool
 	// trailingKinds is nil until a key's times have contradicted its listed order.
 	trailingKinds atomic.Pointer[trailingKinds]
 
@@ -163,17 +164,30 @@ func (e *statusError) needsCode() bool {
 		e.status == http.StatusServiceUnavailable
 }
 
+// throttlingCodes are those that the AWS SDK for Go retries as throttling, with any status.
+var throttlingCodes = []string{
+	"Throttling", "ThrottlingException", "ThrottledException", "RequestThrottled", "RequestThrottledException",
+	"TooManyRequestsException", "ProvisionedThroughputExceededException", "TransactionInProgressException",
+	"RequestLimitExceeded", "BandwidthLimitExceeded", "LimitExceededException", "PriorRequestNotComplete", "EC2ThrottledException",
+}
+
+func (e *statusError) isThrottled() bool {
+	// SlowDownRead is MinIO's code for an object without a read quorum.
+	return e.status == http.StatusTooManyRequests || slices.Contains(throttlingCodes, e.Code) ||
+		strings.HasPrefix(e.Code, "SlowDown") && e.Code != "SlowDownRead"
+}
+
 // isPermanent reports whether the answer concerns the requested resource, and a retry would repeat it.
 func (e *statusError) isPermanent() bool {
-	switch e.status {
-	case 0, http.StatusRequestTimeout, http.StatusTooManyRequests:
+	switch {
+	case e.status == 0 || e.status == http.StatusRequestTimeout || e.isThrottled():
 		return false
-	case http.StatusNotImplemented:
+	case e.status == http.StatusNotImplemented:
 		return true
 	}
 	concernsEveryRequest := []string{
 		"RequestTimeout", "InvalidAccessKeyId", "SignatureDoesNotMatch", "ExpiredToken", "RequestTimeTooSkewed",
-		"NoSuchBucket", "SlowDown", "InvalidToken", "InvalidTokenId", "TokenRefreshRequired",
+		"RequestTimeoutException", "NoSuchBucket", "InvalidToken", "InvalidTokenId", "TokenRefreshRequired",
 	}
 	return e.status < http.StatusInternalServerError && !slices.Contains(concernsEveryRequest, e.Code)
 }
@@ -189,6 +203,7 @@ func getStatusError(err error) *statusError {
 // request is a GET or HEAD request for the bucket or, if key is set, for one of its objects.
 type request struct {
 	method, key string
+	path        string // replaces that of the bucket, unless it is empty
 	query       url.Values
 	header      http.Header
 	// returnsRefusal ends the retries of a request for the bucket at an answer that a retry would repeat.
@@ -263,7 +278,7 @@ func (c *Client) send(ctx context.Context, r *request) (*http.Response, error) {
 // sendTo signs and sends r, and records whether e has answered.
 func (c *Client) sendTo(ctx context.Context, e *endpoint, r *request) (*http.Response, error) {
 	address := *e.address
-	if address.Path = "/" + c.config.Bucket; r.key != "" {
+	if address.Path = cmp.Or(r.path, "/"+c.config.Bucket); r.key != "" {
 		address.Path += "/" + r.key
 	}
 	address.RawPath = string(auth.AppendEscapedPath(nil, address.Path))
@@ -337,9 +352,7 @@ func (r *retrier) waitForRetry(ctx context.Context, cause error) error {
 	if err := r.backoff.Sleep(ctx); err != nil {
 		return err
 	}
-	// SlowDownRead is MinIO's code for an object without a read quorum.
-	isThrottled := strings.HasPrefix(answer.Code, "SlowDown") && answer.Code != "SlowDownRead" || answer.status == http.StatusTooManyRequests
-	if r.isForVersion && !isThrottled && time.Since(r.startTime) > versionFailureTimeout {
+	if r.isForVersion && !answer.isThrottled() && time.Since(r.startTime) > versionFailureTimeout {
 		_, err := r.client.sendListing(ctx, newListingRequest(listingQuery{maxVersions: 1}))
 		r.isSourceUp = err == nil
 	}

@@ -142,6 +142,9 @@ func (c *Client) listHistories(
 		for index := range result.Histories {
 			result.Histories[index].removeRepeats()
 		}
+		if err == nil && !result.IsFromKnownStore && !query.isPreview {
+			err = c.relistDoubtfulKeys(ctx, result.Histories)
+		}
 		if err == nil {
 			err = c.orderHistories(ctx, result.Histories, server)
 		}

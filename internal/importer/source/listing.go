@@ -33,6 +33,7 @@ type Version struct {
 	ETag         string // without quotes
 	StorageClass string
 	HasChecksum  bool // the listing names a checksum algorithm
+	IsEncrypted  bool // according to the listing; only MinIO's shows it
 	// IsUnlisted is set if a HEAD request supplied these fields. ModTime is then in whole seconds, or zero.
 	IsUnlisted bool
 	// Attributes is nil unless the listing shows tags and locks, as MinIO's does.
@@ -47,6 +48,8 @@ type History struct {
 	Versions []Version
 	// ListedVersions has the listing's own order if orderHistories has changed that of Versions. Otherwise it is nil.
 	ListedVersions []Version
+	// IsOrderUnproven is set if the listing may have moved markers past versions, and relistKey could not undo that.
+	IsOrderUnproven bool
 }
 
 // CountBytes returns the size of all versions.
@@ -88,7 +91,14 @@ type listingPage struct {
 	// Elements keeps versions and markers in one list, in the source's order.
 	Elements []listedVersion `xml:",any"`
 
-	server string // the response's Server header
+	server            string // the response's Server header
+	hadGroupedMarkers bool   // ungroupMarkers has sorted Elements
+}
+
+// isFromMinIO also recognizes MinIO's extensions, because a proxy may replace the Server header.
+func (p *listingPage) isFromMinIO() bool {
+	return strings.HasPrefix(p.server, "MinIO") || strings.Contains(p.NextKeyMarker, minIOCacheTag) ||
+		slices.ContainsFunc(p.Elements, func(element listedVersion) bool { return element.UserMetadata != nil })
 }
 
 func (p *listingPage) getNextCursor() Cursor {
@@ -130,13 +140,13 @@ func (c *Client) listPage(ctx context.Context, query listingQuery) (page listing
 		if _, isSyntaxError := errors.AsType[*xml.SyntaxError](err); isSyntaxError {
 			page, err = c.sendListing(ctx, newListingRequest(query))
 		}
-		if err != nil || !page.IsTruncated {
-			return err
+		if err == nil && page.IsTruncated {
+			page.NextKeyMarker, err = c.decodeMarker(ctx, query, &page)
 		}
-		if page.NextKeyMarker, err = c.decodeMarker(ctx, query, &page); err == nil && page.getNextCursor() == query.cursor {
+		if err == nil && page.IsTruncated && page.getNextCursor() == query.cursor {
 			return fmt.Errorf("the source's listing does not advance past key %q", query.cursor.KeyMarker)
 		}
-		return err
+		return cmp.Or(err, page.checkContiguous(query.cursor))
 	})
 	return page, err
 }
@@ -195,7 +205,7 @@ func decodeListing(response *http.Response) (page listingPage, err error) {
 	switch {
 	case err != nil:
 		return page, fmt.Errorf("the source's listing has an invalid key: %w", err)
-	case !slices.IsSortedFunc(page.Elements, func(a, b listedVersion) int { return strings.Compare(a.Key, b.Key) }):
+	case !page.ungroupMarkers():
 		return page, fmt.Errorf("the source's listing is not sorted by key after %q", page.Elements[0].Key)
 	case slices.ContainsFunc(page.Elements, func(element listedVersion) bool { return element.Size < 0 }):
 		return page, errors.New("the source's listing has a negative size")
@@ -216,17 +226,17 @@ func (e *listedVersion) convert() Version {
 	}
 	version.StorageClass, version.HasChecksum = e.StorageClass, e.ChecksumAlgorithm != ""
 	if e.UserMetadata != nil {
-		version.Attributes = e.parseAttributes()
+		header := http.Header{}
+		for _, element := range e.UserMetadata.Elements {
+			header.Set(element.XMLName.Local, element.Value)
+		}
+		version.Attributes, version.IsEncrypted = e.parseAttributes(header), describeEncryption(header) != ""
 	}
 	return version
 }
 
 // parseAttributes returns nil if the listed values are invalid. A HEAD request then decides.
-func (e *listedVersion) parseAttributes() *Attributes {
-	header := http.Header{}
-	for _, element := range e.UserMetadata.Elements {
-		header.Set(element.XMLName.Local, element.Value)
-	}
+func (e *listedVersion) parseAttributes(header http.Header) *Attributes {
 	attributes, err := parseLocks(header)
 	tags, tagsErr := url.ParseQuery(e.UserTags)
 	if err != nil || tagsErr != nil {

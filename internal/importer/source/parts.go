@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -60,14 +61,34 @@ func (c *Client) RevealsParts(ctx context.Context, key string, version *Version)
 	return found.parts != nil, err
 }
 
-// readLayout finds the numbers and the true sizes of a version's parts.
+// detectObjectAttributes finds whether the store implements GetObjectAttributes, by a request for one version.
+func (c *Client) detectObjectAttributes(ctx context.Context, key, versionID string) clustermap.OperationSupport {
+	switch _, err := c.listParts(ctx, key, versionID, 1); {
+	case err == nil:
+		return clustermap.OperationSupported
+	case isUnsupportedOperation(err):
+		return clustermap.OperationUnsupported
+	}
+	return clustermap.OperationSupportUnknown
+}
+
+// readLayout finds the true sizes of a version's parts, and numbers the parts from 1.
 func (c *Client) readLayout(ctx context.Context, key string, version *Version) (layout, error) {
+	found, err := c.readSourceLayout(ctx, key, version)
+	for index := range found.parts {
+		found.parts[index].Number = uint16(index + 1)
+	}
+	return found, err
+}
+
+// readSourceLayout keeps the source's part numbers, which may have gaps.
+func (c *Client) readSourceLayout(ctx context.Context, key string, version *Version) (layout, error) {
 	count := CountParts(version.ETag)
 	if count == 0 {
 		return layout{}, nil
 	}
 	listed, err := c.listParts(ctx, key, version.ID, count)
-	if err != nil && !isUnsupportedOperation(err) {
+	if err != nil && (c.config.ObjectAttributes == clustermap.OperationSupported || !isUnsupportedOperation(err)) {
 		return layout{}, fmt.Errorf("GetObjectAttributes: %w", classifyAbsence(err))
 	}
 	if len(listed.parts) != count { // AWS lists parts only if they have checksums
@@ -105,11 +126,8 @@ func (c *Client) listParts(ctx context.Context, key, versionID string, count int
 	r := newSubresourceRequest(key, versionID, "attributes")
 	r.header.Set("X-Amz-Object-Attributes", "ObjectParts")
 	// MinIO calls a complete list truncated if its numbers have gaps.
-	for len(listed.parts) < count && !c.ignoresAttributes.Load() {
+	for len(listed.parts) < count && c.config.ObjectAttributes != clustermap.OperationUnsupported {
 		document, err := getSubresource[attributesDocument](ctx, c, r, "ObjectAttributes")
-		if getStatusError(err).status == http.StatusNotImplemented {
-			c.ignoresAttributes.Store(true)
-		}
 		if err != nil {
 			return layout{}, err
 		}

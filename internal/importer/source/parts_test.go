@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/poolstore/poolstore/internal/knownissue"
+	"github.com/poolstore/poolstore/internal/record"
 )
 
-func TestPartsAreNumberedFromOneOnlyIfTheStoreLacksAttributes(t *testing.T) {
+func TestOnlyAStoreWithoutAttributesHasItsPartsFoundWithoutThem(t *testing.T) {
 	for _, refusal := range []struct {
 		status        int
 		body          string
@@ -46,25 +46,19 @@ func TestPartsAreNumberedFromOneOnlyIfTheStoreLacksAttributes(t *testing.T) {
 	}
 }
 
-func TestKnownIssueTransientNotImplementedRenumbersParts(t *testing.T) {
+func TestTransientNotImplementedFailsOnlyItsOwnVersion(t *testing.T) {
 	client := newTestClient(t, func(writer http.ResponseWriter, request *http.Request) {
-		query := request.URL.Query()
-		switch number, err := strconv.Atoi(query.Get("partNumber")); {
-		case err == nil:
-			writer.Header().Set("Content-Range", fmt.Sprintf("bytes %d-%[1]d/2", number-1))
-		case query.Get("versionId") == "refused":
+		if request.URL.Query().Get("versionId") == "refused" {
 			writer.WriteHeader(http.StatusNotImplemented)
-		default:
-			_, _ = fmt.Fprint(writer, "<GetObjectAttributesResponse><ObjectParts><Part><PartNumber>1</PartNumber><Size>1</Size></Part>"+
-				"<Part><PartNumber>3</PartNumber><Size>1</Size></Part></ObjectParts></GetObjectAttributesResponse>")
+			return
 		}
+		_, _ = fmt.Fprint(writer, "<GetObjectAttributesResponse><ObjectParts><Part><PartNumber>1</PartNumber><Size>1</Size></Part>"+
+			"<Part><PartNumber>3</PartNumber><Size>2</Size></Part></ObjectParts></GetObjectAttributesResponse>")
 	})
-	_, _ = client.readLayout(t.Context(), "k", &Version{ID: "refused", ETag: "etag-2", Size: 2}) // A fix may fail this version.
-	found, violation := client.readLayout(t.Context(), "k", &Version{ID: "1", ETag: "etag-2", Size: 2})
-	require.NoError(t, violation)
-	require.Len(t, found.parts, 2)
-	if number := found.parts[1].Number; number != 3 {
-		violation = fmt.Errorf("part 3 has the number %d", number)
-	}
-	knownissue.ExpectFailure(t, "bug-import-renumbers-parts-after-a-refusal.md", violation)
+	client.config.ObjectAttributes = client.detectObjectAttributes(t.Context(), "k", "1")
+	_, err := client.readLayout(t.Context(), "k", &Version{ID: "refused", ETag: "etag-2", Size: 3})
+	require.ErrorIs(t, err, ErrUnreadable)
+	found, err := client.readLayout(t.Context(), "k", &Version{ID: "1", ETag: "etag-2", Size: 3})
+	require.NoError(t, err)
+	require.Equal(t, []record.Part{{Number: 1, Size: 1}, {Number: 2, Size: 2}}, found.parts)
 }

@@ -18,11 +18,14 @@ import (
 )
 
 func TestThrottledHeadRequestNeverFailsItsVersion(t *testing.T) {
-	for status, code := range map[int]string{503: "SlowDown", 403: "InvalidAccessKeyId", 400: "ExpiredToken"} {
+	for code, status := range map[string]int{
+		"SlowDown": 503, "ThrottlingException": 400, "RequestLimitExceeded": 403, "InvalidAccessKeyId": 403, "ExpiredToken": 400,
+	} {
+		failsListings := code == "InvalidAccessKeyId" || code == "ExpiredToken"
 		synctest.Test(t, func(t *testing.T) {
 			recoveryTime := time.Now().Add(time.Hour)
 			client := newTestClient(t, func(writer http.ResponseWriter, request *http.Request) {
-				if request.URL.Query().Has("versions") && code == "SlowDown" { // credentials fail for listings too
+				if request.URL.Query().Has("versions") && !failsListings {
 					_, _ = fmt.Fprint(writer, formatPage("", "k 1*"))
 				} else if time.Now().Before(recoveryTime) {
 					if writer.WriteHeader(status); request.Method == http.MethodGet {
@@ -69,6 +72,7 @@ func TestPartsOfAStoreThatAnswersAttributesWithTheBody(t *testing.T) {
 			_, _ = writer.Write(make([]byte, partCount))
 		})
 		client.connections = make(chan struct{}, maxPartRequests)
+		client.config.ObjectAttributes = client.detectObjectAttributes(t.Context(), "k", "1")
 		for range 2 {
 			startTime := time.Now()
 			found, err := client.readLayout(t.Context(), "k", &Version{ETag: fmt.Sprint("etag-", partCount), Size: partCount})

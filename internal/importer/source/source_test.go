@@ -144,7 +144,7 @@ func TestPartsAndETagsOfOtherStores(t *testing.T) {
 			writer.Header().Set("X-Amz-Server-Side-Encryption", test.encryption)
 			_, _ = fmt.Fprint(writer, body)
 		})
-		client.config.HasOpaqueETags = test.hasOpaqueTags
+		client.config.HasOpaqueETags, client.config.AllowsEncrypted = test.hasOpaqueTags, true
 		opened, err := client.OpenBody(t.Context(), "a +//b",
 			&Version{ID: "i+d/=", ETag: test.etag, Size: int64(len(body))})
 		require.NoError(t, err, name)

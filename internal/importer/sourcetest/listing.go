@@ -49,6 +49,13 @@ func (s *Store) serveListing(writer http.ResponseWriter, query url.Values) {
 		page = fmt.Appendf(page, "<NextKeyMarker>%s</NextKeyMarker><NextVersionIdMarker>%s</NextVersionIdMarker>",
 			s.issueMarker(last.Key, isIssued), last.ID)
 	}
+	if position := s.behavior.GroupsMarkers; position != "" {
+		groups := map[bool][]Version{}
+		for _, entry := range entries {
+			groups[entry.IsMarker] = append(groups[entry.IsMarker], entry)
+		}
+		entries = slices.Concat(groups[position == "first"], groups[position != "first"])
+	}
 	for _, entry := range entries {
 		if entry.isCommonPrefix {
 			page = fmt.Appendf(page, "<CommonPrefixes><Prefix>%s</Prefix></CommonPrefixes>", url.QueryEscape(entry.Key))

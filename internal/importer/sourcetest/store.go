@@ -30,6 +30,8 @@ type Behavior struct {
 	HidesChildren bool
 	// ListsNullVersionsLast and ListsMarkersLast put those entries behind the key's other versions.
 	ListsNullVersionsLast, ListsMarkersLast bool
+	// GroupsMarkers is "last" or "first" if each page has the markers of all its keys behind or before its versions.
+	GroupsMarkers string
 	// ListsMetadataWithoutTags answers metadata=true without tags (MinIO, if a policy denies them).
 	ListsMetadataWithoutTags bool
 	// HasInvalidMetadata answers metadata=true with invalid XML (MinIO, with a name such as x-amz-meta-c++).

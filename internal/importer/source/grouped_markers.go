@@ -1,0 +1,111 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// Some stores select a page's entries in order, and then write all its markers behind or before its versions. Such a
+// page does not show the order of a key's markers among its versions. Pages of one entry do.
+
+// maxRelistedKeys of one page are listed at once. Each needs one request for each of its entries.
+const maxRelistedKeys = 16
+
+func compareElementKeys(a, b listedVersion) int { return strings.Compare(a.Key, b.Key) }
+
+// ungroupMarkers sorts the page by key if its markers and its versions are each sorted, and reports whether they are.
+func (p *listingPage) ungroupMarkers() bool {
+	if p.hadGroupedMarkers = !slices.IsSortedFunc(p.Elements, compareElementKeys); !p.hadGroupedMarkers {
+		return true
+	}
+	lastKeys := map[string]string{} // by element name
+	for index := range p.Elements {
+		element := &p.Elements[index]
+		if element.Key < lastKeys[element.XMLName.Local] {
+			return false
+		}
+		lastKeys[element.XMLName.Local] = element.Key
+	}
+	slices.SortStableFunc(p.Elements, compareElementKeys)
+	return true
+}
+
+// checkContiguous refuses a page with grouped markers that has a key before cursor, or ends before its greatest key.
+func (p *listingPage) checkContiguous(cursor Cursor) error {
+	if !p.hadGroupedMarkers {
+		return nil
+	}
+	firstKey, lastKey, marker := p.Elements[0].Key, p.Elements[len(p.Elements)-1].Key, string(cursor.KeyMarker)
+	// A store may append a suffix to the key in its marker.
+	startsEarly := firstKey < marker && marker < lastKey && !strings.HasPrefix(marker, firstKey)
+	endsEarly := p.IsTruncated && p.NextKeyMarker < lastKey &&
+		slices.ContainsFunc(p.Elements, func(element listedVersion) bool { return element.Key == p.NextKeyMarker })
+	if startsEarly || endsEarly {
+		return errors.New("the source's listing pages its markers apart from its versions, so no page has a key's whole history")
+	}
+	return nil
+}
+
+// hasDoubtfulMarker reports whether a marker and a version have the same time, or are listed against their times.
+func hasDoubtfulMarker(versions []Version) bool {
+	oldestTimes := map[bool]time.Time{} // by IsMarker
+	for index := range versions {
+		version := &versions[index]
+		if other, exists := oldestTimes[!version.IsMarker]; exists && !version.ModTime.Before(other) {
+			return true
+		}
+		if oldest, exists := oldestTimes[version.IsMarker]; !exists || version.ModTime.Before(oldest) {
+			oldestTimes[version.IsMarker] = version.ModTime
+		}
+	}
+	return false
+}
+
+// relistDoubtfulKeys gives each history that has a doubtful marker the order of pages of one entry. Whether a larger
+// page reveals its grouping depends on its other keys, so this runs for every store that is not known to list in order.
+func (c *Client) relistDoubtfulKeys(ctx context.Context, histories []History) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxRelistedKeys)
+	for index := range histories {
+		if hasDoubtfulMarker(histories[index].Versions) {
+			group.Go(func() error { return c.relistKey(ctx, &histories[index]) })
+		}
+	}
+	return group.Wait()
+}
+
+// relistKey sets IsOrderUnproven instead if the source refuses those pages, or they have other entries than history.
+func (c *Client) relistKey(ctx context.Context, history *History) error {
+	remaining := make(map[string]Version, len(history.Versions))
+	for _, version := range history.Versions {
+		remaining[version.ID] = version
+	}
+	ordered := make([]Version, 0, len(remaining))
+	for query := (listingQuery{prefix: history.Key, maxVersions: 1, mayBeStale: true}); len(remaining) > 0; {
+		page, err := c.listPage(ctx, query)
+		if err != nil && !getStatusError(err).isPermanent() {
+			return err
+		}
+		if err != nil || len(page.Elements) != 1 || page.Elements[0].Key != history.Key {
+			break
+		}
+		version, isExpected := remaining[page.Elements[0].convert().ID]
+		delete(remaining, version.ID)
+		if !isExpected {
+			break
+		}
+		if ordered = append(ordered, version); !page.IsTruncated {
+			break
+		}
+		query.cursor = page.getNextCursor()
+	}
+	if history.IsOrderUnproven = len(remaining) > 0; !history.IsOrderUnproven {
+		history.Versions = ordered
+	}
+	return nil
+}

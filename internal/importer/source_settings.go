@@ -1,0 +1,73 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/importer/source"
+)
+
+// sourceReport is what a command has found out about the source bucket.
+type sourceReport struct {
+	source.Inspection
+	uncopied []source.UncopiedSetting
+}
+
+// inspectSource takes a nil target if the importing bucket does not exist yet. It reads the settings that are not copied only if readsUncopied is set.
+func (s *Service) inspectSource(
+	ctx context.Context, store clustermap.ImportSource, target *clustermap.Bucket, readsUncopied bool,
+) (report sourceReport, err error) {
+	client, err := source.NewClient(source.Config{
+		ImportSource: store, ConnectionCount: commandConnections, MaxAttempts: commandAttempts, Transport: s.config.SourceTransport,
+		TargetImportID: cmp.Or(target, &clustermap.Bucket{}).GetImportID(),
+	})
+	if err != nil {
+		return report, err
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
+	defer cancel()
+	if report.Inspection, err = client.InspectBucket(ctx); err != nil {
+		return report, fmt.Errorf("the source is not usable: %v; check its URL, region, bucket and credentials", err)
+	}
+	if readsUncopied {
+		report.uncopied = client.ListUncopiedSettings(ctx, &report.Inspection)
+	}
+	return report, nil
+}
+
+// allowsEncryptedVersions reports whether a pass may copy what its source stores encrypted. Both the start and
+// the copy of each version ask it, so it is the one place at which a bucket's own encryption can allow that too.
+func allowsEncryptedVersions(options *clustermap.ImportOptions) bool { return options.AcceptsPlaintext }
+
+// checkSettings refuses a pass that would remove the source's encryption, or copy a default retention that S3 refuses here.
+func (r *sourceReport) checkSettings(options *clustermap.ImportOptions) error {
+	const advice = "and poolstore would store its versions as plaintext; encrypt the drives, or accept that, and add --accept-plaintext"
+	switch lock, bucket := r.ObjectLock, options.Source.Bucket; {
+	case lock.DefaultYears > clustermap.MaxRetentionYears || lock.DefaultDays > 365*clustermap.MaxRetentionYears:
+		return fmt.Errorf("source bucket %s has a default retention of %d years and %d days, and the limit here is %d years; "+
+			"lower that default at the source, which changes no existing version", bucket, lock.DefaultYears, lock.DefaultDays,
+			clustermap.MaxRetentionYears)
+	case allowsEncryptedVersions(options):
+	case slices.Contains(r.uncopied, source.UncopiedSetting{Name: source.SettingEncryption}):
+		return fmt.Errorf("source bucket %s has default encryption, %s", bucket, advice)
+	case r.EncryptedKey != "":
+		return fmt.Errorf("key %q of source bucket %s is encrypted, %s", r.EncryptedKey, bucket, advice)
+	}
+	return nil
+}
+
+func (s *Service) hasFormatVersion5() bool {
+	return s.config.Agent.GetMap().GetFormatVersion() >= clustermap.FormatVersion5
+}
+
+// checkFormatVersion5 refuses a feature that would store what the previous release cannot read.
+func (s *Service) checkFormatVersion5(feature string) error {
+	if s.hasFormatVersion5() {
+		return nil
+	}
+	return fmt.Errorf("%s needs cluster format version %d; run `poolstore cluster upgrade`", feature, clustermap.FormatVersion5)
+}
