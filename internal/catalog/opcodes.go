@@ -13,7 +13,7 @@ import (
 // snapshots have the set's format version instead.
 const RequestVersion = 2
 
-// RequestVersionWithRevision replaces it in a key operation from format version 4. The reply then has the set's settings revision.
+// RequestVersionWithRevision replaces it in a key operation. The reply then has the set's settings revision.
 const RequestVersionWithRevision = 3
 
 // RequestVersionWithConfirmation replaces it from format version 5. The reply then ends with a ReplyKind.
@@ -58,8 +58,8 @@ const (
 	OpSkipExtentIDs
 	OpKeepExtents
 	OpReleaseKeptExtents
-	OpDeleteByID
-	OpDescribeDeleted
+	OpDeleteByID // only in old logs
+	_            // a query of format version 3
 	OpPutSelfCopy
 	OpLeaseExtents
 	OpSkipPositions

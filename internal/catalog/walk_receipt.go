@@ -143,3 +143,8 @@ func ReadAbbreviatedReceipts(r *codec.Reader, sent []WalkEntry) []Receipt {
 	}
 	return receipts
 }
+
+// IsTieredVersion reports whether value, which may be the zero Value, is a version with a usable pointer to a remote object.
+func IsTieredVersion(key record.Key, value record.Value) bool {
+	return key.Kind() == record.KindVersion && value.IsLive() && value.IsTiered() && value.IsIntact()
+}

@@ -83,11 +83,7 @@ func (t *Transport) CallThroughRelay(relay, node clustermap.NodeID, method Metho
 
 // CallAroundFailedLink is CallThroughRelay for a caller that cannot reach node directly.
 func (t *Transport) CallAroundFailedLink(relay, node clustermap.NodeID, method Method, callback Callback, parts ...[]byte) {
-	relayMethod := methodRelay
-	if t.identity.Load().getMap().GetFormatVersion() >= clustermap.FormatVersion4 {
-		relayMethod = methodRelayAroundLink
-	}
-	t.startRelayedCall(relayMethod, relay, node, method, callback, parts)
+	t.startRelayedCall(methodRelayAroundLink, relay, node, method, callback, parts)
 }
 
 func (t *Transport) startRelayedCall(relayMethod Method, relay, node clustermap.NodeID, method Method, callback Callback, parts [][]byte) {

@@ -48,7 +48,6 @@ func listGuardGroups() []guardGroup {
 		{"catalog/statemachine", "catalog/catalogserver UnreadDelete", [][2]string{
 			{" && !k.bucket.ObjectLock.Enabled", ""},
 			{" && !k.reader.state.settings.IsAppendOnlyKey(k.AccessKey)", ""},
-			{" && e.highestReceipt.Compare(reply.UnreadSequence) < 0", ""},
 			{"a.queueRemoteDelete(entry.Key, entry.Value, stored)", ""},
 			{"key.Kind() == record.KindVersion && stored.IsLive()", "false"},
 			{"a.advancePosition()\n\tmutable, err", "mutable, err"},

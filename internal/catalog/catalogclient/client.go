@@ -137,7 +137,7 @@ func (c *router) queryListPage(
 	if op == catalog.OpListWithMajority {
 		return c.getRoute(set).callAnyFollower(ctx, &c.majorityHedge, catalog.AppendRequestHeader(nil, op, set), query)
 	}
-	if op == catalog.OpListSealed && c.view.GetMap().GetFormatVersion() >= clustermap.FormatVersion3 {
+	if op == catalog.OpListSealed {
 		return c.readSealed(ctx, set, &c.listHedge, op, query)
 	}
 	startTime := time.Now()
@@ -155,12 +155,8 @@ func (c *router) GetOwner(bucket clustermap.BucketID, key string) (clustermap.Sl
 	return slot, clusterMap.GetAssignment(slot).Owner
 }
 
-func (c *router) hasFormatVersion4() bool {
-	return c.view.GetMap().GetFormatVersion() >= clustermap.FormatVersion4
-}
-
-// GetReportedSettingsRevision returns the highest settings revision that a set has reported to this node. From format
-// version 4, it covers every bucket change that was acknowledged before a successful key operation began.
+// GetReportedSettingsRevision returns the highest settings revision that a set has reported to this node. It
+// covers every bucket change that was acknowledged before a successful key operation began.
 func (c *ObjectClient) GetReportedSettingsRevision() uint64 { return c.reportedRevision.Load() }
 
 func (c *router) recordSettingsRevision(revision uint64) {

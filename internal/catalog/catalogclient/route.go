@@ -296,16 +296,13 @@ func (r *route) storePosition(position uint64) {
 }
 
 // refreshPosition asks the leader for the position if that is unknown or old, because a write with it could not be resolved
-// after a lost reply. From format version 4 it also does if the leader may have restarted, because a cold start skips
+// after a lost reply. It also does if the leader may have restarted, because a cold start skips
 // positions. No write may be sent after an error.
 func (r *route) refreshPosition(ctx context.Context) error {
 	hint, transport := r.leader.Load(), r.client.transport
-	isRelayed, skipsPositions := r.client.getLinkRelay(hint.node) != 0, r.client.hasFormatVersion4()
-	if isRelayed && !skipsPositions { // a relay of the release with format version 3 passes the write, but not this call
-		return nil
-	}
+	isRelayed := r.client.getLinkRelay(hint.node) != 0
 	if r.position.Load() == 0 || r.getPositionAge() > maxPositionAge ||
-		skipsPositions && (r.peerRestartCount.Load() != transport.CountPeerRestarts() || !isRelayed && transport.NeedsDial(hint.node)) {
+		r.peerRestartCount.Load() != transport.CountPeerRestarts() || !isRelayed && transport.NeedsDial(hint.node) {
 		r.isPositionStale.Store(true)
 	} else if !r.isPositionStale.Load() {
 		return nil

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/statemachine"
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
@@ -54,7 +55,7 @@ func (s *Server) BlockEvaluations(ctx context.Context, ordinals ...int64) {
 	}
 }
 
-// RelayOnlyKeyOperations makes the node decline to relay other methods, as the release with format version 3 does.
+// RelayOnlyKeyOperations makes the node decline to relay other methods.
 func (s *Server) RelayOnlyKeyOperations() {
 	s.config.Transport.Handle(catalog.MethodSetOperation, s.handleSetOperation)
 	s.config.Transport.Handle(catalog.MethodGetLeader, s.handleGetLeader)
@@ -71,3 +72,8 @@ func (s *Set) HasRetries() (bool, error) { return s.store.HasRetries() }
 
 // PurgeRetries runs the hourly purge.
 func (s *Set) PurgeRetries() error { return s.purgeRetries(s.ctx) }
+
+// ProposeKeyWrite logs q without the leader's checks.
+func (s *Set) ProposeKeyWrite(q *statemachine.KeyOperation) (statemachine.KeyOutcome, error) {
+	return statemachine.NewKeyOutcome(statemachine.UnpackResult(s.group.Propose(s.ctx, s.store.EncodeKeyWrite(nil, q, time.Now().UnixNano()))))
+}

@@ -27,7 +27,6 @@ const (
 // after another as callbacks, so it needs a goroutine only for a handoff, a dry run or a body.
 //
 //	write:  append the body -> [dry run <-> read sources] -> [queue, until confirmed] -> propose
-//	delete: dry run -> propose, beside [read sources]; or as a write, if the record could refuse it
 //	read:   read barrier, beside [dry run <-> read sources] -> evaluate -> read the body
 //
 // A dry run discovers which source records the operation needs, and prefetches the
@@ -49,8 +48,8 @@ type keyRequest struct {
 }
 
 func (s *Server) handleKeyOperation(_ clustermap.NodeID, request []byte, respond func([]byte, error)) {
-	r, version := codec.NewReader(request), byte(catalog.RequestVersion)
-	if len(request) > 0 && (request[0] == catalog.RequestVersionWithRevision || request[0] == catalog.RequestVersionWithConfirmation) {
+	r, version := codec.NewReader(request), byte(catalog.RequestVersionWithRevision)
+	if len(request) > 0 && request[0] == catalog.RequestVersionWithConfirmation {
 		version = request[0]
 	}
 	set, op, err := s.enterSet(r, version)
@@ -164,10 +163,10 @@ func (q *keyRequest) startOperation() {
 		go q.readWithSources(nil)
 	case isRead:
 		q.set.group.ReadBarrierAsync(q.handleBarrier)
-	case needsDryRun || q.HasGuard():
+	case needsDryRun:
 		go q.writeWithSources(nil)
 	default:
-		q.proposeWrite(q.handleApplied)
+		q.proposeWrite()
 	}
 }
 
@@ -183,9 +182,7 @@ func (q *keyRequest) finish(reply []byte, err error) {
 	if err != nil {
 		q.respond(nil, err)
 	} else {
-		if q.requestVersion >= catalog.RequestVersionWithRevision {
-			reply = codec.AppendUint64(reply, q.set.store.GetSettingsRevision())
-		}
+		reply = codec.AppendUint64(reply, q.set.store.GetSettingsRevision())
 		reply = codec.AppendUint64(reply, q.set.store.GetPosition())
 		if q.requestVersion >= catalog.RequestVersionWithConfirmation {
 			reply = append(reply, byte(catalog.ReplyResult))

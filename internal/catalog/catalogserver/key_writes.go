@@ -40,43 +40,18 @@ func (q *keyRequest) writeWithSources(missing *statemachine.SourceQuery) {
 		q.finish(nil, err)
 		return
 	}
-	switch deferred := q.GetDeferredQuery(); {
-	case deferred != nil:
-		q.deleteBesideSourceRead(deferred)
-	case q.set.store.NeedsLeaderCheck(&q.KeyOperation):
-		q.writeAfterLeaderCheck()
-	default:
-		q.proposeWrite(q.handleApplied)
-	}
+	q.proposeWrite()
 }
 
-// writeAfterLeaderCheck checks a guard that the log cannot hold. Only entries that commit between
-// the read barrier and the proposal escape the check.
-func (q *keyRequest) writeAfterLeaderCheck() {
-	var outcome statemachine.KeyOutcome
-	err := q.set.group.ReadBarrier(q.set.ctx)
-	if err == nil {
-		outcome, err = q.evaluate(false)
-	}
-	switch {
-	case err != nil:
-		q.finish(nil, err)
-	case outcome.Missing != nil:
-		q.writeWithSources(outcome.Missing)
-	default:
-		q.proposeWrite(q.handleApplied)
-	}
-}
-
-func (q *keyRequest) proposeWrite(done func(result any, err error)) {
+func (q *keyRequest) proposeWrite() {
 	if err := cmp.Or(q.set.checkWriteQuorum(), q.set.checkOverrideLogged(), q.set.checkColdStartLogged()); err != nil {
-		done(nil, err)
+		q.handleApplied(nil, err)
 		return
 	}
 	now := q.set.server.config.Now().UnixNano()
 	var buffer [512]byte // stays on the stack, because submitWrite copies the entry
-	if err := q.set.writes.submitWrite(q, q.set.store.EncodeKeyWrite(buffer[:0], &q.KeyOperation, now), done); err != nil {
-		done(nil, err)
+	if err := q.set.writes.submitWrite(q, q.set.store.EncodeKeyWrite(buffer[:0], &q.KeyOperation, now), q.handleApplied); err != nil {
+		q.handleApplied(nil, err)
 	}
 }
 
@@ -96,29 +71,6 @@ func (s *Set) handleConfirmation(r *codec.Reader, respond func([]byte, error)) {
 	} else if !s.writes.confirmWrite(ticket, respond) {
 		// The write was dropped, or the network has delivered its confirmation twice.
 		respond(nil, fmt.Errorf("%w: no write waits for the confirmation of ticket %016x", replica.ErrOutcomeUnknown, ticket))
-	}
-}
-
-// deleteBesideSourceRead commits an OpDeleteByID, and meanwhile reads the source's record for its reply.
-func (q *keyRequest) deleteBesideSourceRead(deferred *statemachine.SourceQuery) {
-	var result any
-	applied := make(chan error, 1)
-	q.proposeWrite(func(appliedResult any, err error) {
-		result = appliedResult
-		applied <- err
-	})
-	readErr := q.readSources(deferred)
-	err := <-applied
-	q.stageStartTime = time.Time{} // the rest of the wait is not that of a commit
-	reply, replyErr := catalog.DecodeDeleteReply(statemachine.UnpackResult(result, err))
-	switch {
-	case replyErr != nil || !reply.IsUnread():
-		q.handleApplied(result, err)
-	case readErr != nil:
-		concluded, err := reply.Conclude(readErr)
-		q.finish(catalog.DeleteReply{WriteResult: concluded}.Encode(), err)
-	default:
-		q.finish(q.CompleteDeleteReply(reply).Encode(), nil)
 	}
 }
 

@@ -1,20 +1,17 @@
 package catalogserver_test
 
 import (
-	"errors"
 	"math/rand/v2"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
+	"github.com/poolstore/poolstore/internal/catalog/statemachine"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
-	"github.com/poolstore/poolstore/internal/rpc"
-	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 	"github.com/poolstore/poolstore/internal/settings"
 )
 
@@ -41,47 +38,23 @@ func (f *fixture) listPendingDeletes(set clustermap.SetID) (remoteObjects []stri
 	return remoteObjects
 }
 
-// callOwner sends a key operation on version as a gateway of the release with format version 3 does.
-// If the reply is lost, it asks the owner's next leader for the outcome.
-func (f *fixture) callOwner(op catalog.Opcode, target catalog.Target, version catalog.Selector, payload []byte) (catalog.DeleteReply, error) {
+// replayUnreadDelete puts an entry of the release with format version 3 into the owner's log.
+func (f *fixture) replayUnreadDelete(target catalog.Target, version catalog.Selector) (statemachine.KeyOutcome, error) {
 	slot, owner := f.client.GetOwner(target.Bucket, target.Key)
-	id := catalog.RequestID{Nonce: rand.Uint64(), Position: f.WaitForLeader(owner).Set.GetPosition()}
-	header := catalog.KeyHeader{Target: target, Slot: slot, SettingsRevision: f.View.GetSettings().Revision, ID: id, Payload: payload}
-	request := codec.AppendUvarint(header.AppendTo(catalog.AppendRequestHeader(nil, op, owner)), version.Sequence.Epoch)
-	leader := f.WaitForLeader(owner).ID
-	reply, err := f.Gateway.Transport.Call(f.t.Context(), leader, rpc.ClassInteractive, catalog.MethodKeyOperation, record.AppendLocation(request, nil))
-	if errors.Is(err, rpc.ErrConnectionLost) {
-		return f.resolveLostReply(owner, header.ID)
-	}
-	const positionBytes = 8
-	return catalog.DecodeDeleteReply(reply[:max(0, len(reply)-positionBytes)], err)
+	leader := f.WaitForLeader(owner).Set
+	return leader.ProposeKeyWrite(&statemachine.KeyOperation{Op: catalog.OpDeleteByID, Header: catalog.KeyHeader{
+		Target: target, Slot: slot, SettingsRevision: f.View.GetSettings().Revision,
+		ID:      catalog.RequestID{Nonce: rand.Uint64(), Position: leader.GetSummary().Position},
+		Payload: codec.AppendBool(record.AppendSequence(nil, version.Sequence), false),
+	}})
 }
 
-func (f *fixture) resolveLostReply(owner clustermap.SetID, id catalog.RequestID) (catalog.DeleteReply, error) {
-	reply, err := f.Gateway.Transport.Call(f.t.Context(), f.WaitForLeader(owner).ID, rpc.ClassInteractive, catalog.MethodSetOperation,
-		catalog.AppendRequestHeader(nil, catalog.OpResolveRequest, owner), id.AppendTo(nil))
-	r := codec.NewReader(reply)
-	if err == nil && !r.Bool() {
-		err = catalog.ErrRequestExpired
-	}
-	return catalog.DecodeDeleteReply(r.Rest(), err)
-}
-
-// sendUnreadDelete sends the requests of a gateway of the release with format version 3.
-func (f *fixture) sendUnreadDelete(target catalog.Target, version catalog.Selector) (catalog.WriteResult, error) {
-	sequence := record.AppendSequence(nil, version.Sequence)
-	reply, err := f.callOwner(catalog.OpDeleteByID, target, version, codec.AppendBool(sequence, false))
-	if err == nil && reply.IsUnread() {
-		target.AccessKey = ""
-		reply, err = f.callOwner(catalog.OpDescribeDeleted, target, version, reply.AppendTo(sequence))
-	}
-	return reply.WriteResult, err
-}
-
-func (f *fixture) deleteUnread(key string, version catalog.Selector) catalog.WriteResult {
-	result, err := f.sendUnreadDelete(newTarget(key), version)
+func (f *fixture) deleteUnread(key string, version catalog.Selector) {
+	outcome, err := f.replayUnreadDelete(newTarget(key), version)
 	require.NoError(f.t, err)
-	return result
+	require.Nil(f.t, outcome.Missing)
+	_, err = f.getVersion(key, version)
+	require.ErrorIs(f.t, err, catalog.ErrNoSuchVersion)
 }
 
 func startDelete(
@@ -100,33 +73,6 @@ func startDelete(
 	}
 }
 
-func TestUnreadDeleteTakesNoFurtherRoundTripInAMove(t *testing.T) {
-	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
-		atRest, absent := f.putVersion("at rest", ""), f.putVersion("absent", "")
-		versions := map[string]catalog.Selector{
-			"version": f.putVersion("version", ""), "tiered": f.putTieredVersion("tiered", "object"),
-			"marker": f.putMarker("marker"), "moved marker": f.putMarker("moved marker"), "absent": absent,
-		}
-		f.deleteVersion("absent", absent)
-		f.openConnections()
-		require.Equal(t, 2, f.measureCost(func() { f.deleteVersion("at rest", atRest) }).roundTrips)
-		f.startDecommission()
-		f.moveKey("moved marker")
-		f.putMarker("other") // the gateway learns the position of set 2
-		for key, version := range versions {
-			var result catalog.WriteResult
-			require.Equal(t, 2, f.measureCost(func() { result = f.deleteUnread(key, version) }).roundTrips, key)
-			require.Equal(t, key == "marker" || key == "moved marker", result.Marker, key)
-			require.Equal(t, key == "absent", result.Sequence.IsZero(), key)
-			_, err := f.getVersion(key, version)
-			require.ErrorIs(t, err, catalog.ErrNoSuchVersion, key)
-
-			cost := f.measureCost(func() { require.Zero(t, f.deleteUnread(key, version).Sequence, key) })
-			require.Empty(t, cost.addresses[catalog.OpReadSource], key)
-		}
-	})
-}
-
 func TestUnreadDeleteIsNotUsedWhereTheRecordCanRefuse(t *testing.T) {
 	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
 		const lockedBucket, appendKey = testBucket + 1, "append"
@@ -141,48 +87,15 @@ func TestUnreadDeleteIsNotUsedWhereTheRecordCanRefuse(t *testing.T) {
 		require.NoError(t, err)
 		version := f.putVersion("key", "")
 		f.startDecommission()
-		_, err = f.sendUnreadDelete(held.Target, catalog.Selector{Sequence: result.Sequence})
-		require.ErrorIs(t, err, catalog.ErrObjectLocked)
-		_, err = f.sendUnreadDelete(catalog.Target{Bucket: testBucket, Key: "key", AccessKey: appendKey}, version)
-		require.ErrorIs(t, err, catalog.ErrAppendOnly)
+		for target, selector := range map[catalog.Target]catalog.Selector{
+			held.Target: {Sequence: result.Sequence}, {Bucket: testBucket, Key: "key", AccessKey: appendKey}: version,
+		} {
+			outcome, err := f.replayUnreadDelete(target, selector)
+			require.NoError(t, err)
+			require.NotNil(t, outcome.Missing, "the entry must ask for the source's record")
+		}
 		f.requireBody("key", version, "")
 	})
-}
-
-func TestUnreadDeleteDescribesItsMarkerAfterALostReply(t *testing.T) {
-	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
-		marker := f.putMarker("key")
-		f.startDecommission()
-		f.putMarker("other")
-		leader := f.WaitForLeader(2).ID
-		f.delayRequestsToSource(leader, time.Second)
-		awaitResult := startDelete(f.sendUnreadDelete, "key", marker)
-		time.Sleep(100 * time.Millisecond)
-		require.EqualValues(t, 1, f.WaitForLeader(2).Set.CountTombstones(catalogtest.GetAllSlots()))
-		f.Network.Pause(rpctest.GetAddress(leader))
-		result, err := awaitResult()
-		require.NotEqual(t, leader, f.WaitForLeader(2).ID)
-		require.NoError(t, err)
-		require.True(t, result.Marker)
-	})
-}
-
-func TestUnreadDeleteIsUnknownOnlyIfTheWalkHasOvertakenItsRead(t *testing.T) {
-	for movedKey, expectedErr := range map[string]error{"key": catalog.ErrOutcomeUnknown, "other": nil} {
-		runWithFixture(t, 2, func(t *testing.T, f *fixture) {
-			marker := f.putMarker("key")
-			f.putMarker("other")
-			f.startDecommission()
-			f.putMarker("third")
-			f.delayRequestsToSource(f.WaitForLeader(2).ID, 200*time.Millisecond)
-			awaitResult := startDelete(f.sendUnreadDelete, "key", marker)
-			time.Sleep(5 * roundTrip)
-			f.moveKey(movedKey)
-			result, err := awaitResult()
-			require.ErrorIs(t, err, expectedErr)
-			require.Equal(t, err == nil, result.Marker)
-		})
-	}
 }
 
 func TestUnreadDeleteLeavesTheRemoteDeletesToTheWalk(t *testing.T) {

@@ -61,7 +61,9 @@ func (s *Store) GetFormatVersion() clustermap.FormatVersion {
 // checkPayload returns the reason not to propose a command or key write.
 func (s *Store) checkPayload(op catalog.Opcode, payload []byte) (err error) {
 	switch operation := getOperation(op); {
-	case operation.minFormat > s.GetFormatVersion() && catalog.GetUnguardedOpcode(op) == op: // see NeedsLeaderCheck
+	case operation.isReplayOnly:
+		return catalog.NewOpcodeError(op)
+	case operation.minFormat > s.GetFormatVersion():
 		return fmt.Errorf("%w: opcode %d needs format version %d, and set %d has version %d",
 			catalog.ErrStaleSettings, op, operation.minFormat, s.set, s.GetFormatVersion())
 	case operation.keyWrite != nil:
@@ -91,10 +93,6 @@ func (s *Store) EncodeCommand(op catalog.Opcode, payload []byte) ([]byte, error)
 // EncodeKeyWrite returns the log entry of a write that has passed CheckAdmission. It may use
 // buffer, which must be empty. now is the leader's clock, in Unix nanoseconds.
 func (s *Store) EncodeKeyWrite(buffer []byte, q *KeyOperation, now int64) []byte {
-	if s.NeedsLeaderCheck(q) {
-		q = q.removeGuard()
-	}
-	q.sourceRecords.omitsKeyPrefixes = s.GetFormatVersion() >= clustermap.FormatVersion4
 	entry := appendKeyWrite(buffer, q.Op, now, &q.Header, q.Location, &q.sourceRecords)
 	if len(entry) > maxSourcePageBytes {
 		if reduced, err := s.omitDeletedVersions(q.sourceRecords); err == nil {

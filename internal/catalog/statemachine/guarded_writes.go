@@ -48,19 +48,14 @@ func (k *keyContext) checkGuard(guard catalog.Guard) error {
 	return err
 }
 
-// HasGuard reports whether the operation is a guarded write.
-func (q *KeyOperation) HasGuard() bool { return catalog.GetUnguardedOpcode(q.Op) != q.Op }
-
-// NeedsLeaderCheck reports whether q has a guard that the set's log cannot hold yet. Its entry is then
-// that of the unguarded write, and the leader must evaluate q, after a read barrier, just before each proposal.
-func (s *Store) NeedsLeaderCheck(q *KeyOperation) bool {
-	return q.HasGuard() && s.GetFormatVersion() < clustermap.FormatVersion4
-}
-
-// removeGuard returns the unguarded form of a guarded write.
+// removeGuard returns the unguarded form of a guarded write, and any other write as it is.
 func (q *KeyOperation) removeGuard() *KeyOperation {
+	op := catalog.GetUnguardedOpcode(q.Op)
+	if op == q.Op {
+		return q
+	}
 	unguarded, r := *q, codec.NewReader(q.Header.Payload)
 	catalog.ReadGuard(r)
-	unguarded.Op, unguarded.Header.Payload = catalog.GetUnguardedOpcode(q.Op), r.Rest()
+	unguarded.Op, unguarded.Header.Payload = op, r.Rest()
 	return &unguarded
 }

@@ -25,9 +25,6 @@ func TestGuardsOfLifecycleActionsHoldAtApply(t *testing.T) {
 		require.NoError(t, s.CheckAdmission(q))
 		return s.EncodeKeyWrite(nil, q, 1)
 	}
-	require.NoError(t, s.applyPayload(catalog.OpRaiseFormat, []byte{byte(clustermap.FormatVersion3)}).err)
-	require.Equal(t, []byte{3, byte(catalog.OpDeleteVersion)}, encodeExpiration(catalog.Guard{SettingsRevision: 1})[:2],
-		"the previous release must be able to apply the entry")
 	require.NoError(t, s.applyPayload(catalog.OpRaiseFormat, []byte{byte(clustermap.FormatVersion4)}).err)
 
 	// Each entry is proposed before the change that refuses it is applied.

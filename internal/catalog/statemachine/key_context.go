@@ -63,8 +63,6 @@ type keyContext struct {
 	skippedCount  int             // deleted records that scans have stepped over
 	lastDeleted   record.Sequence // the last of them that was a tombstone
 
-	// deferredQuery, if not nil, is a source read that only the reply of a write needs.
-	deferredQuery *SourceQuery
 	// attachedBody is a body that the server appends to the reply of a read, if it can.
 	attachedBody catalog.Body
 	// avoidedBodySet is catalog.GetRequest.AvoidedBodySet, and zero in every write.

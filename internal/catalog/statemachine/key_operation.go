@@ -19,7 +19,6 @@ type KeyOperation struct {
 
 	sourceRecords sourceRecords
 	hasPassedGap  bool
-	deferredQuery *SourceQuery // of the last evaluation
 }
 
 // KeyOutcome is the result of evaluating or applying a key operation.
@@ -40,9 +39,6 @@ func NewKeyOutcome(reply []byte, err error) (KeyOutcome, error) {
 
 // HasPassedGap reports whether an evaluation has stepped over many deleted versions.
 func (q *KeyOperation) HasPassedGap() bool { return q.hasPassedGap }
-
-// GetDeferredQuery returns the source read that CompleteDeleteReply needs according to the last evaluation, or nil.
-func (q *KeyOperation) GetDeferredQuery() *SourceQuery { return q.deferredQuery }
 
 // CheckAdmission returns the error with which the locally applied state would refuse the operation.
 func (s *Store) CheckAdmission(q *KeyOperation) error {
@@ -108,7 +104,7 @@ func (s *Store) Evaluate(q *KeyOperation, now int64, isCurrent bool) (KeyOutcome
 		}
 	}
 	q.sourceRecords.hasPassedBarrier = q.sourceRecords.hasPassedBarrier || isCurrent
-	q.hasPassedGap, q.deferredQuery = q.hasPassedGap || k.hasNewGap, k.deferredQuery
+	q.hasPassedGap = q.hasPassedGap || k.hasNewGap
 	if k.hasNewGap && isCurrent {
 		s.readerGaps.put(k.getVersionPrefix(), k.gaps)
 		q.sourceRecords.gaps = k.gaps

@@ -34,6 +34,8 @@ type operation struct {
 	ignoresBucket bool
 	// isImport lets a key write run while its bucket is being imported.
 	isImport bool
+	// isReplayOnly marks an opcode that old logs hold, and that no leader proposes.
+	isReplayOnly bool
 	// minFormat is the format version that added the opcode. Zero means that 0.1.0 had it.
 	minFormat clustermap.FormatVersion
 }
@@ -168,9 +170,7 @@ func getCoreOperation(op catalog.Opcode) operation {
 	case catalog.OpDeleteVersion:
 		return operation{keyWrite: newEntryHandler(decodeDelete, evaluateDelete)}
 	case catalog.OpDeleteByID:
-		return operation{keyWrite: newEntryHandler(decodeDeleteByID, evaluateDeleteByID), minFormat: clustermap.FormatVersion3}
-	case catalog.OpDescribeDeleted:
-		return operation{keyRead: evaluateDescribeDeleted, ignoresBucket: true}
+		return operation{keyWrite: newEntryHandler(decodeDeleteByID, evaluateDeleteByID), minFormat: clustermap.FormatVersion3, isReplayOnly: true}
 	case catalog.OpUpdateVersion:
 		return operation{keyWrite: newEntryHandler(decodeUpdate, evaluateUpdate)}
 	}

@@ -32,8 +32,6 @@ type sourceRecords struct {
 	highestReceipt record.Sequence
 	// hasPassedBarrier means that a read barrier has followed the last page. No proposal carries it.
 	hasPassedBarrier bool
-	// omitsKeyPrefixes makes appendTo leave out what all keys of a page start with. It needs format version 4.
-	omitsKeyPrefixes bool
 
 	// prefetch holds reads of the owner itself, and has its own rule of validity.
 	prefetch prefetch
@@ -98,10 +96,7 @@ func (e *sourceRecords) appendTo(dst []byte) []byte {
 	dst = codec.AppendUvarint(dst, len(e.pages))
 	for _, page := range e.pages {
 		var entries []byte
-		omittedBytes := 0
-		if e.omitsKeyPrefixes {
-			omittedBytes = page.countCommonBytes()
-		}
+		omittedBytes := page.countCommonBytes()
 		for _, entry := range page.entries {
 			if entry.key.Kind() != record.KindVersion || !e.gaps.contains(entry.key.Sequence()) {
 				entries = codec.AppendBytes(codec.AppendBytes(entries, entry.key[omittedBytes:]),

@@ -216,9 +216,7 @@ func (p *compactionPause) waitUntilResumed() error {
 
 // GetRefusalLevel returns the level of its voters' space from which a set refuses a key write.
 func (s *Store) GetRefusalLevel(q *KeyOperation) reserve.Level {
-	if q.HasGuard() {
-		q = q.removeGuard()
-	}
+	q = q.removeGuard()
 	switch q.Op {
 	case catalog.OpDeleteVersion:
 		isVersioned := s.state.Load().settings.GetBucketSummary(q.Header.Bucket).Versioning != clustermap.VersioningOff
@@ -226,7 +224,7 @@ func (s *Store) GetRefusalLevel(q *KeyOperation) reserve.Level {
 			return reserve.LevelCritical // a marker is a new record, but clients and lifecycle rules delete with it
 		}
 		return reserve.LevelExhausted
-	case catalog.OpDeleteByID, catalog.OpAbortUpload, catalog.OpCompleteUpload, catalog.OpCommitTransition, catalog.OpAbandonTransition,
+	case catalog.OpAbortUpload, catalog.OpCompleteUpload, catalog.OpCommitTransition, catalog.OpAbandonTransition,
 		catalog.OpFinishTask:
 		return reserve.LevelExhausted // each removes records
 	case catalog.OpUpdateVersion, catalog.OpBeginTransition:

@@ -1,26 +1,27 @@
 package statemachine
 
 import (
-	"fmt"
-
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
-// Only gateways of the release with format version 3 send OpDeleteByID and OpDescribeDeleted. Later ones send
-// OpDeleteVersion, which reads the source first, and so always knows its outcome.
+// OpDeleteByID occurs only in logs that the release with format version 3 has written to. Where nothing in the
+// record could refuse the delete, its entry writes a tombstone without the source's record.
 //
-// A delete that nothing in the record can refuse does not wait for the source: its entry writes the tombstone,
-// and the leader reads the source during the commit. The record matters for two other things.
-//
-//   - The reply says what was deleted. The source's copy tells, unless the walk has removed it since, which the
-//     source's receipts show. The gateway then reports an unknown outcome, unless the owner's copy was no marker.
-//   - A tiered version needs a pending delete. The import that discards its record for a tombstone writes that, and
-//     no source removes a tiered record that it has not imported: see WalkClient.ReadReceipts.
-//
-// models/unreaddelete checks both.
+// Such tombstones outlive the log. A tiered version needs a pending delete, so the import that discards its record for
+// a tombstone writes that, and no source removes a tiered record that it has not imported: see WalkClient.ReadReceipts.
+
+// deleteByIDReply is stored with its request ID, so its encoding is part of the state.
+type deleteByIDReply struct {
+	catalog.WriteResult
+	unreadSequence record.Sequence // of the entry, if it has not read the source
+}
+
+func (r deleteByIDReply) encode() []byte {
+	return r.AppendTo(record.AppendSequence(nil, r.unreadSequence))
+}
 
 type deleteByIDRequest struct {
 	version          record.Sequence
@@ -48,15 +49,15 @@ func evaluateDeleteByID(k *keyContext, request deleteByIDRequest) ([]byte, error
 		key := k.encodeKey(record.KindVersion, request.version)
 		if stored := k.reader.getStored(key); !stored.Exists() || stored.IsTombstone() || stored.IsIntact() {
 			reply, err := k.deleteUnread(key, stored)
-			return reply.Encode(), err
+			return reply.encode(), err
 		}
 	}
 	result, err := k.deleteVersion(catalog.Selector{Sequence: request.version}, request.bypassGovernance)
-	return catalog.DeleteReply{WriteResult: result}.Encode(), err
+	return deleteByIDReply{WriteResult: result}.encode(), err
 }
 
 // deleteUnread replaces stored, which may be the zero Value, by a tombstone.
-func (k *keyContext) deleteUnread(key record.Key, stored record.Value) (reply catalog.DeleteReply, err error) {
+func (k *keyContext) deleteUnread(key record.Key, stored record.Value) (reply deleteByIDReply, err error) {
 	reply.Versioning = k.bucket.Versioning
 	switch {
 	case stored.IsTombstone():
@@ -66,48 +67,8 @@ func (k *keyContext) deleteUnread(key record.Key, stored record.Value) (reply ca
 	default:
 		k.writes = append(k.writes, stagedWrite{key: key, value: record.NewTombstone(k.slot)})
 	}
-	reply.UnreadSequence, k.deferredQuery = k.sequence, newRecordQuery(key)
+	reply.unreadSequence = k.sequence
 	return reply, err
-}
-
-// CompleteDeleteReply describes what an unread delete has deleted, from the source read of its deferred query.
-// The reply stays unread if that read does not tell.
-func (q *KeyOperation) CompleteDeleteReply(reply catalog.DeleteReply) catalog.DeleteReply {
-	return q.sourceRecords.completeDeleteReply(q.deferredQuery.lower, reply)
-}
-
-func (e *sourceRecords) completeDeleteReply(key record.Key, reply catalog.DeleteReply) catalog.DeleteReply {
-	page := e.findPage(key)
-	if page == nil || e.epoch != reply.UnreadSequence.Epoch || e.sourceCount != 1 {
-		return reply
-	}
-	switch copies := page.entries[page.findEntry(key):page.findEntry(record.GetSuccessor(key))]; {
-	case len(copies) == 0 && e.highestReceipt.Compare(reply.UnreadSequence) < 0:
-		return catalog.DeleteReply{WriteResult: reply.WriteResult} // the owner had all that the source has removed
-	case len(copies) > 0 && copies[0].value.IsTombstone():
-		return catalog.DeleteReply{WriteResult: catalog.WriteResult{Versioning: reply.Versioning}}
-	case len(copies) > 0 && copies[0].value.IsIntact():
-		return catalog.DeleteReply{WriteResult: describeRecord(key, copies[0].value, reply.Versioning)}
-	}
-	return reply
-}
-
-// evaluateDescribeDeleted completes an unread reply that has reached the gateway, as after a failover.
-func evaluateDescribeDeleted(k *keyContext, payload []byte) ([]byte, error) {
-	r := codec.NewReader(payload)
-	key := k.encodeKey(record.KindVersion, record.ReadSequence(r))
-	reply, err := catalog.DecodeDeleteReply(r.Rest(), r.Err())
-	if err != nil {
-		return nil, err
-	}
-	if len(k.slotState.Sources) > 0 && k.sourceRecords.findPage(key) == nil {
-		return nil, (*missingSourceError)(newRecordQuery(key))
-	}
-	if reply = k.sourceRecords.completeDeleteReply(key, reply); reply.IsUnread() {
-		return nil, fmt.Errorf("%w: the source no longer describes the deleted version of key %q",
-			catalog.ErrOutcomeUnknown, k.Key)
-	}
-	return reply.Encode(), nil
 }
 
 // queueRemoteDelete follows an import's merge of two copies of a record, if the result is a tombstone. The entry that
