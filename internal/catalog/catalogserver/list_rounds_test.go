@@ -36,7 +36,8 @@ func (f *fixture) measureCost(request func()) requestCost {
 	f.Network.SetRequestObserver(func(address string, method rpc.Method, payload []byte) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if method == catalog.MethodSetOperation || method == catalog.MethodKeyOperation {
+		// The voters compare their copies in the background.
+		if (method == catalog.MethodSetOperation || method == catalog.MethodKeyOperation) && catalog.Opcode(payload[1]) != catalog.OpReadCopy {
 			addresses[catalog.Opcode(payload[1])] = append(addresses[catalog.Opcode(payload[1])], address)
 		}
 	})
