@@ -28,6 +28,7 @@ func GetUnknownReceiptSequence() record.Sequence { return record.Sequence{Epoch:
 
 // HasReachedReceipt reports whether an owner's view includes the state from which a receipt was read. reached
 // has the slot's epoch in the view, and the owner's position before the view was opened.
+// A replica of the last release reports position zero until it has raised its log, which proves nothing.
 func HasReachedReceipt(reached, receipt record.Sequence) bool {
 	return reached.Position != 0 && reached.Compare(receipt) >= 0
 }

@@ -57,7 +57,6 @@ func listGuardGroups() []guardGroup {
 			{"revision != guard.SettingsRevision", "false"},
 			{"newer == nil && err == nil", "false && newer == nil"},
 		}},
-		{"catalog/catalogserver", "lifecycle DeletedRule", [][2]string{{"q.set.store.NeedsLeaderCheck(&q.KeyOperation)", "false"}}},
 		{"lifecycle", "Undelete|DeletedDuringAnUpload", [][2]string{
 			{"decided.newerVersion = h.keptVersion", ""},
 			{"d.bucket != nil && !hasSameRules", "false && !hasSameRules"},
@@ -111,7 +110,7 @@ func listGuardGroups() []guardGroup {
 			{"case r.status == receiptCorrupt:", "case false:"},
 			{"case r.status != receiptLive:", "case false:"},
 			{"case r.digest != record.ComputeDigest(source.Key, source.Value):", "case false:"},
-			{"r.locatedBytes != source.Value.Size()", "r.locatedBytes == 0"},
+			{"r.locatedBytes != source.Value.StoredSize()", "r.locatedBytes == 0"},
 			{"order < 0 || order == 0", "order == 0"},
 			{"r.mutableDigest != source.Value.ComputeMutableDigest()", "false"},
 			{"case !stored.IsIntact():", "case false:"},

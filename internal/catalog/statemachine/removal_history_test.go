@@ -58,6 +58,7 @@ func TestGuardsOfTheFormatOfReceipts(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, record.Sequence{Epoch: 4, Position: s.GetPosition()}, sequence)
 	require.True(t, s.HasReachedReceipts(&KeyOperation{}))
+	require.False(t, catalog.HasReachedReceipt(record.Sequence{Epoch: 4}, record.Sequence{}))
 }
 
 func TestGuardsOfTheFirstKeyOfAWalkedPartition(t *testing.T) {
