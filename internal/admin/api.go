@@ -23,7 +23,7 @@ const PathPrefix = "/_poolstore/admin/"
 
 const (
 	versionedPrefix = PathPrefix + "v1/"
-	// maxRequestBytes holds the largest request, an import with 512 KiB of unlisted keys.
+	// maxRequestBytes holds the largest request, a chunk of an import's key list.
 	maxRequestBytes    = 1 << 20
 	bootstrapAccessKey = "cluster-secret"
 	// accessKeyAdvice ends the refusal of a signature on a route that takes an access key.

@@ -15,6 +15,7 @@ const (
 	routeImportEnd     = "import-end"
 	routeImportStatus  = "import-status"
 	routeImportCompare = "import-compare"
+	routeImportKeys    = "import-keys"
 )
 
 // importEndRequest stops, finishes or aborts an import.
@@ -29,6 +30,10 @@ func (h *Handler) addImportRoutes() {
 	getImporter := func() *importer.Service { return h.config.GetDataServices().Importer }
 	h.routes[routeImportStart] = newCommandRoute(h.startImport)
 	h.routes[routeImportEnd] = newCommandRoute(h.endImport)
+	h.routes[routeImportKeys] = newQueryRoute( // a list has no effect until a start names it
+		func(ctx context.Context, request importer.ChunkRequest) (struct{}, error) {
+			return struct{}{}, getImporter().StoreChunk(ctx, request)
+		})
 	h.routes[routeImportStatus] = newQueryRoute(
 		func(ctx context.Context, query importer.StatusQuery) (importer.Status, error) {
 			return getImporter().GetStatus(ctx, query)

@@ -1,18 +1,14 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/csv"
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/display"
 	"github.com/poolstore/poolstore/internal/importer"
@@ -22,6 +18,7 @@ import (
 func newImportCommand() *cobra.Command {
 	return newParentCommand("import", "Copy a bucket from another S3 store, with its version IDs and times",
 		newImportStartCommand(),
+		newImportScanCommand(),
 		newImportStatusCommand(),
 		newOperatorCommand("stop BUCKET", "Stop the current pass; the next start keeps what was copied", stopImport),
 		newOperatorCommand("report BUCKET", "Show the last pass's account, proof and failures", showImportReport),
@@ -45,6 +42,7 @@ func abortImport(s *operatorSession) error {
 type importFlags struct {
 	request                                       importer.StartRequest
 	urls, secretFile, tokenFile, caFile, keysFile string
+	manifestFiles                                 []string
 	isDryRun, shouldWait                          bool
 }
 
@@ -53,6 +51,9 @@ func newImportStartCommand() *cobra.Command {
 	command := newOperatorCommand("start BUCKET", "Start the first or the next pass", func(s *operatorSession) error {
 		if err := f.completeRequest(s); err != nil {
 			return operatorUsageError{err}
+		}
+		if err := f.storeKeyList(s); err != nil {
+			return err
 		}
 		if f.isDryRun {
 			return s.previewPass(f.request)
@@ -110,6 +111,9 @@ func (f *importFlags) addSourceFlags(command *cobra.Command) {
 		"PEM `file` with the certificates to trust instead of the system's")
 	flags.StringVar(&f.keysFile, "keys-file", "",
 		"CSV `file` of KEY or KEY,VERSION_ID for the keys that the source's listing omits")
+	flags.StringSliceVar(&f.manifestFiles, "manifest", nil,
+		"`files` that \"poolstore import scan-minio\" has written, separated by commas; may be repeated")
+	command.MarkFlagsMutuallyExclusive("keys-file", "manifest")
 	flags.IntVar(&options.ConnectionCount, "connections", 0,
 		fmt.Sprintf("`number` of connections from all nodes to the source (default %d)",
 			importer.DefaultConnectionCount))
@@ -118,11 +122,6 @@ func (f *importFlags) addSourceFlags(command *cobra.Command) {
 func (f *importFlags) completeRequest(s *operatorSession) (err error) {
 	f.request.Bucket = s.getArgument(0)
 	store := &f.request.Source
-	if f.keysFile != "" {
-		if f.request.Unlisted, err = readUnlistedKeys(f.keysFile); err != nil {
-			return fmt.Errorf("--keys-file %s: %w", f.keysFile, err)
-		}
-	}
 	if store.URLs = splitNames([]string{f.urls}); len(store.URLs) == 0 {
 		for _, name := range []string{
 			"source-bucket", "region", "access-key", "secret-key-file", "session-token-file", "remote-ca-file",
@@ -149,27 +148,6 @@ func (f *importFlags) completeRequest(s *operatorSession) (err error) {
 	}
 	store.CACertificates, err = readRemoteCertificates(f.caFile)
 	return err
-}
-
-// readUnlistedKeys reads rows of a key and an optional version ID. The result is not nil.
-func readUnlistedKeys(path string) ([]clustermap.UnlistedVersion, error) {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	reader := csv.NewReader(bytes.NewReader(bytes.TrimPrefix(content, []byte("\ufeff"))))
-	reader.FieldsPerRecord = -1
-	rows, err := reader.ReadAll()
-	unlisted := []clustermap.UnlistedVersion{}
-	for index, row := range rows {
-		if len(row) > 2 || row[0] == "" {
-			return nil, fmt.Errorf("row %d must be KEY or KEY,VERSION_ID; put a key with a comma in double quotes",
-				index+1)
-		}
-		unlisted = append(unlisted,
-			clustermap.UnlistedVersion{Key: row[0], VersionID: strings.TrimSpace(strings.Join(row[1:], ""))})
-	}
-	return unlisted, err
 }
 
 func newImportStatusCommand() *cobra.Command {

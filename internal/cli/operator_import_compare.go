@@ -24,6 +24,9 @@ func newImportCompareCommand() *cobra.Command {
 		if err := f.completeRequest(s); err != nil {
 			return operatorUsageError{err}
 		}
+		if err := f.storeKeyList(s); err != nil {
+			return err
+		}
 		found, err := s.compareImport(importer.CompareRequest{StartRequest: f.request}, checkpoint)
 		if err != nil {
 			return err
@@ -55,11 +58,13 @@ func newImportFinishCommand() *cobra.Command {
 			return err
 		}
 		if status.CanFinish { // otherwise the cluster answers without a comparison
-			request := importer.CompareRequest{StartRequest: importer.StartRequest{Bucket: bucket}, IsForFinish: true}
+			request := importer.CompareRequest{
+				StartRequest: importer.StartRequest{Bucket: bucket}, IsForFinish: true, AcceptsUnlistedKeys: options.AcceptsUnlistedKeys,
+			}
 			if options.Comparison, err = s.compareImport(request, checkpoint); err != nil {
 				return err
 			}
-			if err := options.Comparison.CheckProof(bucket, options.AcceptsUnchecked); err != nil {
+			if err := options.Comparison.CheckProof(bucket, &options); err != nil {
 				return errors.Join(s.printComparison(options.Comparison), err)
 			}
 			if !s.isJSON {
@@ -73,6 +78,8 @@ func newImportFinishCommand() *cobra.Command {
 	checkpoint.addFlag(command)
 	command.Flags().BoolVar(&options.AcceptsUnchecked, "accept-unchecked", false,
 		"accept the versions whose copies or order could not be checked")
+	command.Flags().BoolVar(&options.AcceptsUnlistedKeys, "accept-unlisted-keys", false,
+		"finish an import from MinIO without a current manifest, and so without any keys that its listings hide")
 	return command
 }
 
@@ -115,7 +122,8 @@ func (s *operatorSession) printComparison(found importer.Comparison) error {
 
 func (p *printer) printComparisonText(found importer.Comparison) {
 	p.printStatistics("", display.ListComparisonStatistics(found))
-	p.printDifferences(found.Differences, found.CountDifferences()+found.UncheckedVersions+found.UnorderedVersions)
+	p.printDifferences(found.Differences, found.CountDifferences()+found.UncheckedVersions+found.UnorderedVersions+
+		found.UnscannedVersions+found.DanglingVersions)
 }
 
 func (p *printer) printDifferences(named []importer.Difference, totalCount int64) {

@@ -42,6 +42,24 @@ type UnlistedVersion struct {
 	VersionID string `json:"version_id,omitempty"`
 }
 
+// KeyListBucket holds the chunks of key lists. It is no valid bucket name, and S3 requests do not see it. It needs FormatVersion5.
+const KeyListBucket = "_import-key-lists"
+
+// KeyList names the stored form of a keys file, or of the manifests of MinIO's drives.
+type KeyList struct {
+	ID         string     `json:"id"`
+	ChunkCount int        `json:"chunks"`
+	Scan       *DriveScan `json:"scan,omitempty"` // nil for a keys file
+}
+
+// DriveScan describes the manifests from which a KeyList was made.
+type DriveScan struct {
+	Bucket    string    `json:"bucket"`
+	StartTime time.Time `json:"start_time"` // the earliest
+	// Gap says which drives are lacking. It is empty if more than half of each erasure set were scanned.
+	Gap string `json:"gap,omitempty"`
+}
+
 // OperationSupport says whether a source implements an S3 operation.
 type OperationSupport string
 
@@ -67,8 +85,18 @@ type ImportOptions struct {
 	AcceptsPlaintext bool `json:"accept_plaintext,omitempty"`
 	// ObjectAttributes is what the start of the pass has found of GetObjectAttributes. It is stored from FormatVersion5.
 	ObjectAttributes OperationSupport `json:"object_attributes,omitempty"`
-	// Unlisted is sorted by key. The versions of one key are in the source's order, newest first.
+	// KeyList names keys and versions that the source's listing may omit. It needs FormatVersion5.
+	KeyList *KeyList `json:"key_list,omitempty"`
+	// Unlisted is the keys file of an earlier release's command, and excludes KeyList. It is sorted by key.
 	Unlisted []UnlistedVersion `json:"unlisted,omitzero"`
+}
+
+// GetDriveScan returns nil unless the options have a manifest.
+func (o *ImportOptions) GetDriveScan() *DriveScan {
+	if o.KeyList == nil {
+		return nil
+	}
+	return o.KeyList.Scan
 }
 
 // Import describes the import that fills or has filled a bucket. It stays for the bucket's lifetime.

@@ -86,7 +86,7 @@ func ListImportProof(status importer.Status) []Statistic {
 		{"Parts", fmt.Sprintf("%s multipart versions have none, because the source does not reveal them",
 			humanize.Comma(status.PartlessVersions))},
 		{"Tags and locks", attributes},
-		{"Keys", fmt.Sprintf("the source's listing, and %s versions that it omits; other omitted keys are unknown",
+		{"Keys", fmt.Sprintf("the source's listing, and %s versions that it omits; only a manifest or a keys file reveals others",
 			humanize.Comma(status.UnlistedVersions))},
 	}
 }
@@ -121,7 +121,7 @@ func ListComparisonStatistics(found importer.Comparison) []Statistic {
 	if found.ObjectListing.HasEnded {
 		extent = "its"
 	}
-	return []Statistic{
+	statistics := []Statistic{
 		describeSource(found.Survey),
 		{"Bucket", fmt.Sprintf("%s imported versions, and %s written since the import",
 			humanize.Comma(found.ImportedVersions), humanize.Comma(found.LocalVersions))},
@@ -133,6 +133,11 @@ func ListComparisonStatistics(found importer.Comparison) []Statistic {
 		{"Unchecked", humanize.Comma(found.UncheckedVersions)},
 		{"Unordered", humanize.Comma(found.UnorderedVersions)},
 	}
+	if found.UnscannedVersions+found.DanglingVersions > 0 {
+		statistics = append(statistics, Statistic{"Manifest", fmt.Sprintf("%s unscanned; %s dangling, which the source does not have",
+			humanize.Comma(found.UnscannedVersions), humanize.Comma(found.DanglingVersions))})
+	}
+	return statistics
 }
 
 // ListSurveyStatistics returns what a dry run has found.

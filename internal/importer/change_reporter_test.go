@@ -27,7 +27,7 @@ func TestChangeThatIsAppliedAfterItsRequestFailedIsCounted(t *testing.T) {
 		config := Config{Transport: node.Transport, Objects: objects.New(objects.Config{View: cluster.View, Catalog: node.Client.ObjectClient})}
 		task.stepID = 1
 		reporter := changeReporter{
-			worker: &worker{service: &Service{config: config}, id: passID{Bucket: 1}}, coordinator: node.Transport.GetNodeID(), stepID: task.stepID,
+			worker: &worker{keyReader: &keyReader{service: &Service{config: config}}, id: passID{Bucket: 1}}, coordinator: node.Transport.GetNodeID(), stepID: task.stepID,
 		}
 		var marker catalog.WriteResult
 		for range 2 { // only the second marker's request arrives

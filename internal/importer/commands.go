@@ -33,8 +33,8 @@ func resolveOptions(request *StartRequest, bucket *clustermap.Bucket) (options c
 		if len(options.Source.URLs) == 0 {
 			options.Source = previous.Source
 		}
-		if options.Unlisted == nil {
-			options.Unlisted = previous.Unlisted
+		if options.Unlisted == nil && options.KeyList == nil {
+			options.Unlisted, options.KeyList = previous.Unlisted, previous.KeyList
 		}
 		if options.ConnectionCount == 0 {
 			options.ConnectionCount = previous.ConnectionCount
@@ -52,7 +52,12 @@ func resolveOptions(request *StartRequest, bucket *clustermap.Bucket) (options c
 	for _, named := range options.Unlisted {
 		unlistedBytes += len(named.Key) + len(named.VersionID)
 	}
-	switch {
+	switch scan := options.GetDriveScan(); {
+	case options.KeyList != nil && len(options.Unlisted) > 0:
+		return options, errors.New("key_list and unlisted exclude each other")
+	case scan != nil && scan.Bucket != options.Source.Bucket:
+		return options, fmt.Errorf("the manifest is of bucket %q, and the source bucket is %s; give its own with --manifest", scan.Bucket,
+			options.Source.Bucket)
 	case options.ConnectionCount < 0 || options.ConnectionCount > math.MaxUint16:
 		return options, fmt.Errorf("the connection count %d must be from 1 to %d", options.ConnectionCount,
 			math.MaxUint16)
@@ -85,8 +90,8 @@ func (s *Service) Start(ctx context.Context, request StartRequest) (Status, erro
 	if err := cmp.Or(err, checkNextPass(found.Bucket, &options.Source, request.IsForced)); err != nil {
 		return Status{}, err
 	}
-	if options.AcceptsPlaintext {
-		if err := s.checkFormatVersion5("--accept-plaintext"); err != nil {
+	if options.AcceptsPlaintext || options.KeyList != nil {
+		if err := s.checkFormatVersion5("--accept-plaintext, --keys-file or --manifest"); err != nil {
 			return Status{}, err
 		}
 	}
@@ -242,6 +247,8 @@ func (s *Service) Stop(ctx context.Context, name string) (Status, error) {
 // FinishOptions are the arguments of Finish.
 type FinishOptions struct {
 	AcceptsUnchecked bool `json:"accept_unchecked,omitempty"`
+	// AcceptsUnlistedKeys waives the current and complete manifest that an import from MinIO needs.
+	AcceptsUnlistedKeys bool `json:"accept_unlisted_keys,omitempty"`
 	// Comparison is the last reply of Compare for the import's own source. Finish does what remains of it.
 	Comparison Comparison `json:"comparison,omitzero"`
 }
@@ -310,12 +317,17 @@ func (s *Service) proveEqual(ctx context.Context, bucket *clustermap.Bucket, req
 		return fmt.Errorf("the import of bucket %[1]s cannot be finished: the source's versioning or Object Lock "+
 			"settings differ from the bucket's; run `poolstore import start %[1]s`", bucket.Name)
 	}
+	if manifestErr := checkManifest(bucket.Name, &options); manifestErr != nil && !request.AcceptsUnlistedKeys {
+		if isMinIO, err := c.source.DetectMinIO(ctx); err != nil || isMinIO {
+			return cmp.Or(err, manifestErr)
+		}
+	}
 	for comparison.Subject != c.subject || !comparison.IsComplete() {
 		if comparison, err = c.continueComparison(ctx, comparison); err != nil {
 			return err
 		}
 	}
-	return comparison.CheckProof(bucket.Name, request.AcceptsUnchecked)
+	return comparison.CheckProof(bucket.Name, &request)
 }
 
 // Abort ends an import without proof. The bucket keeps what was copied, and takes writes.
@@ -329,7 +341,7 @@ func (s *Service) Abort(ctx context.Context, name string) (Status, error) {
 func endImport(bucket *clustermap.Bucket, state clustermap.ImportState) error {
 	current := bucket.Import
 	if bucket.IsImporting() {
-		current.State, current.EndTime, current.Unlisted = state, time.Now().UTC(), nil
+		current.State, current.EndTime, current.Unlisted, current.KeyList = state, time.Now().UTC(), nil, nil
 		current.Source = clustermap.ImportSource{URLs: current.Source.URLs, Bucket: current.Source.Bucket}
 	}
 	if current.State != state {

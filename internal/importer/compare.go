@@ -23,6 +23,8 @@ type CompareRequest struct {
 	IsDryRun bool `json:"dry_run,omitempty"`
 	// IsForFinish fences the bucket's pass, which must have completed. Finish accepts no other comparison.
 	IsForFinish bool `json:"for_finish,omitempty"`
+	// AcceptsUnlistedKeys is that of FinishOptions. A comparison for Finish does not begin if Finish would need it.
+	AcceptsUnlistedKeys bool `json:"accept_unlisted_keys,omitempty"`
 	// Previous is the last reply, without its differences. If it has another subject, the comparison starts anew.
 	Previous Comparison `json:"previous,omitzero"`
 }
@@ -71,6 +73,11 @@ func (s *Service) Compare(ctx context.Context, request CompareRequest) (Comparis
 		if err != nil {
 			return Comparison{}, err
 		}
+		if request.IsForFinish && !request.AcceptsUnlistedKeys && report.IsMinIO {
+			if err := checkManifest(request.Bucket, &options); err != nil {
+				return Comparison{}, err
+			}
+		}
 		findings.UncopiedSettings = report.uncopied
 		if err := report.checkSettings(&options); err != nil && request.IsDryRun {
 			findings.RefusalReason = err.Error()
@@ -102,8 +109,11 @@ func (s *Service) newComparer(
 	current := cmp.Or(bucket.Import, &clustermap.Import{})
 	subject := sha256.Sum256(fmt.Appendf(nil, "%d %d %d %s %q %q %q %v %v", bucket.ID, current.SequenceBase, current.Pass,
 		current.State, options.Source.URLs, options.Source.Bucket, options.Unlisted, options.SkipsAttributes, isPreview))
+	if list := options.KeyList; list != nil {
+		subject = sha256.Sum256(fmt.Appendf(subject[:], "%s %v", list.ID, list.Scan))
+	}
 	return &comparer{
-		keyReader: newKeyReader(s.config.Objects, bucket.ID, client, options.Unlisted),
+		keyReader: s.newKeyReader(bucket.ID, client, options),
 		subject:   fmt.Sprintf("%x", subject), skipsAttributes: options.SkipsAttributes || isPreview, isPreview: isPreview,
 	}, nil
 }

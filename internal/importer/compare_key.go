@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/poolstore/poolstore/internal/importer/keylist"
 	"github.com/poolstore/poolstore/internal/importer/source"
 	"github.com/poolstore/poolstore/internal/record"
 )
@@ -32,6 +33,9 @@ func (c *comparer) compareKey(ctx context.Context, job *keyJob, isFromKnownStore
 	copies := found.compareOrder(job.Key, resolved.expected, indexStoredVersions(history))
 	if !c.isPreview {
 		found.checkListingComplete(job, resolved.expected)
+		if scan := c.options.GetDriveScan(); scan != nil {
+			found.checkScanned(job, &resolved, scan.StartTime)
+		}
 		found.checkPositions(job, copies, isFromKnownStore)
 	}
 	details := make([]Comparison, len(copies))
@@ -49,11 +53,12 @@ func (c *comparer) compareKey(ctx context.Context, job *keyJob, isFromKnownStore
 }
 
 // checkListingComplete records the versions that a listing of the key omits. It may omit others too, which
-// nothing would find. An operator who names each omitted version in --keys-file vouches for the key.
+// nothing would find. An operator who names each omitted version in --keys-file vouches for the key, and so does a manifest.
 func (c *Comparison) checkListingComplete(job *keyJob, expected []source.Version) {
 	for index, version := range expected {
 		if version.IsUnlisted && len(job.Versions) > 0 && !slices.Contains(job.unlistedIDs, version.ID) &&
-			(index > 0 || !slices.Contains(job.unlistedIDs, "")) {
+			(index > 0 || !slices.Contains(job.unlistedIDs, "")) &&
+			!slices.ContainsFunc(job.scanned, func(scanned keylist.Version) bool { return scanned.ID == version.ID }) {
 			c.addDifference(job.Key, version.ID, DifferenceUnverified,
 				"the source has it, and lists the key without it; name all versions of the key in --keys-file")
 		}

@@ -19,6 +19,8 @@ const (
 	DifferenceUnverified DifferenceKind = "unverified" // the source refuses an answer, or contradicts itself
 	DifferenceUnchecked  DifferenceKind = "unchecked"  // its copy could not be checked, which an operator may accept
 	DifferenceUnordered  DifferenceKind = "unordered"  // its position could not be checked, which an operator may accept
+	DifferenceUnscanned  DifferenceKind = "unscanned"  // the source and the manifest disagree about it, so that may lack keys
+	DifferenceDangling   DifferenceKind = "dangling"   // only a few of MinIO's drives have it, which prevents nothing
 )
 
 // Difference names a version that a comparison has not proven equal.
@@ -46,6 +48,8 @@ type Comparison struct {
 	UnverifiedVersions int64 `json:"unverified_versions"`
 	UncheckedVersions  int64 `json:"unchecked_versions"`
 	UnorderedVersions  int64 `json:"unordered_versions"`
+	UnscannedVersions  int64 `json:"unscanned_versions,omitempty"`
+	DanglingVersions   int64 `json:"dangling_versions,omitempty"`
 	// MissingObjects are the entries of ObjectListing that the bucket lacks. MissingVersions may count them too.
 	MissingObjects int64 `json:"missing_objects"`
 	// Differences has up to maxNamedDifferences of each kind.
@@ -100,6 +104,10 @@ func (c *Comparison) addDifference(key, versionID string, kind DifferenceKind, c
 		c.UncheckedVersions++
 	case DifferenceUnordered:
 		c.UnorderedVersions++
+	case DifferenceUnscanned:
+		c.UnscannedVersions++
+	case DifferenceDangling:
+		c.DanglingVersions++
 	}
 	c.Differences = append(c.Differences, Difference{key, versionID, kind, fmt.Sprintf("%.500s", cause)})
 }
@@ -116,6 +124,8 @@ func (c *Comparison) add(other *Comparison) {
 	c.UnverifiedVersions += other.UnverifiedVersions
 	c.UncheckedVersions += other.UncheckedVersions
 	c.UnorderedVersions += other.UnorderedVersions
+	c.UnscannedVersions += other.UnscannedVersions
+	c.DanglingVersions += other.DanglingVersions
 	c.Remaining, c.Differences = append(c.Remaining, other.Remaining...), append(c.Differences, other.Differences...)
 }
 
@@ -138,8 +148,8 @@ func limitDifferences(differences []Difference) []Difference {
 }
 
 // CheckProof returns why a complete comparison does not allow the import to be finished, or nil.
-func (c *Comparison) CheckProof(bucket string, acceptsUnchecked bool) error {
-	switch {
+func (c *Comparison) CheckProof(bucket string, options *FinishOptions) error {
+	switch acceptsUnchecked := options.AcceptsUnchecked; {
 	case c.MissingObjects > c.MissingVersions:
 		return fmt.Errorf("the import of bucket %[1]s cannot be finished: the source's ListObjectsV2 has objects that its "+
 			"version listing lacks; stop all writes to the source, and run `poolstore import start %[1]s`, with "+
@@ -148,6 +158,9 @@ func (c *Comparison) CheckProof(bucket string, acceptsUnchecked bool) error {
 		return fmt.Errorf("the import of bucket %[1]s cannot be finished: the comparison with its source found %[2]d "+
 			"differences; stop all writes to the source, and run `poolstore import start %[1]s`",
 			bucket, c.CountDifferences())
+	case c.UnscannedVersions > 0 && !options.AcceptsUnlistedKeys:
+		return newManifestError(bucket, fmt.Sprintf("the source and its manifest disagree about %d versions, so the manifest "+
+			"is older than the last write, or lacks a server pool", c.UnscannedVersions))
 	case c.UncheckedVersions > 0 && !acceptsUnchecked:
 		return fmt.Errorf("the import of bucket %s cannot be finished: the copies of %d versions could not be "+
 			"checked; --accept-unchecked accepts them", bucket, c.UncheckedVersions)

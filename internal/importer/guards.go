@@ -99,7 +99,7 @@ func (s *Service) checkDeletions(ctx context.Context, found control.ImportRecord
 		return fmt.Errorf("pass %d stopped deleting after %d versions that the source does not have, and there may "+
 			"be more; %s", last.Pass, last.Counts.DeletedVersions, advice)
 	}
-	options.Unlisted = nil
+	options.Unlisted, options.KeyList = nil, nil
 	c, err := s.newComparer(found.Bucket, &options, true)
 	if err != nil {
 		return err

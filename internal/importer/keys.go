@@ -13,6 +13,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/importer/keylist"
 	"github.com/poolstore/poolstore/internal/importer/source"
 	"github.com/poolstore/poolstore/internal/objects"
 	"github.com/poolstore/poolstore/internal/record"
@@ -20,19 +21,18 @@ import (
 
 // keyReader reads the keys of a bucket and of its source, for a pass or a comparison.
 type keyReader struct {
+	service      *Service
 	objects      *objects.Service
 	bucketID     clustermap.BucketID // zero if the bucket does not exist yet
 	source       *source.Client
-	unlisted     []clustermap.UnlistedVersion
+	options      *clustermap.ImportOptions
 	keySlots     *semaphore.Weighted
 	requestSlots *semaphore.Weighted
 }
 
-func newKeyReader(
-	store *objects.Service, bucketID clustermap.BucketID, client *source.Client, unlisted []clustermap.UnlistedVersion,
-) *keyReader {
+func (s *Service) newKeyReader(bucketID clustermap.BucketID, client *source.Client, options *clustermap.ImportOptions) *keyReader {
 	return &keyReader{
-		objects: store, bucketID: bucketID, source: client, unlisted: unlisted,
+		objects: s.config.Objects, bucketID: bucketID, source: client, service: s, options: options,
 		keySlots: semaphore.NewWeighted(maxConcurrentKeys), requestSlots: semaphore.NewWeighted(maxExtraRequests),
 	}
 }
@@ -40,8 +40,9 @@ func newKeyReader(
 // keyJob is what is known about one key.
 type keyJob struct {
 	source.History
-	unlistedIDs []string // that the operator has named, newest first
-	isStored    bool     // the bucket may have versions of the key
+	unlistedIDs []string          // that the operator has named, newest first
+	scanned     []keylist.Version // that a manifest has, newest first
+	isStored    bool              // the bucket may have versions of the key
 }
 
 // jobPage has a job for each key from the start of a range through end
@@ -79,7 +80,14 @@ func (r *keyReader) listJobs(ctx context.Context, keys source.Range) (jobPage, e
 	if len(storedKeys) >= maxStoredKeys {
 		keys.Through = clustermap.KeyBound(storedKeys[len(storedKeys)-1])
 	}
-	return jobPage{joinKeys(keys.KeyRange, listed.Histories, storedKeys, r.unlisted), keys.Through, listed}, nil
+	named, err := r.service.readNamedKeys(ctx, r.options, keys.KeyRange)
+	if err != nil {
+		return jobPage{}, err
+	}
+	if len(named) == maxNamedKeys {
+		keys.Through = clustermap.KeyBound(named[len(named)-1].Key)
+	}
+	return jobPage{r.joinKeys(keys.KeyRange, listed.Histories, storedKeys, named), keys.Through, listed}, nil
 }
 
 // runLimited calls run for each job concurrently, each with one unit of slots, until one fails.
@@ -146,8 +154,8 @@ func (r *keyReader) listStoredKeys(ctx context.Context, keys clustermap.KeyRange
 }
 
 // joinKeys returns one job for each key of the range that any list has, in key order.
-func joinKeys(
-	keys clustermap.KeyRange, histories []source.History, storedKeys []string, unlisted []clustermap.UnlistedVersion,
+func (r *keyReader) joinKeys(
+	keys clustermap.KeyRange, histories []source.History, storedKeys []string, named []keylist.Entry,
 ) []*keyJob {
 	jobs := make(map[string]*keyJob, len(histories))
 	updateJob := func(key string, update func(*keyJob)) {
@@ -165,8 +173,16 @@ func joinKeys(
 	for _, key := range storedKeys {
 		updateJob(key, func(job *keyJob) { job.isStored = true })
 	}
-	for _, named := range unlisted {
-		updateJob(named.Key, func(job *keyJob) { job.unlistedIDs = append(job.unlistedIDs, named.VersionID) })
+	for _, entry := range named {
+		updateJob(entry.Key, func(job *keyJob) {
+			if r.options.GetDriveScan() != nil {
+				job.scanned = entry.Versions
+				return
+			}
+			for _, version := range entry.Versions {
+				job.unlistedIDs = append(job.unlistedIDs, version.ID)
+			}
+		})
 	}
 	return slices.SortedFunc(maps.Values(jobs), func(a, b *keyJob) int { return strings.Compare(a.Key, b.Key) })
 }

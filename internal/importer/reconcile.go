@@ -62,7 +62,7 @@ func (v *storedVersion) lacksParts() bool { return !v.hasParts && source.CountPa
 // isCopyOf compares what cannot change in a version. An ID alone proves nothing, because "null" is reused.
 func (v *storedVersion) isCopyOf(original *source.Version) bool {
 	hasSameTime := v.modTime.Equal(original.ModTime) ||
-		original.IsUnlisted && (original.ModTime.IsZero() || v.modTime.Unix() == original.ModTime.Unix())
+		original.IsUnlisted && !original.HasScannedTime && (original.ModTime.IsZero() || v.modTime.Unix() == original.ModTime.Unix())
 	return hasSameTime && v.isMarker == original.IsMarker && v.size == original.Size && v.etag == original.ETag
 }
 

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -20,6 +21,7 @@ type resolvedKey struct {
 	expected []source.Version // newest first
 	absent   []*storedVersion // the source has answered that these do not exist
 	errors   []versionError
+	scanFindings
 }
 
 // keyResolver completes a key's listing with requests for single versions. It changes nothing.
@@ -39,14 +41,26 @@ func resolveKey(ctx context.Context, client *source.Client, job *keyJob, history
 	if err != nil || len(r.errors) > 0 { // nothing is deleted from a key whose state is unknown
 		return resolvedKey{expected: r.expected, errors: r.errors}, err
 	}
-	if len(omitted) == 0 && len(job.unlistedIDs) == 0 && startsWithLatest(job.Versions) {
+	scanned, err := r.findScannedVersions(job, slices.Concat(job.Versions, omitted))
+	if err != nil || len(r.errors) > 0 {
+		return resolvedKey{expected: r.expected, errors: r.errors}, err
+	}
+	isListingComplete := len(omitted)+len(job.unlistedIDs) == 0 &&
+		!slices.ContainsFunc(scanned, func(version source.Version) bool { return version.IsUnlisted })
+	if isListingComplete && (startsWithLatest(job.Versions) || len(job.Versions)+len(history) == 0) {
 		return r.resolvedKey, nil
 	}
 	current, isAnswered, err := r.findVersion("")
 	if !isAnswered {
 		return resolvedKey{errors: r.errors}, err // a stored version keeps the key known to the next pass
 	}
-	r.expected, _ = mergeHistories(job.Versions, omitted)
+	unlisted, ambiguousID := mergeHistories(scanned, omitted)
+	if ambiguousID != "" && len(job.Versions) == 0 {
+		r.addError(ambiguousID, fmt.Errorf("%w: its time does not determine its order beside a version that the manifest lacks; "+
+			"scan the drives again", source.ErrUnreadable))
+		return resolvedKey{errors: r.errors}, nil
+	}
+	r.expected, _ = mergeHistories(job.Versions, unlisted)
 	if !r.moveCurrentFirst(current) {
 		// Ceph RGW and SeaweedFS answer for a marker as for an absent version. Deleting it would revive the key.
 		return resolvedKey{errors: []versionError{{r.expected[0],
@@ -143,34 +157,17 @@ func interleaveMarkers(listed []source.Version) []source.Version {
 
 // addNamedVersions adds the versions that the operator has named, behind the current one.
 func (r *keyResolver) addNamedVersions(job *keyJob) error {
-	known, isNamed := indexVersions(r.expected), map[string]bool{}
-	var named []source.Version
-	if len(r.expected) > 0 {
-		named, isNamed[""], isNamed[r.expected[0].ID] = append(named, r.expected[0]), true, true
+	rows, err := r.findNamedVersions(job)
+	if err != nil || len(rows) == 0 {
+		return err
 	}
-	for _, id := range job.unlistedIDs {
-		if isNamed[id] {
-			continue
-		}
-		isNamed[id] = true
-		if known[id] != nil {
-			named = append(named, *known[id])
-			continue
-		}
-		switch original, isAnswered, err := r.findVersion(id); {
-		case err != nil:
-			return err
-		case !isAnswered:
-		case original == nil:
-			r.addError(id, fmt.Errorf("%w: --keys-file names it, but it does not exist; correct or remove that row",
-				source.ErrUnreadable))
-		case len(r.expected) == 0:
-			r.addError(id, fmt.Errorf("%w: its key is deleted, and the source does not name the marker",
-				source.ErrUnreadable))
-		default:
-			named = append(named, *original)
-		}
+	current := r.expected[0]
+	if earlier, later := findMisorderedRows(rows, current.ID); later != nil {
+		r.addError(later.ID, fmt.Errorf("%w: --keys-file names it after version %s, which is older at the source; "+
+			"put the rows of a key newest first", source.ErrUnreadable, earlier.ID))
+		return nil
 	}
+	named := slices.Concat([]source.Version{current}, slices.DeleteFunc(rows, func(row source.Version) bool { return row.ID == current.ID }))
 	primary, secondary := r.expected, named
 	if len(job.Versions) == 0 { // the rows may correct the order of an earlier pass, but not that of a listing
 		primary, secondary = secondary, primary
@@ -182,6 +179,64 @@ func (r *keyResolver) addNamedVersions(job *keyJob) error {
 			"in --keys-file, newest first", source.ErrUnreadable))
 	}
 	return nil
+}
+
+// findNamedVersions returns the version of each row of --keys-file that names one, in the rows' order and without repeats.
+func (r *keyResolver) findNamedVersions(job *keyJob) (rows []source.Version, err error) {
+	known, isNamed := indexVersions(r.expected), map[string]bool{}
+	for _, id := range job.unlistedIDs {
+		original := known[id]
+		if isNamed[id] || id == "" && len(r.expected) > 0 {
+			continue
+		}
+		if isAnswered := true; original == nil {
+			if original, isAnswered, err = r.findVersion(id); err != nil {
+				return nil, err
+			} else if !isAnswered {
+				continue
+			}
+		}
+		switch {
+		case original == nil:
+			r.addError(id, fmt.Errorf("%w: --keys-file names it, but it does not exist; correct or remove that row",
+				source.ErrUnreadable))
+		case len(r.expected) == 0:
+			r.addError(id, fmt.Errorf("%w: its key is deleted, and the source does not name the marker",
+				source.ErrUnreadable))
+		case !isNamed[original.ID]:
+			rows, isNamed[original.ID] = append(rows, *cmp.Or(known[original.ID], original)), true
+		}
+		isNamed[id] = true
+	}
+	return rows, nil
+}
+
+// findMisorderedRows returns two rows of which the later is newer: it is the current version, or has a later second.
+// A listing orders its own versions, whatever their rows and times. An unlisted marker's time may be that of its import.
+func findMisorderedRows(rows []source.Version, currentID string) (earlier, later *source.Version) {
+	var oldest, oldestUnlisted *source.Version
+	for index := range rows {
+		row := &rows[index]
+		if row.ID == currentID && index > 0 && (row.IsUnlisted || rows[0].IsUnlisted) {
+			return &rows[0], row
+		}
+		if row.ID == currentID || row.ModTime.IsZero() || row.IsMarker && row.IsUnlisted {
+			continue
+		}
+		if earlier = oldestUnlisted; row.IsUnlisted {
+			earlier = oldest
+		}
+		if earlier != nil && row.ModTime.Unix() > earlier.ModTime.Unix() {
+			return earlier, row
+		}
+		if oldest == nil || row.ModTime.Before(oldest.ModTime) {
+			oldest = row
+		}
+		if row.IsUnlisted && (oldestUnlisted == nil || row.ModTime.Before(oldestUnlisted.ModTime)) {
+			oldestUnlisted = row
+		}
+	}
+	return nil, nil
 }
 
 // mergeHistories joins two lists that are newest first. It keeps the order of primary, and that of secondary where

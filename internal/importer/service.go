@@ -17,7 +17,8 @@
 //   - Keys are listed only from markers that the source has issued.
 //   - Without --force, a pass has the source of the previous one, and deletes no large share of the bucket.
 //   - An import is finished only after a whole pass has found no difference and no failure,
-//     and a comparison with a listing of its own has then found none.
+//     and a comparison with a listing of its own has then found none. From MinIO, whose listings omit keys, that
+//     comparison also needs a current manifest of the drives, or --accept-unlisted-keys.
 package importer
 
 import (
@@ -101,6 +102,7 @@ func New(config Config) *Service {
 	rpc.HandleJSON(config.Transport, methodGetActivity, s.handleGetActivity)
 	rpc.HandleJSON(config.Transport, methodReportChanges, s.handleChangeReport)
 	s.goroutines.Go(s.superviseCoordinators)
+	s.goroutines.Go(s.cleanUpKeyLists)
 	return s
 }
 

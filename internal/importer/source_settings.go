@@ -45,7 +45,7 @@ func allowsEncryptedVersions(options *clustermap.ImportOptions) bool { return op
 
 // checkSettings refuses a pass that would remove the source's encryption, or copy a default retention that S3 refuses here.
 func (r *sourceReport) checkSettings(options *clustermap.ImportOptions) error {
-	const advice = "and poolstore would store its versions as plaintext; encrypt the drives, or accept that, and add --accept-plaintext"
+	const advice = "and poolstore would store its versions as plaintext; --accept-plaintext allows that"
 	switch lock, bucket := r.ObjectLock, options.Source.Bucket; {
 	case lock.DefaultYears > clustermap.MaxRetentionYears || lock.DefaultDays > 365*clustermap.MaxRetentionYears:
 		return fmt.Errorf("source bucket %s has a default retention of %d years and %d days, and the limit here is %d years; "+

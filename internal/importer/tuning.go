@@ -40,6 +40,11 @@ const (
 	tailSplitPages = 4
 	// maxStoredKeys bounds a step whose keys the source has deleted.
 	maxStoredKeys = 2000
+	// maxNamedKeys bounds a step whose keys only a key list has.
+	maxNamedKeys = 2000
+	// unusedKeyListLifetime outlasts a dry run or a comparison, whose list no import names.
+	unusedKeyListLifetime  = 7 * 24 * time.Hour
+	keyListCleanupInterval = time.Hour
 	// catalogPageVersions is the page size of reads from the bucket itself.
 	catalogPageVersions = 1000
 	// pacingBytes is how much of a body one grant of the throttle covers.
@@ -69,7 +74,7 @@ const (
 
 	// maxFailureBytes bounds the named failures of a pass, about 10,000, which are part of the control state.
 	maxFailureBytes = 2 << 20
-	// maxUnlistedBytes bounds the unlisted keys, which are part of the settings and of one admin request.
+	// maxUnlistedBytes bounds the unlisted keys of an earlier release's command, which are part of the settings and of one admin request.
 	maxUnlistedBytes = 512 << 10
 	// maxKeyBytes is S3's limit.
 	maxKeyBytes = 1024

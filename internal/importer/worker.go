@@ -18,7 +18,6 @@ import (
 // worker holds what a node's steps of one pass share.
 type worker struct {
 	*keyReader
-	service   *Service
 	id        passID
 	bucket    *clustermap.Bucket
 	limiter   *throttle.Limiter
@@ -124,8 +123,8 @@ func (s *Service) newWorker(bucket *clustermap.Bucket) (*worker, error) {
 	ctx, cancel := context.WithCancel(s.ctx)
 	context.AfterFunc(ctx, client.Close)
 	w := &worker{
-		keyReader: newKeyReader(s.config.Objects, bucket.ID, client, options.Unlisted),
-		service:   s, id: id, bucket: bucket, close: cancel, copyBytes: semaphore.NewWeighted(maxCopyBytes),
+		keyReader: s.newKeyReader(bucket.ID, client, options),
+		id:        id, bucket: bucket, close: cancel, copyBytes: semaphore.NewWeighted(maxCopyBytes),
 		fullRetry: semaphore.NewWeighted(1),
 	}
 	w.maxChangeBytes = int64(maxPendingChangeBytes / len(clusterMap.ListMemberNodes()))

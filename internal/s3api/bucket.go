@@ -28,7 +28,7 @@ func (h *Handler) listBuckets(r *request) error {
 	var buckets []bucketXML
 	for name, bucket := range r.settings.ListBuckets() {
 		if name <= r.query.Get("continuation-token") || !strings.HasPrefix(name, result.Prefix) || region != "" && region != h.region ||
-			auth.AuthorizePart(r.identity.Key, name, clustermap.PermissionRead) != nil {
+			name == clustermap.KeyListBucket || auth.AuthorizePart(r.identity.Key, name, clustermap.PermissionRead) != nil {
 			continue
 		}
 		if len(buckets) == maxBuckets {

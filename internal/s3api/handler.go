@@ -258,7 +258,7 @@ func (h *Handler) findBucket(r *request, name string) (*clustermap.Bucket, error
 			return nil, err
 		}
 	}
-	if bucket := r.settings.GetBucket(name); bucket != nil {
+	if bucket := r.settings.GetBucket(name); bucket != nil && name != clustermap.KeyListBucket {
 		return bucket, nil
 	}
 	return nil, errNoSuchBucket

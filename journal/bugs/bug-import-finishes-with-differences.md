@@ -18,5 +18,5 @@ A review found that the completion stalled a pass if a proxy refused one of its 
 **Cost.** One HEAD for each version in every later pass and comparison, where a pass from MinIO needed only listings; `--listing-only` omits them. A comparison takes one
 sequential request for every 1,000 keys. An unidentified store gets a few more listings for each page.
 
-**Open.** A MinIO key below a parent key (`p/child` beside `p`) is missing unless `--keys-file` names it. On real MinIO, none of 18 listings (versions, V1 and V2, with and without prefixes
-and delimiters) showed such a key, although a GET returned it. So no request can reveal it. The subtest `always-hidden` is expected to fail.
+**Later fixed** by [a scan of the drives](../import-hidden-keys.md). A MinIO key below a parent key (`p/child` beside `p`) was missing unless `--keys-file` named it. On real MinIO, none of 18 listings (versions, V1 and V2, with and without prefixes
+and delimiters) showed such a key, although a GET returned it. So no request can reveal it. Its subtest is `always-hidden`.

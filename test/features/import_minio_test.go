@@ -14,6 +14,7 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -30,15 +31,23 @@ import (
 )
 
 // startMinIO runs the minio on PATH, with compression of *.txt and a key for encryption. It returns a client of a
-// new bucket.
-func startMinIO(t *testing.T) (endpoint string, client bucketClient) {
+// new bucket. Several drives form erasure sets of 4.
+func startMinIO(t *testing.T, driveCount int) (endpoint string, client bucketClient, drives []string) {
+	directory, environment := t.TempDir(), os.Environ()
+	for index := range driveCount {
+		drives = append(drives, filepath.Join(directory, fmt.Sprint("drive", index+1)))
+	}
+	drivePattern := drives[0]
+	if driveCount > 1 {
+		drivePattern = filepath.Join(directory, fmt.Sprintf("drive{1...%d}", driveCount))
+		environment = append(environment, "MINIO_ERASURE_SET_DRIVE_COUNT=4")
+	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	require.NoError(t, listener.Close())
 	credentials := aws.Credentials{AccessKeyID: "source-user", SecretAccessKey: "source-secret"}
-	command := exec.CommandContext(t.Context(), "minio", "server", "--quiet", "--address", listener.Addr().String(),
-		t.TempDir())
-	command.Env = append(os.Environ(), "MINIO_UPDATE=off", "MINIO_BROWSER=off", "MINIO_CI_CD=1",
+	command := exec.CommandContext(t.Context(), "minio", "server", "--quiet", "--address", listener.Addr().String(), drivePattern)
+	command.Env = append(environment, "MINIO_UPDATE=off", "MINIO_BROWSER=off", "MINIO_CI_CD=1",
 		"MINIO_ROOT_USER="+credentials.AccessKeyID, "MINIO_ROOT_PASSWORD="+credentials.SecretAccessKey,
 		"MINIO_COMPRESSION_ENABLE=on", "MINIO_COMPRESSION_EXTENSIONS=.txt", "MINIO_COMPRESSION_MIME_TYPES=text/plain",
 		"MINIO_KMS_SECRET_KEY=key:"+base64.StdEncoding.EncodeToString([]byte(generateBody(1, 32))))
@@ -49,7 +58,7 @@ func startMinIO(t *testing.T) (endpoint string, client bucketClient) {
 	waitUntil(t, "MinIO serves", func() bool {
 		return client.sendRequest("PUT", "", "", "X-Amz-Bucket-Object-Lock-Enabled: true").status == 200
 	})
-	return endpoint, client
+	return endpoint, client, drives
 }
 
 func formatSHA256(body string) string {
@@ -201,7 +210,7 @@ func (c bucketClient) describeVersion(target string) string {
 }
 
 func TestImportFromLiveMinIO(t *testing.T) {
-	endpoint, source := startMinIO(t)
+	endpoint, source, drives := startMinIO(t, 1)
 	source.storeMinIOVersions()
 	a := startImportTarget(t, endpoint, source.credentials)
 	var stop atomic.Bool
@@ -232,7 +241,7 @@ func TestImportFromLiveMinIO(t *testing.T) {
 	hidden := source.putVersion("parent/child", "hidden")
 	source.putVersion("parent", "body")
 	stopClients()
-	a.runPass("--keys-file", writeTemporaryFile(t, "parent/child\n"))
+	a.runPass(a.scanDrives(drives)...)
 	a.finishImport("--accept-unchecked") // the ETag of the SSE-KMS version is no MD5
 	status := a.getImport()
 	require.Equal(t, []int64{1, 0, 1},
@@ -249,7 +258,7 @@ func TestImportFromLiveMinIO(t *testing.T) {
 
 // A bucket with Object Lock has no null versions, other than its directories.
 func TestImportOfNullVersionsFromMinIO(t *testing.T) {
-	endpoint, source := startMinIO(t)
+	endpoint, source, _ := startMinIO(t, 1)
 	source.url = endpoint + "/unlocked"
 	source.requireSuccess("PUT", "", "")
 	a := startImportTarget(t, endpoint, source.credentials)
@@ -283,6 +292,6 @@ func TestImportOfNullVersionsFromMinIO(t *testing.T) {
 		require.Positive(t, a.runPass("--source-bucket", "unlocked").ChangedVersions)
 		requireSameReads(t, source.describeStore(), a.describeStore())
 	}
-	a.finishImport()
+	a.finishImport("--accept-unlisted-keys")
 	require.Contains(t, a.requireSuccess("GET", "?versioning", "").body, "Suspended")
 }

@@ -1,7 +1,6 @@
 package features_test
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -14,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/importer/sourcetest"
-	"github.com/poolstore/poolstore/internal/knownissue"
 )
 
 // editResponses passes each request and the store's response body through the given functions.
@@ -165,18 +163,6 @@ func testSkippedMarkerOfUnknownStore(e *emulatedImport) {
 		e.putBody(fmt.Sprint("film/", index), "body")
 	}
 	e.finishImport()
-}
-
-func testKeyThatNoListingShows(e *emulatedImport) {
-	e.putBody("parent", "body")
-	e.putBody("parent/child", "master")
-	e.runPass()
-	e.runPass()
-	var violation error
-	if e.target.RunCLI("import", "finish", e.bucket).ExitCode == 0 && e.sendRequest("GET", "parent/child", "").status == http.StatusNotFound {
-		violation = errors.New("the import has finished without parent/child")
-	}
-	knownissue.ExpectFailure(e.t, "bug-import-finishes-with-differences.md", violation)
 }
 
 // SeaweedFS 4.18 lists an empty null version with an empty ETag.

@@ -26,9 +26,10 @@ import (
 type emulatedImport struct {
 	*sourcetest.Store
 	bucketClient
-	target    *importTarget
-	bucket    string
-	sourceURL string
+	target      *importTarget
+	bucket      string
+	sourceURL   string
+	finishFlags []string
 }
 
 func serveStore(t *testing.T, store *sourcetest.Store) string {
@@ -69,7 +70,7 @@ func (e *emulatedImport) finishImport(flags ...string) {
 	e.runPass(flags...)
 	e.requireSameVersions()
 	e.runPass()
-	e.runCommand(0, "finish")
+	e.runCommand(0, "finish", e.finishFlags...)
 }
 
 func (e *emulatedImport) putBody(key, body string) string {
@@ -79,6 +80,7 @@ func (e *emulatedImport) putBody(key, body string) string {
 func TestImportFromStoresThatDifferFromAWS(t *testing.T) {
 	t.Parallel()
 	target := startImportTarget(t, "", aws.Credentials{AccessKeyID: "access", SecretAccessKey: "secret"})
+	minIO := sourcetest.Behavior{HidesChildren: true, Server: "MinIO"}
 	for bucket, test := range map[string]struct {
 		behavior sourcetest.Behavior
 		run      func(*emulatedImport)
@@ -128,7 +130,13 @@ func TestImportFromStoresThatDifferFromAWS(t *testing.T) {
 		"other-row":         {run: testRowOfAnotherVersion},
 		"proxied-markers":   {sourcetest.Behavior{FillsPagesByDirectory: true, MaxPageVersions: 20}, testSkippedMarkerOfUnknownStore},
 		"skipped-prefixes":  {sourcetest.Behavior{FillsPagesByDirectory: true, MaxPageVersions: 20}, testSkippedKeysWithPrefixListings},
-		"always-hidden":     {sourcetest.Behavior{HidesChildren: true}, testKeyThatNoListingShows},
+		"always-hidden":     {minIO, testKeyThatNoListingShows},
+		"accepted-unlisted": {sourcetest.Behavior{ListsMetadataWithoutTags: true}, testAcceptedUnlistedKeys},
+		"outdated-manifest": {minIO, testOutdatedManifest},
+		"write-during-scan": {minIO, testWriteDuringScan},
+		"dangling-versions": {minIO, testDanglingVersions},
+		"rows-oldest-first": {sourcetest.Behavior{HidesChildren: true}, testRowsOldestFirst},
+		"large-keys-file":   {sourcetest.Behavior{HidesChildren: true}, testLargeKeysFile},
 		"empty-etag":        {run: testEmptyVersionListedWithoutETag},
 		"refused-prefix":    {sourcetest.Behavior{MaxPageVersions: 20}, testRefusedPrefix},
 		"ignored-id-marker": {run: testIgnoredVersionIDMarker},
@@ -143,7 +151,11 @@ func TestImportFromStoresThatDifferFromAWS(t *testing.T) {
 		t.Run(bucket, func(t *testing.T) {
 			store := sourcetest.NewStore(test.behavior)
 			client := bucketClient{t, strings.TrimSuffix(target.url, bucketName) + bucket, target.credentials}
-			test.run(&emulatedImport{store, client, target, bucket, serveStore(t, store)})
+			e := &emulatedImport{Store: store, bucketClient: client, target: target, bucket: bucket, sourceURL: serveStore(t, store)}
+			if test.behavior.HasListingCaches || test.behavior.ListsMetadataWithoutTags { // either reveals MinIO behind a proxy
+				e.finishFlags = []string{"--accept-unlisted-keys"}
+			}
+			test.run(e)
 		})
 	}
 }
@@ -357,7 +369,8 @@ func testResumedComparison(e *emulatedImport) {
 	var isRepaired atomic.Bool
 	e.SetInterceptor(func(writer http.ResponseWriter, request *http.Request) bool {
 		query := request.URL.Query()
-		if query.Has("encoding-type") && !query.Has("prefix") && !query.Has("key-marker") && !query.Has("continuation-token") {
+		if query.Has("encoding-type") && !query.Has("prefix") && !query.Has("key-marker") && !query.Has("continuation-token") &&
+			query.Get("max-keys") != "1" { // which only asks whether the store is MinIO
 			firstPageCount.Add(1)
 			time.Sleep(2100 * time.Millisecond) // so that the first request ends after this page
 		}
@@ -423,7 +436,7 @@ func testDeniedTags(e *emulatedImport) {
 	})
 	e.runPass()
 	e.runPass()
-	require.Regexp(e.t, "restricted.*AccessDenied", e.runCommand(1, "finish"))
+	require.Regexp(e.t, "restricted.*AccessDenied", e.runCommand(1, "finish", e.finishFlags...))
 }
 
 // At a cutover, the source's host name or load balancer is switched to this cluster.

@@ -209,9 +209,20 @@ func (c *Client) HasMissingMetadata(ctx context.Context, key, versionID string) 
 // FindVersion looks up a version that the listing omits, or the key's latest if versionID
 // is empty. It returns nil only if the store itself has answered that there is none.
 func (c *Client) FindVersion(ctx context.Context, key, versionID string) (*Version, error) {
+	return c.findVersion(ctx, key, versionID, false)
+}
+
+// FindDoubtfulVersion is FindVersion for a version that may be the remains of a failed write.
+// A few server errors make it unreadable, where FindVersion repeats its request for minutes.
+func (c *Client) FindDoubtfulVersion(ctx context.Context, key, versionID string) (*Version, error) {
+	return c.findVersion(ctx, key, versionID, true)
+}
+
+func (c *Client) findVersion(ctx context.Context, key, versionID string, isDoubtful bool) (*Version, error) {
 	// The answer to a HEAD request has no error code, so it cannot be told from that of a misrouted proxy.
 	get := newVersionRequest(http.MethodGet, key, versionID)
 	get.header.Set("Range", "bytes=0-0")
+	get.isDoubtful = isDoubtful
 	_, err := c.getHeader(ctx, get)
 	answer := getStatusError(err)
 	markerID := cmp.Or(answer.header.Get("X-Amz-Version-Id"), record.NullVersionID)
@@ -225,6 +236,9 @@ func (c *Client) FindVersion(ctx context.Context, key, versionID string) (*Versi
 	case err != nil && !errors.Is(err, ErrUnreadable): // an empty or archived version has no first byte
 		return nil, err
 	}
+	if isDoubtful && answer.status >= http.StatusInternalServerError {
+		return nil, err
+	}
 	header, err := c.getHeader(ctx, newVersionRequest(http.MethodHead, key, versionID))
 	if err != nil {
 		return nil, err
@@ -233,6 +247,9 @@ func (c *Client) FindVersion(ctx context.Context, key, versionID string) (*Versi
 }
 
 func describeUnlisted(id string, header http.Header, isMarker bool) *Version {
+	if answeredID := header.Get("X-Amz-Version-Id"); strings.EqualFold(answeredID, id) { // MinIO takes a UUID in either case
+		id = answeredID
+	}
 	version := &Version{ID: id, IsMarker: isMarker, IsUnlisted: true}
 	version.ModTime, _ = http.ParseTime(header.Get("Last-Modified")) // MinIO gives none for a marker
 	if !isMarker {

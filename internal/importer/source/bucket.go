@@ -66,6 +66,12 @@ func (c *Client) InspectBucket(ctx context.Context) (found Inspection, err error
 	return found, c.checkPermissions(ctx, sample.Key, version.ID, found.ObjectLock.Enabled)
 }
 
+// DetectMinIO reports whether the source is MinIO.
+func (c *Client) DetectMinIO(ctx context.Context) (bool, error) {
+	page, err := c.listPage(ctx, listingQuery{maxVersions: 1})
+	return page.isFromMinIO(), err
+}
+
 // findEncryptedKey examines the page's metadata, or sample's headers if the page has none. OpenBody checks each version.
 func (c *Client) findEncryptedKey(ctx context.Context, page *listingPage, sample *listedVersion) string {
 	if index := slices.IndexFunc(page.Elements, func(element listedVersion) bool { return element.convert().IsEncrypted }); index >= 0 {

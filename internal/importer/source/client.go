@@ -34,6 +34,8 @@ const (
 	// versionFailureTimeout is how long one version may fail while the source answers listings.
 	// It equals the time after which a move reports a waiting version.
 	versionFailureTimeout = 5 * time.Minute
+	// doubtfulAttempts take about a second, which outlasts a lock or a drive's reconnection.
+	doubtfulAttempts = 5
 	// responseTimeout is how long requests may go unanswered before that counts as a problem.
 	responseTimeout = 10 * time.Second
 	// maxDocumentBytes holds 1,000 listed versions with the longest keys, IDs, metadata and tags.
@@ -208,6 +210,8 @@ type request struct {
 	header      http.Header
 	// returnsRefusal ends the retries of a request for the bucket at an answer that a retry would repeat.
 	returnsRefusal bool
+	// isDoubtful makes a version unreadable after doubtfulAttempts, if the last one got a server error.
+	isDoubtful bool
 }
 
 func newVersionRequest(method, key, versionID string) *request {
@@ -371,6 +375,10 @@ func (c *Client) call(ctx context.Context, r *request, handle func(*http.Respons
 		}
 		if err == nil || r.returnsRefusal && getStatusError(err).isPermanent() {
 			return err
+		}
+		if answer := getStatusError(err); r.isDoubtful && retries.attemptCount+1 >= doubtfulAttempts &&
+			answer.status >= http.StatusInternalServerError && !answer.isThrottled() {
+			return fmt.Errorf("%w: %w", ErrUnreadable, err)
 		}
 		if err := retries.waitForRetry(ctx, err); err != nil {
 			return err

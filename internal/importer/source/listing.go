@@ -36,6 +36,8 @@ type Version struct {
 	IsEncrypted  bool // according to the listing; only MinIO's shows it
 	// IsUnlisted is set if a HEAD request supplied these fields. ModTime is then in whole seconds, or zero.
 	IsUnlisted bool
+	// HasScannedTime is set if a manifest has replaced such a ModTime by the one that a listing would show.
+	HasScannedTime bool
 	// Attributes is nil unless the listing shows tags and locks, as MinIO's does.
 	Attributes *Attributes
 
