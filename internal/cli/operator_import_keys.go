@@ -47,10 +47,13 @@ func (f *importFlags) storeKeyList(s *operatorSession) (err error) {
 	f.request.KeyList, err = s.client.StoreKeyList(s.ctx, stream, func(sentCount, totalCount int) {
 		progress.showLine("", fmt.Sprintf("%d%% of the keys uploaded", 100*sentCount/totalCount), nil)
 	})
-	if err == nil {
-		f.request.KeyList.Scan = scan
+	if err != nil {
+		return err
 	}
-	return err
+	if f.request.KeyList.Scan = scan; f.request.KeyList.ChunkCount == 0 {
+		s.printWarning("--keys-file or --manifest names no keys")
+	}
+	return nil
 }
 
 func readKeysFile(path string) (keylist.Stream, error) {

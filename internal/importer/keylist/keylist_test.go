@@ -47,7 +47,7 @@ func TestKeysFileAsPeopleSaveIt(t *testing.T) {
 	require.NoError(t, err)
 	for name, content := range map[string]string{
 		"clean": clean, "UTF-16": utf16, "byte order mark": "\ufeff" + clean, "CRLF": strings.ReplaceAll(clean, "\n", "\r\n"),
-		"header": "Key,Version ID\n" + clean, "empty rows": "\n,\n \n" + clean + ",,\n", "empty columns": strings.ReplaceAll(clean, "\n", ",,\n"),
+		"header": "sep=,\nKey,Version ID\n" + clean, "empty rows": "\n,\n \n" + clean + ",,\n", "empty columns": strings.ReplaceAll(clean, "\n", ",,\n"),
 		"spaces around IDs": strings.Replace(clean, testID, " "+testID+" ", 1),
 	} {
 		entries, err := collectEntries(ReadKeysFile(strings.NewReader(content)))

@@ -74,7 +74,7 @@ func parseRow(fields []string) (row keysFileRow, err error) {
 	switch {
 	case !utf8.ValidString(text) || strings.ContainsRune(text, 0):
 		return row, fmt.Errorf("is not UTF-8 (%.60q); save the file as UTF-8", text)
-	case strings.Trim(text, ", \t") == "":
+	case strings.Trim(text, ", \t") == "" || text == "sep=,": // a spreadsheet's note of its separator
 		return keysFileRow{}, nil
 	case strings.ContainsRune(text, '\r'):
 		return row, errors.New("contains a carriage return; save the file with LF or CRLF line endings")
