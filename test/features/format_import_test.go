@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/devcluster"
 	"github.com/poolstore/poolstore/internal/importer"
 	"github.com/poolstore/poolstore/test/harness"
@@ -86,6 +87,7 @@ func (f *openedFixture) finishImport() {
 	for range 2 { // one pass copies what is new, and the next finds no change
 		f.DecodeCLI(&status, append(f.listFixtureImportArguments(f.manifest.ImportSourceURL, f.source.archive), "--wait")...)
 	}
+	f.requireNoImportOptionsOfFormat5()
 	f.MustRunCLI("import", "finish", importedBucketName)
 	versions := f.source.listVersions("", 1000)
 	require.Equal(f.t, versions, client.listVersions("", 1000))
@@ -93,4 +95,14 @@ func (f *openedFixture) finishImport() {
 		require.Equal(f.t, f.source.captureRead("GET", version.getTarget()), client.captureRead("GET", version.getTarget()))
 	}
 	client.putVersion("key", "body")
+}
+
+// requireNoImportOptionsOfFormat5 checks that the operator can still go back to the release of format version 4.
+func (f *openedFixture) requireNoImportOptionsOfFormat5() {
+	for _, flag := range []string{"--accept-plaintext", "--keys-file=" + writeTemporaryFile(f.t, "key"), "--keys-file=" + writeTemporaryFile(f.t, "")} {
+		require.Contains(f.t, f.RunCLI("import", "start", importedBucketName, flag).Stderr, "needs cluster format version 5")
+	}
+	stored := f.servers[0].GetAgent().GetSettings()
+	require.Nil(f.t, stored.GetBucket(clustermap.KeyListBucket))
+	require.Equal(f.t, clustermap.OperationSupportUnknown, stored.GetBucket(importedBucketName).Import.ObjectAttributes)
 }

@@ -7,6 +7,7 @@ import (
 	"log"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -45,24 +46,34 @@ func runImport(o options, c *client) error {
 	var changeErr error
 	stopChanges := startTask(func(ctx context.Context) { changeErr = importSource{source, o.changeCount / 4}.changeContinuously(ctx) })
 	cli := operator{o.executable, c}
-	runPass := func(bucket string) {
+	runPass := func(bucket, manifestPath string) {
 		line := fmt.Sprintf("import start %s --wait --connections 48 --url %s", bucket, o.sourceEndpoint)
-		if bucket == hiddenImport {
+		if manifestPath != "" {
+			line += " --manifest " + manifestPath
+		} else if bucket == hiddenImport {
 			line += " --keys-file " + filepath.Join(o.outputDirectory, keysFileName)
 		}
 		log.Printf("%s: %.1500s", bucket, cli.runCommand(line).Output)
 	}
 	_ = forEachImport(func(bucket string) error { // a pass may fail while nodes do
 		for ; !fileExists(filepath.Join(o.outputDirectory, "end-import")); time.Sleep(time.Second) {
-			runPass(bucket)
+			runPass(bucket, "")
 		}
 		return nil
 	})
 	stopChanges()
 	log.Print("the source is frozen")
 	return errors.Join(changeErr, forEachImport(func(bucket string) error {
+		manifestPath := ""
+		if len(o.sourceDrives) > 0 {
+			manifestPath = filepath.Join(o.outputDirectory, bucket+".manifest")
+			line := fmt.Sprintf("import scan-minio %s --bucket %s --output %s", strings.Join(o.sourceDrives, " "), bucket, manifestPath)
+			if result := cli.runCommand(line); result.ExitCode != 0 {
+				return fmt.Errorf("`%s` has failed: %s", line, result.Output)
+			}
+		}
 		for range maxFrozenPassCount { // a finish that is accepted too early shows in the comparison
-			if runPass(bucket); cli.runCommand("import finish "+bucket).ExitCode == 0 {
+			if runPass(bucket, manifestPath); cli.runCommand("import finish "+bucket).ExitCode == 0 {
 				return nil
 			}
 			time.Sleep(time.Second)

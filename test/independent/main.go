@@ -22,6 +22,7 @@ type options struct {
 	spares          []string
 	tierEndpoint    string
 	sourceEndpoint  string
+	sourceDrives    []string
 	changeCount     int
 	shouldChange    bool
 	requiredFaults  []string
@@ -88,6 +89,7 @@ func main() {
 	compare.Flags().StringVar(&o.tierEndpoint, "tier", "", "first transition some imported versions to the S3 store at this URL")
 	for _, command := range []*cobra.Command{fill, importAll, compare} {
 		command.Flags().StringVar(&o.sourceEndpoint, "source", "", "URL of the store that is imported")
+		command.Flags().StringSliceVar(&o.sourceDrives, "source-drives", nil, "that store's drives, if it is MinIO")
 	}
 	for _, command := range []*cobra.Command{fill, importAll} {
 		command.Flags().IntVar(&o.changeCount, "changes", 4000, "changes that fill each bucket, on a quarter as many keys")

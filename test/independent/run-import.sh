@@ -15,7 +15,7 @@ sleep 3
 POOLSTORE_ENDPOINT=$(list_endpoints {0..5})
 export POOLSTORE_ENDPOINT
 poolstore cluster init server-{0..2} >/dev/null
-flags=(--output "$output_directory" --source "http://$source_address")
+flags=(--output "$output_directory" --source "http://$source_address" --source-drives "$output_directory/data/minio")
 independent fill "${flags[@]}"
 poolstore migration throttle 6MiB/s >/dev/null # so that the first pass lasts through the faults
 independent import "${flags[@]}" --endpoints "$(list_endpoints 0 1 2)" 2>"$output_directory/import.log" &
