@@ -189,7 +189,8 @@ func (r *keyResolver) findNamedVersions(job *keyJob) (rows []source.Version, err
 		if isNamed[id] || id == "" && len(r.expected) > 0 {
 			continue
 		}
-		if isAnswered := true; original == nil {
+		if original == nil {
+			var isAnswered bool
 			if original, isAnswered, err = r.findVersion(id); err != nil {
 				return nil, err
 			} else if !isAnswered {

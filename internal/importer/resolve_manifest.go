@@ -9,6 +9,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/importer/keylist"
 	"github.com/poolstore/poolstore/internal/importer/source"
+	"github.com/poolstore/poolstore/internal/record"
 )
 
 // A manifest has what MinIO's drives held during a scan. That includes versions that were deleted since, and the
@@ -21,12 +22,15 @@ type scanFindings struct {
 	doubtful    []versionError // had no quorum, and the source fails to answer for them
 }
 
-// isScanOf reports whether scanned describes version. An ID alone proves nothing, because "null" is reused.
+// isScanOf reports whether scanned describes version. The ID "null" is reused, so it also needs the same time.
 func isScanOf(scanned keylist.Version, version *source.Version) bool {
-	// Without a manifest, an unlisted marker got the time of its import.
-	hasKnownTimes := !scanned.ModTime.IsZero() && (!version.IsUnlisted || !version.IsMarker)
 	return scanned.ID == version.ID && scanned.IsMarker == version.IsMarker &&
-		(!hasKnownTimes || scanned.ModTime.Unix() == version.ModTime.Unix())
+		(scanned.ID != record.NullVersionID || !contradictsTime(scanned, version))
+}
+
+func contradictsTime(scanned keylist.Version, version *source.Version) bool {
+	// Without a manifest, an unlisted marker got the time of its import.
+	return !scanned.ModTime.IsZero() && (!version.IsUnlisted || !version.IsMarker) && scanned.ModTime.Unix() != version.ModTime.Unix()
 }
 
 // findScannedVersions returns the manifest's versions that the source has, newest first. known need no request.
@@ -62,6 +66,10 @@ func (r *keyResolver) findScannedVersions(job *keyJob, known []source.Version) (
 			r.addDoubtful(scanned.ID, fmt.Errorf("%d of the scanned drives have it, and %d are needed: %w", scanned.CopyCount, scanned.Quorum, err))
 		case version != nil && isScanOf(scanned, version) && !isFound[scanned.ID]:
 			found[scanned], isFound[scanned.ID] = addScannedTime(*version, scanned), true
+		case version != nil && scanned.ID != record.NullVersionID:
+			if !isFound[scanned.ID] {
+				r.addDoubtful(scanned.ID, errors.New("the drives and the source disagree about whether it is a delete marker"))
+			}
 		case scanned.HasQuorum():
 			r.deletedIDs = append(r.deletedIDs, scanned.ID)
 		default:
@@ -82,7 +90,7 @@ func (r *keyResolver) addDoubtful(id string, err error) {
 
 // addScannedTime gives an unlisted version the time that MinIO's listing would show, in milliseconds.
 func addScannedTime(version source.Version, scanned keylist.Version) source.Version {
-	if version.IsUnlisted && !scanned.ModTime.IsZero() {
+	if version.IsUnlisted && !scanned.ModTime.IsZero() && !contradictsTime(scanned, &version) {
 		version.ModTime, version.HasScannedTime = scanned.ModTime.Truncate(time.Millisecond), true
 	}
 	return version

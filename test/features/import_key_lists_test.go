@@ -106,6 +106,20 @@ func testDanglingVersions(e *emulatedImport) {
 	e.requireSameVersions()
 }
 
+// The source's answers have another time, or another kind, than the scanned drives.
+func testDrivesThatDisagreeWithTheSource(e *emulatedImport) {
+	e.putBody("p", "parent")
+	e.PutVersion(sourcetest.Version{Key: "p/other-time", ID: "master", ModTime: time.Unix(10, 0)})
+	e.PutVersion(sourcetest.Version{Key: "p/other-kind", ID: "purged"})
+	manifest := e.writeManifest(4)
+	e.PutVersion(sourcetest.Version{Key: "p/other-time", ID: "master", ModTime: time.Unix(20, 0)})
+	e.PutVersion(sourcetest.Version{Key: "p/other-kind", ID: "purged", IsMarker: true})
+	e.runPass("--manifest", manifest)
+	e.requireRefusedFinish("p/other-kind +purged +unchecked")
+	header := e.requireSuccess("HEAD", "p/other-time?versionId=master", "").header
+	require.Equal(e.t, time.Unix(20, 0).UTC().Format(http.TimeFormat), header.Get("Last-Modified"))
+}
+
 func testRowsOldestFirst(e *emulatedImport) {
 	e.putBody("p", "parent")
 	var timed, tied []string

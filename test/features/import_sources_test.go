@@ -135,6 +135,7 @@ func TestImportFromStoresThatDifferFromAWS(t *testing.T) {
 		"outdated-manifest": {minIO, testOutdatedManifest},
 		"write-during-scan": {minIO, testWriteDuringScan},
 		"dangling-versions": {minIO, testDanglingVersions},
+		"stale-drives":      {minIO, testDrivesThatDisagreeWithTheSource},
 		"rows-oldest-first": {sourcetest.Behavior{HidesChildren: true}, testRowsOldestFirst},
 		"large-keys-file":   {sourcetest.Behavior{HidesChildren: true}, testLargeKeysFile},
 		"empty-etag":        {run: testEmptyVersionListedWithoutETag},

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -131,6 +132,9 @@ func formatHistories(versions []listedVersion) map[string]string {
 // compareVersion compares v, or the latest version of its key if it has no ID.
 func (c *comparison) compareVersion(bucket string, v listedVersion) {
 	expected, actual := describeVersion(c.source, bucket, v), describeVersion(c.target, bucket, v)
+	if parts, exists := expected["parts"]; exists {
+		expected["parts"] = renumberParts(parts)
+	}
 	if expected[checksumTypeHeader] == "" { // MinIO does not send it
 		delete(actual, checksumTypeHeader)
 	}
@@ -208,6 +212,17 @@ func isStoredHeader(name string) bool {
 }
 
 type checksums struct{ ChecksumCRC32, ChecksumCRC32C, ChecksumSHA1, ChecksumSHA256 string }
+
+var partNumberPattern = regexp.MustCompile(`PartNumber:\d+`)
+
+// renumberParts applies docs/import.md to the source's description of its parts: they are numbered from 1, without gaps.
+func renumberParts(description string) string {
+	partCount := 0
+	return partNumberPattern.ReplaceAllStringFunc(description, func(string) string {
+		partCount++
+		return fmt.Sprint("PartNumber:", partCount)
+	})
+}
 
 // describeVersion returns everything that S3 reveals of v, by field name.
 func describeVersion(store *client, bucket string, v listedVersion) map[string]string {
