@@ -136,7 +136,9 @@ func (s importSource) changeContinuously(ctx context.Context) error {
 	for bucket := range importBuckets {
 		group.Go(func() error {
 			for ; ctx.Err() == nil; time.Sleep(30 * time.Millisecond) {
-				if err := s.changeKey(bucket, s.chooseKey()); err != nil {
+				// A retention of 5 s can end while the source is paused. The source then refuses that write.
+				err := s.changeKey(bucket, s.chooseKey())
+				if err != nil && !strings.Contains(err.Error(), "the retain until date must be in the future") {
 					return err
 				}
 			}
