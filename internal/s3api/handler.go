@@ -202,7 +202,12 @@ func (h *Handler) authenticateRequest(r *request) error {
 	if err == nil && auth.HasQueryHeaders(r.query) {
 		r.removePlaceholderChecksum()
 		r.Request = new(*r.Request) // the server reuses the original
+		matchCount := len(r.Header["If-Match"])
 		r.Header = auth.MergeQueryHeaders(r.Request, r.query)
+		// Any value of the list may match, so an unsigned header could lift the signed condition.
+		if matchCount > 0 && len(r.Header["If-Match"]) > matchCount {
+			return errInvalidArgument.withMessage("The header if-match differs from the parameter of that name.")
+		}
 	}
 	return err
 }

@@ -114,3 +114,19 @@ func TestSigV2URLForAttributesReturnsOnlyAttributes(t *testing.T) {
 		}
 	})
 }
+
+func TestUnsignedHeaderDoesNotWidenTheIfMatchOfAPresignedURL(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateway, _ := newStorageGateway(t, Config{})
+		gateway.requireSuccess(t, http.MethodPut, "/videos/key", "master")
+		signed := newTestRequest(http.MethodPut, "/videos/key?If-Match=%22outdated%22", "")
+		auth.NewSigner("writer", testSecret, defaultRegion).Presign(signed, time.Hour, time.Now())
+		sendPut := func(headers ...string) string {
+			return getErrorCode(t, gateway.sendRequest(newTestRequest(http.MethodPut, signed.URL.String(), "other", headers...)))
+		}
+		require.Equal(t, "PreconditionFailed", sendPut())
+		require.Equal(t, "PreconditionFailed", sendPut("If-Match", `"outdated"`))
+		require.Equal(t, "InvalidArgument", sendPut("If-Match", "*"))
+		require.Equal(t, "master", gateway.readObject(t, "/videos/key"))
+	})
+}

@@ -46,6 +46,13 @@ They looked for a schedule that loses an acknowledged write, gives a wrong answe
 **Found:** nothing.
 **Verdict:** approved.
 
+### Headers in presigned URLs, and a plus sign in a copy's source
+
+Read after they were merged.
+**Examined:** what the holder of a URL can add, remove or override under each signature version; the unsigned subresource `attributes`.
+**Found:** an unsigned `If-Match: *` lifted the signed `If-Match` of a URL, because the two formed one list. A test confirmed it: `TestUnsignedHeaderDoesNotWidenTheIfMatchOfAPresignedURL`.
+**Verdict:** approved with that fix.
+
 ## Changed fault tests
 
 | Test | Change | As strict? |
@@ -59,3 +66,4 @@ They looked for a schedule that loses an acknowledged write, gives a wrong answe
 | Eight tests of overrides | pass `--powered-off` | Yes. |
 | Four tests that assumed all control votes in one pool | adapted to the spread | Yes. |
 | Three tests of a clone that votes twice | replaced by three | Yes, unless an operator readdresses a copy whose original runs. That case has **less** protection than before. |
+| `TestClientsWorkAcrossDecommission` | its Go client escapes a plus sign in a copy's source | Yes. The keys, faults and assertions are the same. |
