@@ -22,8 +22,8 @@ They looked for a schedule that loses an acknowledged write, gives a wrong answe
 **Examined:** partitions during the checks, crashes between the override and the revocation, each release as the gateway.
 **Found:**
 1. A fenced node that answered only the ping was exempt from the check and counted for the majority. A link that returned for that moment let an isolated node override.
-2. An override that kept its generation revoked no key, and the command said that it had.
-3. The stored list of keys then stayed in force, and a later override without `--powered-off` would have revoked them.
+2. The command named the keys as revoked without checking. The review also claimed that an override with a surviving quorum revokes none; a test showed that to be wrong.
+3. After a failed override, the stored list of keys stayed in force, and a later override without `--powered-off` would have revoked them.
 4. A former control voter with a stopped, intact replica no longer blocked the override.
 
 **Verdict:** approved after those fixes.
