@@ -53,6 +53,60 @@ Read after they were merged.
 **Found:** an unsigned `If-Match: *` lifted the signed `If-Match` of a URL, because the two formed one list. A test confirmed it: `TestUnsignedHeaderDoesNotWidenTheIfMatchOfAPresignedURL`.
 **Verdict:** approved with that fix.
 
+### An SDK's retry does not undo a later write
+
+**Examined:** chains and reversals of attempts, the filter of attempts, the trailer.
+**Found:** `listRetries` had no bound on its scan. While a node that may hold an earlier attempt is down, a retry gets 503, which was neither documented nor tested. A leader whose clock is more than 24 hours ahead refuses SDK writes.
+**Verdict:** approved after a bound, a test and the documentation.
+
+### A version's plain size and stored size differ
+
+**Examined:** decoding at both format versions, damaged records, placeholders.
+**Found:** damage to one flag bit made `NewPlaceholder` store a transformed record at version 4.
+**Verdict:** approved after a fix.
+
+### Imports keep parts and encryption, and order grouped delete markers
+
+**Examined:** the order of versions and markers, resumed passes, mixed releases.
+**Found:** no loss. On a store that groups markers, a noncurrent marker with a skewed time is ordered without a warning. An import from AWS fails during a rolling upgrade.
+**Verdict:** approved.
+
+### An override keeps the replicas that it replaces
+
+**Examined:** which replicas a fork covers, and each path that deletes a replica.
+**Found:** `Fork.Covers` accepted a lower term, which discarded the originals. `Storage.Delete` deleted a replica after any error in reading its log.
+**Verdict:** approved after fixes of both.
+
+### A cold start needs witnesses against a rollback
+
+**Examined:** starts from old copies of disks, the resume command, mixed releases.
+**Found:** the documentation omitted that a resume can cause irreversible deletions, and that one disk of another history stops its set. A comment overstated `IsCurrent`.
+**Verdict:** approved after corrections of the text.
+
+### Deletions that do not read the version are removed
+
+**Examined:** callers, and the application of old log entries.
+**Found:** nothing.
+**Verdict:** approved.
+
+### Settings change by deltas
+
+**Examined:** application of old entries, snapshots, mixed releases, damaged files.
+**Found:** no such schedule. A delta with the wrong base stops every control replica, so safety relies on one commit of settings at a time. A node with one drive and a damaged settings file drops its identity.
+**Verdict:** approved.
+
+### Imports take key lists and manifests of MinIO's drives
+
+**Examined:** paging and continuation across chunks, deletion of unused lists, hiding of the internal bucket, the conditions of `finish`.
+**Found:** a scanned version that the source delivered with another time counted as deleted, and was not copied. A hidden key written after the scan cannot be detected.
+**Verdict:** approved after a fix of the first, and a statement of the second.
+
+### HAProxy replaces nginx as the documented proxy
+
+**Examined:** the tests; no product code changed.
+**Found:** nothing.
+**Verdict:** approved.
+
 ## Changed fault tests
 
 | Test | Change | As strict? |
@@ -67,3 +121,13 @@ Read after they were merged.
 | Four tests that assumed all control votes in one pool | adapted to the spread | Yes. |
 | Three tests of a clone that votes twice | replaced by three | Yes, unless an operator readdresses a copy whose original runs. That case has **less** protection than before. |
 | `TestClientsWorkAcrossDecommission` | its Go client escapes a plus sign in a copy's source | Yes. The keys, faults and assertions are the same. |
+| The overwriting clients of the simulations | retry as an SDK does | Stricter. |
+| Import tests of multipart versions | demand the source's parts | Stricter. |
+| The known issue of an override with a fenced majority | replaced | Yes. The old one demanded the impossible. |
+| The known issue of an override with a flapping node | replaced | Stricter. |
+| Three known issues of rolled-back disks | became regular tests | Stricter. |
+| A cold start of one intact pool | expects no service until the control group or another pool answers | **No**, by design: less availability. No test shows that a serving copy deletes no remote object. |
+| `unconfirmed_transfer_test.go` | deleted with its mechanism | Yes. |
+| Three tests of deletions that do not read | deleted with that path | Yes. |
+| The import of an always hidden key | passes with a manifest; other imports from MinIO pass `--accept-unlisted-keys` | Stricter; the others are as strict. |
+| The tests behind nginx | run behind HAProxy; an abandoned PUT must never arrive complete | Stricter for HAProxy. nginx is no longer tested. |
