@@ -107,6 +107,18 @@ Read after they were merged.
 **Found:** nothing.
 **Verdict:** approved.
 
+### A catalog serves only after the voters have matched it
+
+**Examined:** each path that answers or deletes, waits without an exit, snapshots, `cluster recover --keep`, mixed releases.
+**Found:** a dispute ended when the differing voter lost its vote, and its catalog was then deleted. `--keep` reported success before the old quorum had stopped. An unreadable marker allowed extents to be dropped.
+**Verdict:** approved after fixes of all three.
+
+### An override that kept a quorum leaves the account balanced
+
+**Examined:** several overrides between contacts, restarts, an old control leader, drains of several runs.
+**Found:** an override that the control group first sees after the run's end no longer unbalanced it.
+**Verdict:** approved, with that remark.
+
 ## Changed fault tests
 
 | Test | Change | As strict? |
@@ -131,3 +143,7 @@ Read after they were merged.
 | Three tests of deletions that do not read | deleted with that path | Yes. |
 | The import of an always hidden key | passes with a manifest; other imports from MinIO pass `--accept-unlisted-keys` | Stricter; the others are as strict. |
 | The tests behind nginx | run behind HAProxy; an abandoned PUT must never arrive complete | Stricter for HAProxy. nginx is no longer tested. |
+| The known issue of a majority that diverged alike | became a regular test | Stricter. |
+| Other tests of diverged replicas | replaced; a diverged replica with the only complete log now means 503 | **No** at first: the refusals of `node check` and of a disputed set's snapshot lost their assertions. The review asked for both back. |
+| `TestOverrideInMidMoveRepeatsTheReleases` | checks all 60 versions and the missing count | Stricter. |
+| The independent import check | uses manifests; expects parts numbered from 1; its writer continues after MinIO refuses an expired retention | Yes, except that it **no longer** demands the source's gaps in part numbers. |
