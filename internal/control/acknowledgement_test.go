@@ -155,12 +155,12 @@ func TestStopHaltsSetsThatAreCutOffAfterAcknowledgingIt(t *testing.T) {
 		addPool()
 		c.SetThrottle(30 << 10)
 		c.RequireApplied(control.Request{Kind: control.KindDecommissionStart, Name: "pool-2"})
-		time.Sleep(5 * time.Second)
 		getMovedCount := func() int64 {
 			summary, err := c.Servers[5].GetServices().Catalog.GetSummary(t.Context(), 2)
 			require.NoError(t, err)
 			return summary.Walk.Moved.Versions
 		}
+		c.WaitUntil("the source has moved a version", func() bool { return getMovedCount() > 0 })
 
 		// The source and the target acknowledge the stop, and are cut off together before its activation.
 		gateway, late := c.Servers[0], c.Servers[slices.IndexFunc(c.Servers[1:], func(s *nodetest.Server) bool {
