@@ -7,15 +7,17 @@ import (
 
 // SetSummary is what a set's leader reports to the control group. Its size does not depend on the stored data.
 type SetSummary struct {
-	Epoch            Epoch      `json:"Epoch"` // the newest map epoch applied in the set's log
-	Run              RunID      `json:"Run"`   // the run applied with that epoch, or zero
-	SettingsRevision uint64     `json:"SettingsRevision"`
-	Leader           NodeID     `json:"Leader"`
-	AppliedIndex     uint64     `json:"AppliedIndex"`
-	Generation       uint64     `json:"Generation,omitempty"` // as in CommitMark
-	Stored           Tally      `json:"Stored"`               // every record in the set, sealed slots included
-	Sealed           Tally      `json:"Sealed"`               // the part of Stored that is in sealed slots
-	Walk             WalkReport `json:"Walk"`
+	Epoch            Epoch  `json:"Epoch"` // the newest map epoch applied in the set's log
+	Run              RunID  `json:"Run"`   // the run applied with that epoch, or zero
+	SettingsRevision uint64 `json:"SettingsRevision"`
+	Leader           NodeID `json:"Leader"`
+	AppliedIndex     uint64 `json:"AppliedIndex"`
+	Generation       uint64 `json:"Generation,omitempty"` // as in CommitMark
+	// IntactParent is the generation that Generation continues, if its override has kept a quorum.
+	IntactParent uint64     `json:"IntactParent,omitempty"`
+	Stored       Tally      `json:"Stored"` // every record in the set, sealed slots included
+	Sealed       Tally      `json:"Sealed"` // the part of Stored that is in sealed slots
+	Walk         WalkReport `json:"Walk"`
 	// CatalogFull means that the set refuses new records, because its voters' filesystems are full.
 	CatalogFull bool `json:"CatalogFull"`
 	// CatalogAvailableBytes is the least room that a voter has for new records.

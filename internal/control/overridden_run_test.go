@@ -3,7 +3,10 @@ package control_test
 import (
 	"bytes"
 	"context"
+	"fmt"
+	"maps"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +14,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/rpc"
@@ -277,4 +281,70 @@ func TestInterruptedOverrideEntersTheHistoryWithItsActor(t *testing.T) {
 		require.ElementsMatch(t, []string{control.ClusterActor, control.ClusterSecretActor}, listActorsOfSecondSetOverrides(c))
 		require.NoError(t, err)
 	})
+}
+
+// changeVersionsInMidMove tags a third of the objects and deletes another third, whether or not they have moved.
+func changeVersionsInMidMove(c *nodetest.Cluster) {
+	for index, path := range slices.Sorted(maps.Keys(c.Objects)) {
+		switch gateway := c.GetGateway(); index % 3 {
+		case 0:
+			tags := []byte("<Tagging><TagSet><Tag><Key>a</Key><Value>b</Value></Tag></TagSet></Tagging>")
+			require.Equal(c.T, http.StatusOK, gateway.SendS3Request(http.MethodPut, path+"?tagging", tags).Code)
+		case 1:
+			versionID := gateway.SendS3Request(http.MethodHead, path, nil).Header().Get("X-Amz-Version-Id")
+			require.Equal(c.T, http.StatusNoContent, gateway.SendS3Request(http.MethodDelete, path+"?versionId="+versionID, nil).Code)
+			delete(c.Objects, path)
+		}
+	}
+}
+
+// After a power loss one of three voters stays off, and the other two cannot confirm each other without an override.
+func TestAccountBalancesAfterAnOverrideThatKeptAQuorum(t *testing.T) {
+	for name, set := range map[string]clustermap.SetID{"source": 1, "target": 2} {
+		for _, runCount := range []int{1, 2} {
+			t.Run(fmt.Sprintf("%s in run %d", name, runCount), func(t *testing.T) {
+				nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+					preparePausedDrain(c)
+					startDrain(c)
+					moveMoreVersions(c)
+					if runCount == 2 {
+						stopDrain(c)
+						startDrain(c)
+						moveMoreVersions(c)
+					}
+					changeVersionsInMidMove(c)
+					pool := c.Servers[3*set-3 : 3*set]
+					c.CrashServers(pool...)
+					c.StartServers(pool[1:]...)
+					time.Sleep(time.Minute)
+					require.NoError(t, c.GetGateway().RecoverGroup(set, pool[0].Name))
+					c.StartServers(pool[0])
+					time.Sleep(time.Minute)
+					run := completeDrain(c)
+					c.RequireObjectsReadable()
+					require.Positive(t, run.Account.Deleted.Versions)
+					require.True(t, run.Account.Balanced, "%+v", run.Account)
+					require.True(t, runCount == 1 || run.Drain.Balanced, "%+v", run.Drain)
+					require.Empty(t, run.Message)
+				})
+			})
+		}
+	}
+}
+
+// A quorum that was rolled back by less than its commit marks reveal is beyond the fault model.
+func TestAccountShowsTheLossOfAnOverrideThatKeptAQuorum(t *testing.T) {
+	s := &controlstate.State{Operations: []controlstate.Operation{{Kind: control.KindForcedRecovery, Subject: "set 2",
+		Actor: control.ClusterActor, Time: time.Unix(2, 0), Message: controlstate.KeptQuorumSuffix}}}
+	for receivedCount, isBalanced := range map[int64]bool{10: true, 7: false} {
+		moved := clustermap.Tally{Versions: 10}
+		s.Runs = []controlstate.RunRecord{{Run: clustermap.Run{ID: 1, StartTime: time.Unix(1, 0)}, State: control.RunCompleted,
+			Total: clustermap.WalkReport{Sealed: moved, Moved: moved, Received: clustermap.Tally{Versions: receivedCount}, IsReceivedCounted: true}}}
+		account := s.DescribeRunAccount(&s.Runs[0])
+		require.Equal(t, isBalanced, account.Balanced)
+		require.Equal(t, 10-receivedCount, account.Missing.Versions)
+	}
+	s.Operations = append(s.Operations, controlstate.Operation{Kind: control.KindForcedRecovery, Subject: "set 2",
+		Actor: control.ClusterSecretActor, Time: time.Unix(3600, 0)})
+	require.NotEmpty(t, s.ListSetsThatLostAQuorum(time.Time{}, time.Time{}), "the set has not reported on the later override yet")
 }

@@ -106,10 +106,11 @@ func (r *runSupervisor) describeRun(m *clustermap.Map, run *controlstate.RunReco
 	}
 	if !run.State.IsActive() {
 		s, startTime, period := r.getState(), run.StartTime, "during this run"
+		isProven := s.DescribeRunAccount(run).Balanced
 		if drain := s.DescribeDrain(run, run.State); drain != nil {
-			startTime, period = drain.Runs[0].StartTime, "since this pool's first decommission started"
+			startTime, period, isProven = drain.Runs[0].StartTime, "since this pool's first decommission started", drain.Balanced
 		}
-		if sets := s.ListOverriddenSets(startTime, run.EndTime); len(sets) > 0 {
+		if sets := s.ListOverriddenSets(startTime, run.EndTime); len(sets) > 0 && !isProven {
 			status.Message = strings.TrimPrefix(fmt.Sprintf("%s; an override of %s %s may have lost moved versions, or "+
 				"their count, so the account does not prove that they exist", status.Message, phrase.FormatList(sets), period), "; ")
 		}

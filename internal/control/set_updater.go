@@ -64,7 +64,7 @@ func (u *setUpdater) contactSet(s *controlstate.State, set clustermap.SetID, ste
 		summary, err = u.catalogs.GetSummary(ctx, set)
 	}
 	if err == nil {
-		err = u.recordOverride(set, summary.Generation)
+		err = u.recordOverride(set, summary)
 	}
 	if u.ctx.Err() != nil {
 		return errInterrupted
@@ -76,15 +76,19 @@ func (u *setUpdater) contactSet(s *controlstate.State, set clustermap.SetID, ste
 
 // recordOverride adds a new generation of set to the history, which the command that started it may not have reached.
 // It precedes the observation, and so the commit mark of that generation and any end of a run that is based on it.
-func (u *setUpdater) recordOverride(set clustermap.SetID, generation uint64) error {
+func (u *setUpdater) recordOverride(set clustermap.SetID, summary clustermap.SetSummary) error {
 	s := u.getState()
-	if generation <= max(s.WitnessedGenerations[set], 1) {
+	generation, witnessed := summary.Generation, max(s.WitnessedGenerations[set], 1)
+	if generation <= witnessed {
 		return nil
 	}
 	operation := controlstate.Operation{
 		ID: fmt.Sprintf("set-%d-%d", set, generation), Kind: controlstate.KindForcedRecovery, Subject: fmt.Sprint("set ", set),
 		Actor: controlstate.ClusterActor, Time: u.getTime(), State: controlstate.OperationApplied,
 		Message: fmt.Sprintf("the set has started generation %d", generation),
+	}
+	if summary.IntactParent == witnessed { // Otherwise there may have been another override in between.
+		operation.Message += controlstate.KeptQuorumSuffix
 	}
 	if _, exists := s.FindOperation(operation.ID); exists {
 		return nil

@@ -58,7 +58,7 @@ func (l *raftLoop) becomeOnlyVoter(markedGeneration uint64) {
 	l.restartRaft(func() {
 		l.replaceIdentity("it starts a generation")
 		generation := l.getNextGeneration(markedGeneration)
-		l.recordOwnFork(generation, l.storage.getLast())
+		l.recordOwnFork(generation, l.storage.getLast(), false)
 		l.startGeneration(generation, []uint64{l.state.id})
 	})
 	l.timer.deadline = l.now
@@ -85,7 +85,7 @@ func (l *raftLoop) advanceGeneration() time.Time {
 		next.Generation = l.getNextGeneration(0)
 		next.Version++
 		if l.proposeMembership(raftpb.ConfChangeUpdateNode, l.state.id, next) {
-			l.recordOwnFork(next.Generation, l.recovery.overriddenLast)
+			l.recordOwnFork(next.Generation, l.recovery.overriddenLast, true)
 			l.group.logger.Info("starting a generation with the same voters", "generation", next.Generation)
 		}
 	}

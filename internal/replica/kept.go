@@ -43,9 +43,17 @@ func (h *Host) recordFork(group GroupID, fork recovery.Fork) {
 }
 
 // recordOwnFork must precede the start of generation, which continues this replica's log from last.
-func (l *raftLoop) recordOwnFork(generation uint64, last position) {
+func (l *raftLoop) recordOwnFork(generation uint64, last position, hasKeptQuorum bool) {
 	l.group.host.recordFork(l.group.config.ID,
-		recovery.Fork{Generation: generation, ParentGeneration: l.state.membership.Generation, Last: last})
+		recovery.Fork{Generation: generation, ParentGeneration: l.state.membership.Generation, Last: last, HasKeptQuorum: hasKeptQuorum})
+}
+
+// GetIntactParent returns the generation that generation continues with a quorum, or zero if it does not or that is unknown.
+func (g *Group) GetIntactParent(generation uint64) uint64 {
+	if fork := g.host.getFork(g.config.ID); fork.Generation == generation && fork.HasKeptQuorum {
+		return fork.ParentGeneration
+	}
+	return 0
 }
 
 // fetchFork asks node, which has announced generation, for its fork if the replica is about to need that.

@@ -12,9 +12,11 @@ From format version 4, the control group keeps the highest `moved_versions` and 
 
 Failing the run would bring nothing back. The final scan still proves the pool empty, so it is safe to power off.
 
-**Cost.** The account does not balance after an override that lost nothing, either.
+**An override that lost nothing** at first left the account unbalanced too. Counts cannot prove the opposite, because any version that a client deletes in mid-move can hide a lost one, and a source's
+override takes its own total back. But an override with a quorum of the voters, behind no commit mark, loses nothing unless more than m are absent or rolled back. That is the account's assumption anyway.
+So the history marks such an override, and it unbalances the account only if versions are missing. The mark is in memory until the control leader has seen it; without it, the account does not balance.
 
 **Limits.** The lost versions are [counted separately](bug-report-counts-lost-versions.md), from format version 4.
 An override is no longer seen once 2,000 commands have displaced it from [the history](bug-override-missing-from-history.md).
 
-**Tests.** `TestAccountDoesNotBalanceAfterAnOverrideHasLostMovedVersions`, `TestMovedCountsDoNotFallAfterAnOverrideOfTheSource`, `TestReportNamesASetThatWasOverriddenDuringTheRun`.
+**Tests.** `TestAccountBalancesAfterAnOverrideThatKeptAQuorum`, `TestAccountDoesNotBalanceAfterAnOverrideHasLostMovedVersions`, `TestMovedCountsDoNotFallAfterAnOverrideOfTheSource`, `TestReportNamesASetThatWasOverriddenDuringTheRun`.

@@ -3,6 +3,7 @@ package features_test
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -135,18 +136,32 @@ func TestOverrideInMidMoveRepeatsTheReleases(t *testing.T) {
 			a := startOverriddenArchive(t, set)
 			stored, deleted := a.storeVersions("stored", 30), a.storeVersions("deleted", 30)
 			a.copySSDsAndMoveHalf()
-			if set == 2 { // It loses what it has imported.
-				stored, deleted = nil, nil
+			if set == 2 { // It would lose the deletes.
+				maps.Copy(stored, deleted)
+				deleted = nil
 			}
 			for target := range deleted {
 				a.requireSuccess("DELETE", target, "")
 			}
 
 			a.overrideFromCopy()
+			lost := map[string]string{}
+			if set == 2 { // It has lost exactly what the source has removed.
+				maps.Copy(lost, stored)
+				for _, version := range a.listVersions("", 1000) {
+					delete(lost, version.getTarget())
+				}
+				require.Len(t, lost, int(a.getRunStatus().MovedVersions))
+				maps.DeleteFunc(stored, func(target, _ string) bool { return lost[target] != "" })
+				require.NotEmpty(t, stored)
+				deleted = lost
+			}
 			a.requireAnswers(stored, deleted)
 			a.MustRunCLI("migration", "resume")
 			a.finishDrain()
 			a.requireAnswers(stored, deleted)
+			require.Len(t, a.listVersions("", 1000), len(stored))
+			require.EqualValues(t, len(lost), a.getRunStatus().Account.Missing.Versions)
 		})
 	}
 }

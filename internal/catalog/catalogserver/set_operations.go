@@ -142,7 +142,7 @@ func (s *Set) GetSummary() clustermap.SetSummary {
 	status := s.group.GetStatus() // first, so that no index of an earlier generation goes with it
 	summary := s.store.SummarizeState()
 	if status.Role == replica.RoleLeader {
-		summary.Generation = status.Generation
+		summary.Generation, summary.IntactParent = status.Generation, s.group.GetIntactParent(status.Generation)
 	}
 	summary.Leader, summary.IsStagingBlocked = s.group.GetLeader(), s.isStagingBlocked.Load()
 	summary.Load = s.load.summarizeWindows(time.Now())

@@ -62,13 +62,16 @@ func DescribeAccount(total clustermap.WalkReport, isBalanced bool) RunAccount {
 	}
 }
 
-// DescribeRunAccount returns the account of run. It does not balance if a set was overridden during
-// the run: a target may have lost moved versions, and a source its count.
+// DescribeRunAccount returns the account of run. It does not balance if a set was overridden during the run: a target
+// may have lost moved versions, and a source its count. An override that has kept a quorum counts only if versions are missing.
 func (s *State) DescribeRunAccount(run *RunRecord) RunAccount {
-	if len(s.ListOverriddenSets(run.StartTime, run.EndTime)) == 0 {
-		return DescribeAccount(run.Total, run.IsBalanced())
+	if len(s.ListOverriddenSets(run.StartTime, run.EndTime)) > 0 {
+		loss := s.countLosses(run.ID)[run.ID]
+		if loss.missing != (clustermap.Tally{}) || len(s.ListSetsThatLostAQuorum(run.StartTime, run.EndTime)) > 0 {
+			return describeAccountWithLoss(run.Total, loss)
+		}
 	}
-	return describeAccountWithLoss(run.Total, s.countLosses(run.ID)[run.ID])
+	return DescribeAccount(run.Total, run.IsBalanced())
 }
 
 func describeAccountWithLoss(total clustermap.WalkReport, loss runLoss) RunAccount {
@@ -78,11 +81,35 @@ func describeAccountWithLoss(total clustermap.WalkReport, loss runLoss) RunAccou
 	return account
 }
 
+// KeptQuorumSuffix ends the Message of the cluster's own entry for an override in which a quorum of the set's voters took part.
+const KeptQuorumSuffix = " with a quorum of its voters"
+
+// maxOverrideDuration exceeds the time from the start of a generation until the command that caused it is in the history.
+const maxOverrideDuration = 30 * time.Second
+
 // ListOverriddenSets returns the subjects of the history's overrides of sets after startTime, and before endTime unless that is zero.
-func (s *State) ListOverriddenSets(startTime, endTime time.Time) (sets []string) {
+func (s *State) ListOverriddenSets(startTime, endTime time.Time) []string {
+	return s.listOverrideSubjects(startTime, endTime, func(Operation) bool { return true })
+}
+
+// ListSetsThatLostAQuorum is ListOverriddenSets without the overrides that have kept a quorum.
+// Only the cluster's own entry says that. The operator's counts until such an entry for the same override exists.
+func (s *State) ListSetsThatLostAQuorum(startTime, endTime time.Time) []string {
+	hasKeptQuorum := func(operation Operation) bool { return strings.HasSuffix(operation.Message, KeptQuorumSuffix) }
+	return s.listOverrideSubjects(startTime, endTime, func(operation Operation) bool {
+		if operation.Actor == ClusterActor {
+			return !hasKeptQuorum(operation)
+		}
+		return !slices.ContainsFunc(s.Operations, func(other Operation) bool {
+			return hasKeptQuorum(other) && other.Subject == operation.Subject && other.Time.Sub(operation.Time).Abs() < maxOverrideDuration
+		})
+	})
+}
+
+func (s *State) listOverrideSubjects(startTime, endTime time.Time, isSelected func(Operation) bool) (sets []string) {
 	for _, operation := range s.Operations {
 		if operation.Kind == KindForcedRecovery && strings.HasPrefix(operation.Subject, "set ") && !slices.Contains(sets, operation.Subject) &&
-			operation.Time.After(startTime) && (endTime.IsZero() || operation.Time.Before(endTime)) {
+			operation.Time.After(startTime) && (endTime.IsZero() || operation.Time.Before(endTime)) && isSelected(operation) {
 			sets = append(sets, operation.Subject)
 		}
 	}
@@ -104,7 +131,7 @@ func (s *State) DescribeDrain(last *RunRecord, lastState RunState) *DrainAccount
 		if len(drain.Runs) == 0 {
 			total.Sealed = run.Total.Sealed
 			if len(s.ListOverriddenSets(run.StartTime, last.EndTime)) > 0 {
-				isBalanced, losses = false, s.countLosses(last.ID)
+				isBalanced, losses = len(s.ListSetsThatLostAQuorum(run.StartTime, last.EndTime)) == 0, s.countLosses(last.ID)
 			}
 		} else {
 			changed.Add(run.Total.Sealed)
@@ -116,7 +143,7 @@ func (s *State) DescribeDrain(last *RunRecord, lastState RunState) *DrainAccount
 		}
 		total.Moved.Add(clustermap.Tally(account.Moved))
 		missing.Add(clustermap.Tally(account.Missing))
-		if run.ID != last.ID && len(s.ListOverriddenSets(run.EndTime, last.EndTime)) > 0 {
+		if run.ID != last.ID && len(s.ListSetsThatLostAQuorum(run.EndTime, last.EndTime)) > 0 {
 			account.Unchecked = account.Moved // A rebalance may have moved them on, to the set that has lost them.
 		}
 		unchecked.Add(clustermap.Tally(account.Unchecked))
@@ -124,7 +151,7 @@ func (s *State) DescribeDrain(last *RunRecord, lastState RunState) *DrainAccount
 		total.Remaining = run.Total.Remaining
 		total.SourceDigest += run.Total.SourceDigest
 		total.TargetDigest += run.Total.TargetDigest
-		isBalanced = isBalanced && run.IsBalanced()
+		isBalanced = isBalanced && account.Balanced
 		drain.Runs = append(drain.Runs, DrainRun{run.ID, run.State, run.StartTime, account})
 	}
 	if len(drain.Runs) < 2 {
