@@ -29,8 +29,8 @@ type SetSummary struct {
 	// PositionSkips is at least as new as AppliedIndex.
 	PositionSkips PositionSkips `json:"PositionSkips,omitempty"`
 	Position      uint64        `json:"Position,omitempty"` // as in CommitMark
-	// IsUnverified means that the log may be a restored copy, and has taken no key write since its cold start.
-	// No mark advances to it, because that would refuse the original drives.
+	// IsUnverified is set only by the release of format version 4, which serves before it has heard the witnesses.
+	// No mark advances to such a summary, because that would refuse the original drives.
 	IsUnverified bool `json:"IsUnverified,omitempty"`
 }
 

@@ -145,6 +145,7 @@ func (a *Agent) registerHandlers() {
 	handleOnLeader(a, methodGetStatus, (*coordinator).handleGetStatus)
 	handleOnLeader(a, methodListRuns, (*coordinator).handleListRuns)
 	handleOnLeader(a, methodListOperations, (*coordinator).handleListOperations)
+	handleOnLeader(a, methodGetCurrentMark, (*coordinator).handleGetCurrentMark)
 	handleOnLeader(a, methodGetWitnessedMark, (*coordinator).handleGetWitnessedMark)
 	handleOnLeader(a, methodGetWitnessedCommit, (*coordinator).handleGetWitnessedCommit)
 	handleOnLeader(a, methodConfirmChanges, (*coordinator).handleConfirmChanges)

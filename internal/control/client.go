@@ -8,6 +8,8 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
+	"github.com/poolstore/poolstore/internal/replica/recovery"
+	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/settings"
 )
 
@@ -109,7 +111,8 @@ func (a *Agent) PlanPool(ctx context.Context, pool controlstate.PoolRequest) (Po
 
 // GetStatus returns the state of every pool, set, node and drive.
 func (a *Agent) GetStatus(ctx context.Context) (clusterhealth.ClusterStatus, error) {
-	return queryLeader[clusterhealth.ClusterStatus](ctx, a, methodGetStatus, statusQuery{})
+	status, err := queryLeader[clusterhealth.ClusterStatus](ctx, a, methodGetStatus, statusQuery{})
+	return status, a.appendWaitingSets(ctx, err)
 }
 
 type statusQuery struct {
@@ -132,13 +135,13 @@ func (a *Agent) ListOperations(ctx context.Context, id string) ([]controlstate.O
 	return queryLeader[[]controlstate.Operation](ctx, a, methodListOperations, id)
 }
 
-// GetWitnessedCommit returns a position that set is known to have committed.
-func (a *Agent) GetWitnessedCommit(ctx context.Context, set clustermap.SetID) (clustermap.CommitMark, error) {
-	if a.GetMap().GetFormatVersion() >= clustermap.FormatVersion3 {
-		return queryLeader[clustermap.CommitMark](ctx, a, methodGetWitnessedMark, set)
+// GetWitnessedMark returns a position that set is known to have committed.
+func (a *Agent) GetWitnessedMark(ctx context.Context, set clustermap.SetID) (reply recovery.ControlReply, err error) {
+	reply, err = queryLeader[recovery.ControlReply](ctx, a, methodGetCurrentMark, set)
+	if errors.Is(err, rpc.ErrUnknownMethod) { // The leader runs the release of format version 4.
+		reply.Mark, err = queryLeader[clustermap.CommitMark](ctx, a, methodGetWitnessedMark, set)
 	}
-	index, err := queryLeader[uint64](ctx, a, methodGetWitnessedCommit, set)
-	return clustermap.CommitMark{Index: index}, err
+	return reply, err
 }
 
 // ListWaitingServers returns the servers that `cluster init` would find from this node.

@@ -55,6 +55,7 @@ const (
 	methodGetWitnessedMark
 	methodPlanPool
 	methodConfirmChanges
+	methodGetCurrentMark
 )
 
 func stripVersion(encoded []byte, newest clustermap.FormatVersion) ([]byte, error) {

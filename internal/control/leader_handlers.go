@@ -8,6 +8,7 @@ import (
 	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/control/internal/policy"
+	"github.com/poolstore/poolstore/internal/replica/recovery"
 )
 
 func (c *coordinator) handleExecute(ctx context.Context, request controlstate.LeaderRequest) (controlstate.Operation, error) {
@@ -84,6 +85,15 @@ func (c *coordinator) handleListOperations(_ context.Context, id string) ([]cont
 	return operations, nil
 }
 
+// handleGetCurrentMark also uses the set's last summary, which the log may not have yet.
+func (c *coordinator) handleGetCurrentMark(_ context.Context, set clustermap.SetID) (recovery.ControlReply, error) {
+	mark, summary := c.getState().GetWitnessedMark(set), c.monitor.getSetObservation(set).Summary
+	mark.AdvanceToSummary(summary)
+	isCurrent := summary.Generation != 0 && mark.Generation == summary.Generation && mark.Index == summary.AppliedIndex
+	return recovery.ControlReply{Mark: mark, IsCurrent: isCurrent}, nil
+}
+
+// handleGetWitnessedMark serves the release of format version 4.
 func (c *coordinator) handleGetWitnessedMark(_ context.Context, set clustermap.SetID) (clustermap.CommitMark, error) {
 	return c.getState().GetWitnessedMark(set), nil
 }

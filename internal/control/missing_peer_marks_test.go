@@ -1,14 +1,14 @@
 package control_test
 
 import (
-	"errors"
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/poolstore/poolstore/internal/knownissue"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
@@ -41,20 +41,34 @@ func TestRestoredTargetStopsIfOnlyTheSlowestWitnessVoterHasItsMark(t *testing.T)
 	})
 }
 
-func TestKnownIssueWitnessWithoutMarksConfirmsARestoredPool(t *testing.T) {
-	nodetest.RunWithCluster(t, []int{3, 5}, func(t *testing.T, c *nodetest.Cluster) {
-		restoreTargetWithControlVotes(c)
-		for _, s := range c.Servers[:3] {
-			require.NoError(t, s.Drives[0].Remove("peers.mark"))
-		}
-		c.StartServers(c.Servers...)
-		time.Sleep(time.Minute)
-		var violation error
-		for path := range c.Objects {
-			if c.GetGateway().SendS3Request(http.MethodHead, path, nil).Code == http.StatusNotFound {
-				violation = errors.New("the restored pool answers 404 for an acknowledged version")
-			}
-		}
-		knownissue.ExpectFailure(t, "bug-witness-without-marks.md", violation)
-	})
+func TestWitnessThatHasLostItsMarksConfirmsNothing(t *testing.T) {
+	for name, loseMarks := range map[string]func(*drivetest.FS){
+		"removed": func(disk *drivetest.FS) { require.NoError(t, disk.Remove("peers.mark")) },
+		"damaged": func(disk *drivetest.FS) { disk.FlipBit("peers.mark", 20) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.RunWithCluster(t, []int{3, 5}, func(t *testing.T, c *nodetest.Cluster) {
+				swapDrives := restoreTargetWithControlVotes(c)
+				for _, s := range c.Servers[:3] {
+					loseMarks(s.Drives[0])
+				}
+				for range 2 { // A restart must not turn the loss into "has never had a mark".
+					c.StartServers(c.Servers...)
+					time.Sleep(time.Minute)
+					require.Equal(t, http.StatusServiceUnavailable, c.GetGateway().SendS3Request(http.MethodGet, "/"+nodetest.BucketName, nil).Code)
+					c.CrashServers(c.Servers...)
+				}
+				swapDrives()
+				c.StartServers(c.Servers...)
+				time.Sleep(time.Minute)
+				require.Contains(t, fmt.Sprint(c.GetStatus().ProblemDetails), "waiting for set 1 of pool-1 to confirm")
+				resumeSet(c, 2)
+				time.Sleep(20 * time.Second) // The witness takes new marks.
+				c.CrashServers(c.Servers...)
+				c.StartServers(c.Servers...)
+				c.WaitUntilHealthy()
+				c.RequireObjectsReadable()
+			})
+		})
+	}
 }

@@ -1,7 +1,6 @@
 package control_test
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -14,8 +13,6 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
-	"github.com/poolstore/poolstore/internal/fault"
-	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/tier/tiertest"
 )
@@ -124,7 +121,7 @@ func TestPoolThatIsRestoredWithTheControlVotersDeletesNoRemoteObject(t *testing.
 		swapDrives()
 		c.StartServers(pool...)
 		time.Sleep(20 * time.Second)
-		require.Equal(t, http.StatusNoContent, c.GetGateway().SendS3Request(http.MethodDelete, path, nil).Code)
+		require.Equal(t, http.StatusServiceUnavailable, c.GetGateway().SendS3Request(http.MethodDelete, path, nil).Code)
 		time.Sleep(3 * time.Minute)
 		c.StartServers(c.Servers[5:]...)
 		time.Sleep(2 * time.Minute)
@@ -133,59 +130,65 @@ func TestPoolThatIsRestoredWithTheControlVotersDeletesNoRemoteObject(t *testing.
 	})
 }
 
-func TestIntactPoolDependsOnAnotherPoolOnlyAfterAColdStart(t *testing.T) {
-	nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
-		path, pool, other := putTieredObject(c), c.Servers[:5], c.Servers[5:]
-		c.CrashServers(c.Servers...)
-		c.StartServers(pool...)
-		time.Sleep(20 * time.Second)
-		require.Equal(t, http.StatusNoContent, c.GetGateway().SendS3Request(http.MethodDelete, path, nil).Code)
-		c.StartServers(other[:2]...)
-		time.Sleep(5 * time.Minute)
-		require.Len(t, c.Tier.ListKeys(), len(c.Objects))
-
-		c.CrashServers(other[:2]...)
-		for _, s := range pool {
-			c.CrashServers(s)
-			c.StartServers(s)
-			time.Sleep(10 * time.Second)
-			require.True(t, s.GetServices().CatalogServer.GetSet(1).Group().IsLogConfirmed())
-		}
-	})
-}
-
-func TestStatusNamesThePoolThatAnUnconfirmedSetWaitsFor(t *testing.T) {
+func TestColdStartOfAllPoolsNeedsOnlyMostVotersOfEachWitness(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{5, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.PutObjects(10, 100)
 		c.CrashServers(c.Servers...)
-		c.StartServers(c.Servers[:8]...)
+		c.StartServers(c.Servers[:9]...)
 		time.Sleep(time.Minute)
-		c.WaitForProblem(fault.KindLogUnconfirmed)
-		require.Regexp(t, "set 1 moves no version [a-z ]*, because it waits for set 3 of pool-3 to confirm", fmt.Sprint(c.GetStatus().ProblemDetails))
-		c.StartServers(c.Servers[8:]...)
-		c.WaitUntilHealthy()
-		require.NotContains(t, fmt.Sprint(c.GetStatus().ProblemDetails), fault.KindLogUnconfirmed)
+		require.Equal(t, http.StatusServiceUnavailable, c.GetGateway().SendS3Request(http.MethodPut, largePath, nil).Code)
+		problems := fmt.Sprint(c.GetStatus().ProblemDetails)
+		require.Contains(t, problems, "waiting for set 3 of pool-3 to confirm")
+		require.Contains(t, problems, "poolstore cluster resume")
+		c.StartServers(c.Servers[9])
+		time.Sleep(5 * time.Second)
+		c.RequireObjectsReadable()
 	})
 }
 
-func TestKnownIssueLifecycleWaitsForAnotherPoolAfterAColdStart(t *testing.T) {
-	nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
+func TestResumeStartsClientsAndLifecycleWhileAnotherPoolStaysDown(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{5, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
 		c.RequireApplied(control.Request{Kind: control.KindTierAdd, Tier: *tiertest.NewConfig("COLD")})
 		setLifecycleRules(c, clustermap.LifecycleRule{Enabled: true, Transitions: []clustermap.LifecycleAction{{Tier: "COLD"}}})
 		time.Sleep(time.Minute)
 		c.CrashServers(c.Servers...)
-		c.StartServers(c.Servers[:5]...)
-		time.Sleep(20 * time.Second)
+		c.StartServers(c.Servers[:8]...)
+		time.Sleep(time.Minute)
+		result, err := c.GetAgent().ResumeSets(t.Context(), control.ResumeRequest{})
+		require.NoError(t, err)
+		require.Equal(t, []clustermap.SetID{1, 2}, result.Sets)
 		require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, "/"+nodetest.BucketName+"/new", []byte("body")).Code)
-		c.CrashServers(c.Servers[:5]...) // Each new leader scans.
-		c.StartServers(c.Servers[:5]...)
-		time.Sleep(3 * time.Minute)
-		var violation error
-		if len(c.Tier.ListKeys()) <= len(c.Objects) {
-			violation = errors.New("pool-1 runs no transition while the empty pool-2 is down")
-		}
-		c.StartServers(c.Servers[5:]...)
+		leader := c.ListCatalogVoters()[0] // Each new leader scans.
+		c.CrashServers(leader)
+		c.StartServers(leader)
 		c.WaitUntil("every version is tiered", func() bool { return len(c.Tier.ListKeys()) > len(c.Objects) })
-		knownissue.ExpectFailure(t, "bug-cold-start-waits-for-another-pool.md", violation)
+	})
+}
+
+func TestColdStartBesideARunningControlLeaderWaitsForNoOtherPool(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{5, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.CrashServers(c.Servers[8:]...)
+		time.Sleep(2 * time.Minute)
+		leader := c.GetLeader()
+		set, pool := clustermap.SetID(2), c.Servers[5:8]
+		if slices.Contains(pool, leader) {
+			set, pool = 1, c.Servers[:5]
+		}
+		c.CrashServers(pool...)
+		c.StartServers(pool...)
+		time.Sleep(5 * time.Second)
+		_, err := leader.GetServices().Catalog.GetSummary(t.Context(), set)
+		require.NoError(t, err)
+	})
+}
+
+func TestColdStartJustAfterAPoolIsAddedNeedsNoOperator(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3, 3}, func(_ *testing.T, c *nodetest.Cluster) {
+		for range 2 {
+			c.CrashServers(c.Servers...)
+			c.StartServers(c.Servers...)
+		}
+		c.WaitUntilHealthy()
 	})
 }
 

@@ -69,6 +69,7 @@ func TestIntactSetWhoseLeaderHasAStaleViewWritesWithoutTheControlGroup(t *testin
 			c.CrashServers(c.Servers...)
 			c.StartServers(pool...)
 			time.Sleep(30 * time.Second)
+			resumeSet(c, 2)
 			require.Equal(t, http.StatusOK, gateway.SendS3Request(http.MethodPut, path, make([]byte, 100_000)).Code)
 		})
 	}

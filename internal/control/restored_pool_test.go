@@ -2,7 +2,6 @@ package control_test
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
-	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/tier/tiertest"
 )
@@ -61,32 +59,105 @@ func TestRestoredPoolStopsWhenTheControlGroupReturns(t *testing.T) {
 	}
 }
 
-func TestIntactPoolContinuesWhenTheControlGroupReturns(t *testing.T) {
+// resumeSet waives the witnesses that set waits for.
+func resumeSet(c *nodetest.Cluster, set clustermap.SetID) {
+	c.T.Helper()
+	result, err := c.GetAgent().ResumeSets(c.T.Context(), control.ResumeRequest{Set: set})
+	require.NoError(c.T, err)
+	require.Equal(c.T, []clustermap.SetID{set}, result.Sets)
+}
+
+func TestRestoredPoolAnswersNothingWithoutTheControlGroup(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		path, _ := startRestoredPool(t, c)
+		time.Sleep(10 * time.Minute)
+		for _, method := range []string{http.MethodGet, http.MethodPut, http.MethodDelete} {
+			require.Equal(t, http.StatusServiceUnavailable, c.GetGateway().SendS3Request(method, path, nil).Code, method)
+		}
+		_, err := c.GetAgent().GetStatus(t.Context())
+		require.ErrorContains(t, err, "until the control voters return: set 2.")
+		require.ErrorContains(t, err, "poolstore cluster resume")
+	})
+}
+
+func TestIntactPoolStartsWhenTheControlGroupReturns(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
 		path, swapDrives := startRestoredPool(t, c)
 		swapDrives()
-		require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodGet, path, nil).Code)
-		group := c.GetGateway().GetServices().CatalogServer.GetSet(2).Group()
+		require.Equal(t, http.StatusServiceUnavailable, c.GetGateway().SendS3Request(http.MethodGet, path, nil).Code)
 		c.StartServers(c.Servers[:5]...)
-		time.Sleep(time.Minute)
-		require.NoError(t, group.Err())
+		time.Sleep(5 * time.Second)
+		require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodGet, path, nil).Code)
 	})
 }
 
-func TestKnownIssueRestoredPoolAnswersWithoutTheControlGroup(t *testing.T) {
-	nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
-		path, _ := startRestoredPool(t, c)
-		var violation error
-		if c.GetGateway().SendS3Request(http.MethodGet, path, nil).Code == http.StatusNotFound {
-			violation = errors.New("an acknowledged version gets 404")
-		}
-		knownissue.ExpectFailure(t, "bug-restored-pool-starts-first.md", violation)
-	})
-}
-
-func TestRestoredPoolThatRestartsStopsWhenTheControlGroupReturns(t *testing.T) {
+func TestResumedIntactPoolContinuesWhenTheControlGroupReturns(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
 		path, swapDrives := startRestoredPool(t, c)
+		swapDrives()
+		time.Sleep(20 * time.Second)
+		resumeSet(c, 2)
+		require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodGet, path, nil).Code)
+		require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, path, []byte("body")).Code)
+		c.StartServers(c.Servers[:5]...)
+		time.Sleep(time.Minute)
+		summary, err := c.GetGateway().GetServices().Catalog.GetSummary(t.Context(), 2)
+		require.NoError(t, err)
+		require.Len(t, summary.PositionSkips, 1)
+		c.WaitUntilHealthy()
+	})
+}
+
+func TestResumeEndsWithTheNextColdStart(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		path, swapDrives := startRestoredPool(t, c)
+		swapDrives()
+		time.Sleep(20 * time.Second)
+		resumeSet(c, 2)
+		swapDrives()
+		time.Sleep(time.Minute)
+		require.Equal(t, http.StatusServiceUnavailable, c.GetGateway().SendS3Request(http.MethodGet, path, nil).Code)
+	})
+}
+
+func TestResumeRefusesASetThatDoesNotWaitForWitnesses(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		path, _ := startRestoredPool(t, c)
+		c.StartServers(c.Servers[:5]...)
+		time.Sleep(30 * time.Second)
+		for set, expected := range map[clustermap.SetID]string{
+			0: "no set waits", 1: "it has a leader; nothing was changed", 2: "an override is required; nothing was changed", 3: "set 3 does not exist",
+		} {
+			_, err := c.GetAgent().ResumeSets(t.Context(), control.ResumeRequest{Set: set})
+			require.ErrorContains(t, err, expected)
+		}
+		c.CrashServers(c.Servers[:5]...) // The voters remember the mark.
+		time.Sleep(time.Minute)
+		_, err := c.GetAgent().ResumeSets(t.Context(), control.ResumeRequest{Set: 2})
+		require.ErrorContains(t, err, "an override is required")
+		require.Equal(t, http.StatusServiceUnavailable, c.GetGateway().SendS3Request(http.MethodGet, path, nil).Code)
+	})
+}
+
+func TestRunningSetRestartsEachVoterWithoutAnyWitness(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.RequireApplied(startRebalance)
+		c.RequireRunCompletes()
+		path := listPathsOwnedBy(c, 2, 1)[0]
+		c.CrashServers(c.Servers[:5]...)
+		for _, s := range c.Servers[5:] {
+			c.CrashServers(s)
+			c.StartServers(s)
+			time.Sleep(5 * time.Second)
+			require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, path, []byte("body")).Code)
+		}
+	})
+}
+
+func TestResumedCopyThatRestartsStopsWhenTheControlGroupReturns(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		path, swapDrives := startRestoredPool(t, c)
+		resumeSet(c, 2)
 		for _, s := range c.Servers[6:] {
 			c.CrashServers(s)
 			c.StartServers(s)
@@ -101,12 +172,13 @@ func TestRestoredPoolThatRestartsStopsWhenTheControlGroupReturns(t *testing.T) {
 	})
 }
 
-func TestRestoredPoolThatHasLoggedMoreThanItLostStopsWhenTheControlGroupReturns(t *testing.T) {
+func TestResumedCopyThatHasLoggedMoreThanItLostStopsWhenTheControlGroupReturns(t *testing.T) {
 	for name, isOverridden := range map[string]bool{"originals": false, "override": true} {
 		t.Run(name, func(t *testing.T) {
 			nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
 				path, swapDrives := startRestoredPool(t, c)
 				laterPath := listPathsOwnedBy(c, 2, 1)[0]
+				resumeSet(c, 2)
 				for range 200 {
 					require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, laterPath, nil).Code)
 				}
@@ -137,6 +209,7 @@ func TestDivergedPoolNeverServesAfterARestart(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
 		path, _ := startRestoredPool(t, c)
 		laterPath := listPathsOwnedBy(c, 2, 1)[0]
+		resumeSet(c, 2)
 		for range 200 {
 			require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, laterPath, nil).Code)
 		}
@@ -184,13 +257,16 @@ func TestRestoredPoolDeletesNoRemoteObjectBeforeTheControlGroupReturns(t *testin
 			return nil
 		}))
 		time.Sleep(time.Minute)
+		versionIDs := map[string]string{}
+		for path := range c.Objects {
+			versionIDs[path] = cmp.Or(c.GetGateway().SendS3Request(http.MethodHead, path, nil).Header().Get("X-Amz-Version-Id"), "null")
+		}
 		_, swapDrives := startRestoredPool(t, c)
 		expected, deletedCount := c.Tier.ListKeys(), 0
 		bucket := c.GetAgent().GetSettings().GetBucket(nodetest.BucketName)
 		for path := range c.Objects {
 			if _, owner := c.GetGateway().GetServices().Catalog.GetOwner(bucket.ID, strings.TrimPrefix(path, "/"+bucket.Name+"/")); owner == 2 {
-				versionID := cmp.Or(c.GetGateway().SendS3Request(http.MethodHead, path, nil).Header().Get("X-Amz-Version-Id"), "null")
-				require.Equal(t, http.StatusNoContent, c.GetGateway().SendS3Request(http.MethodDelete, path+"?versionId="+versionID, nil).Code)
+				require.Equal(t, http.StatusServiceUnavailable, c.GetGateway().SendS3Request(http.MethodDelete, path+"?versionId="+versionIDs[path], nil).Code)
 				deletedCount++
 			}
 		}
@@ -205,13 +281,32 @@ func TestRestoredPoolDeletesNoRemoteObjectBeforeTheControlGroupReturns(t *testin
 }
 
 func TestRestoredPoolThatLacksOneEntryStopsWhenTheControlGroupReturns(t *testing.T) {
-	nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
-		path, swapDrives := startPoolWithoutWrites(t, c, 1, nil) // An empty body opens no extent.
-		c.StartServers(c.Servers[:5]...)
+	for _, isResumed := range []bool{false, true} {
+		nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
+			path, swapDrives := startPoolWithoutWrites(t, c, 1, nil) // An empty body opens no extent.
+			if isResumed {
+				resumeSet(c, 2)
+			}
+			c.StartServers(c.Servers[:5]...)
+			time.Sleep(time.Minute)
+			require.Equal(t, http.StatusServiceUnavailable, c.GetGateway().SendS3Request(http.MethodGet, path, nil).Code)
+			swapDrives()
+			c.WaitUntilHealthy()
+			require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodGet, path, nil).Code)
+		})
+	}
+}
+
+// No witness is left that was not restored, so the cluster equals one that lost power at the time of the copy.
+func TestClusterThatIsRestoredWholeServesTheStateOfTheCopy(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.PutObjects(10, 5000)
+		swapDrives := copyDrives(c)
+		require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, largePath, []byte("body")).Code)
 		time.Sleep(time.Minute)
-		require.Equal(t, http.StatusServiceUnavailable, c.GetGateway().SendS3Request(http.MethodGet, path, nil).Code)
 		swapDrives()
 		c.WaitUntilHealthy()
-		require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodGet, path, nil).Code)
+		c.RequireObjectsReadable()
+		require.Equal(t, http.StatusNotFound, c.GetGateway().SendS3Request(http.MethodGet, largePath, nil).Code)
 	})
 }

@@ -64,6 +64,7 @@ func (u *setUpdater) contactSet(s *controlstate.State, set clustermap.SetID, ste
 		summary, err = u.catalogs.GetSummary(ctx, set)
 	}
 	if err == nil {
+		u.agent.services.Replicas.ReportMissingMark(u.ctx, s.Map.GetSet(set), summary, s.GetWitnessedMark(set))
 		err = u.recordOverride(set, summary)
 	}
 	if u.ctx.Err() != nil {

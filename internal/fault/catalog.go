@@ -15,9 +15,6 @@ const (
 	KindCatalogDirectoryFailed Kind = "catalog_directory_failed"
 )
 
-// KindLogUnconfirmed means that a set's moves and lifecycle work wait for a witness of its log. The subject is the set.
-const KindLogUnconfirmed Kind = "log_unconfirmed"
-
 // KindCatalogDiverged means that a catalog replica has applied more commands than another from the same log.
 // Every voter that has observed it reports it, because the replica's own node may run an earlier release.
 const KindCatalogDiverged Kind = "catalog_diverged"

@@ -67,6 +67,8 @@ func (d *localDrive) superviseReplica(ctx context.Context, opened *drive.Drive, 
 	defer d.node.faults.ClearReport(fault.KindCatalogStopped, d.Path)
 	host, group := d.node.services.Load().Replicas, replica.GroupID(assigned.Set)
 	defer host.ClearMark(group)
+	stopPeerMarks := d.startPeerMarks(opened, assigned) // A witness answers even while its replica cannot open.
+	defer stopPeerMarks()
 	for backoff := (wait.Backoff{Min: minReopenDelay, Max: maxReopenDelay}); ; {
 		start := time.Now()
 		d.node.reportKeptCatalogs(assigned.Set, location)
@@ -127,27 +129,14 @@ func (d *localDrive) runReplica(
 	if err != nil {
 		return err
 	}
-	stopPeerFiles, err := d.startPeerFiles(opened, assigned.Set)
-	if err != nil {
-		return err
-	}
-	defer stopPeerFiles()
-	services, agent := d.node.services.Load(), d.node.agent
+	services := d.node.services.Load()
 	set, err := services.CatalogServer.OpenSet(catalogserver.SetConfig{
 		ID: assigned.Set, Node: assigned.Node, FS: location.filesystem, Directory: location.directory,
 		LogBytes:        d.node.config.LogBytes,
 		MayBootstrap:    assigned.Founder && isFirst,
+		Witness:         setWitness{d.node, assigned.Set, mark},
+		Lead:            services.leadSet,
 		KeepsSuperseded: true,
-		GetStoredCommit: mark.getMark,
-		IsDriveRestored: mark.isDriveRestored,
-		GetWitnessedCommit: func(ctx context.Context) (clustermap.CommitMark, error) {
-			return agent.GetWitnessedCommit(ctx, assigned.Set)
-		},
-		FetchPeerMarks: func(ctx context.Context) ([]clustermap.CommitMark, bool) {
-			marks, silentWitnesses := d.node.fetchPeerMarks(ctx, assigned.Set)
-			return marks, len(silentWitnesses) == 0
-		},
-		Lead: services.leadSet,
 	})
 	if err != nil {
 		return err

@@ -3,7 +3,9 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"path"
 	"sync/atomic"
 	"time"
@@ -62,13 +64,11 @@ func readCommitMark(filesystem drive.FS, name string) (mark clustermap.CommitMar
 	return mark, nil
 }
 
-// isDriveRestored reports whether the drive has an older mark than it once stored. That ends with the next mark.
-func (f *commitMarkFile) isDriveRestored() bool {
-	mark := f.getMark()
-	return mark.Index > 0 && mark.IsBehind(f.mirrored)
-}
-
 func (f *commitMarkFile) getMark() clustermap.CommitMark { return *f.stored.Load() }
+
+func isMissingOrDamaged(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, drive.ErrCorrupt) || drive.IsDeviceError(err)
+}
 
 // startUpdates follows group until stop is called, which stores the mark once more.
 func (f *commitMarkFile) startUpdates(group *replica.Group) (stop func()) {
@@ -92,7 +92,7 @@ func (f *commitMarkFile) startUpdates(group *replica.Group) (stop func()) {
 
 // storeMark reports whether it has tried to write the file. Unless isDue, only a new generation is written.
 func (f *commitMarkFile) storeMark(group *replica.Group, isDue bool) bool {
-	if f.local.node.agent.GetMap().GetFormatVersion() < clustermap.FormatVersion3 || f.opened.Err() != nil || f.local.isHung() {
+	if f.opened.Err() != nil || f.local.isHung() {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), commitMarkPollInterval)

@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"context"
 	"fmt"
 	"net/http"
 	"slices"
@@ -117,17 +116,22 @@ func TestRelayedNodeMustAcknowledgeAStartAndAStop(t *testing.T) {
 	})
 }
 
-func TestReplicaIsConfirmedAfterARestartWithoutItsLinkToTheControlLeader(t *testing.T) {
-	nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
+func TestSetStartsColdWithoutItsLinksToTheControlLeader(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{5, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
 		time.Sleep(10 * time.Second)
-		restarted := c.Servers[7]
-		c.CrashServers(restarted)
-		cutLink(c, restarted, c.GetLeader())
-		c.StartServers(restarted)
+		leader := c.GetLeader()
+		set, pool := clustermap.SetID(3), c.Servers[8:]
+		if slices.Contains(pool, leader) {
+			set, pool = 2, c.Servers[5:8]
+		}
+		c.CrashServers(pool...)
+		for _, s := range pool {
+			cutLink(c, s, leader)
+		}
+		c.StartServers(pool...)
 		time.Sleep(20 * time.Second)
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		require.NoError(t, restarted.GetServices().CatalogServer.GetSet(2).WaitUntilLogConfirmed(ctx))
+		_, err := pool[0].GetServices().Catalog.GetSummary(t.Context(), set)
+		require.NoError(t, err)
 	})
 }
 

@@ -33,7 +33,7 @@ type localDrive struct {
 	set     atomic.Uint32               // the set that the drive is attached to, or zero
 	replica atomic.Pointer[catalogserver.Set]
 
-	peerMarks      atomic.Pointer[peerMarkFile] // nil unless the replica runs
+	peerMarks      atomic.Pointer[peerMarkFile] // nil unless the drive is attached
 	controlReserve atomic.Pointer[controlReserve]
 
 	ssdWatchdog   *drive.Watchdog // shared by the node's drives; nil without a catalog-dir

@@ -2,7 +2,10 @@ package node
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"slices"
 	"sync"
@@ -11,17 +14,21 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/replica/recovery"
 	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
-// The control group's commit marks stand still while it is down, and are restored with the pool that has its
-// votes. So from format version 4, the voters of clustermap.Map.ListWitnessSets keep a set's mark too.
+// The control group's commit marks stand still while it is down, and are restored with the pools that have its
+// votes. So the voters of clustermap.Map.ListWitnessSets keep a set's mark too.
 
-// The peer marks are a small file on the drive, with a JSON object of clustermap.CommitMark by set ID.
+// The peer marks are a small file on the drive, with a JSON object of clustermap.CommitMark by set ID. A set that the file
+// lacks has never been seen to run. A new pool's drives start with an empty object, so a missing file means lost marks.
 const (
-	peerMarksName = "peers.mark"
+	peerMarksName    = "peers.mark"
+	peerMarksVersion = 1
 	// peerMarkTimeout covers a dial and a TLS handshake. It is what a silent witness adds to a cold start.
 	peerMarkTimeout = time.Second
 )
@@ -30,59 +37,111 @@ const methodGetPeerMark = rpc.MethodBaseNode
 
 type peerMarks map[clustermap.SetID]clustermap.CommitMark
 
+// peerMarkState is never modified in place.
+type peerMarkState struct {
+	marks peerMarks
+	// hasLostMarks means that the drive, or one that it replaces, may have had a mark of a set that marks lacks.
+	hasLostMarks bool
+}
+
 // peerMarkFile keeps the commit marks of the sets for which the drive's set is a witness.
 type peerMarkFile struct {
 	local  *localDrive
 	opened *drive.Drive
 	set    clustermap.SetID
-	marks  atomic.Pointer[peerMarks] // never modified in place
+	state  atomic.Pointer[peerMarkState]
+	stored peerMarks // nil if the file is missing or unreadable
 }
 
-func (d *localDrive) loadPeerMarks(opened *drive.Drive, set clustermap.SetID) (*peerMarkFile, error) {
-	var marks peerMarks
-	if err := readPeerFile(opened, peerMarksName, &marks); err != nil {
-		return nil, err
-	}
-	file := &peerMarkFile{local: d, opened: opened, set: set}
-	file.marks.Store(&marks)
-	return file, nil
-}
-
-// updateMarks advances and stores the marks until ctx ends.
-func (f *peerMarkFile) updateMarks(ctx context.Context) {
-	for stored := *f.marks.Load(); wait.Sleep(ctx, commitMarkInterval) == nil; {
-		if marks := f.advanceMarks(ctx); !maps.Equal(marks, stored) && f.local.writePeerFile(f.opened, peerMarksName, marks) {
-			stored = marks
+// startPeerMarks loads the drive's peer marks, and keeps them current until stop is called.
+func (d *localDrive) startPeerMarks(opened *drive.Drive, assigned clustermap.Drive) (stop func()) {
+	f := &peerMarkFile{local: d, opened: opened, set: assigned.Set}
+	f.loadMarks(assigned)
+	f.storeMarks()
+	d.peerMarks.Store(f)
+	ctx, cancel := context.WithCancel(context.Background())
+	var updates sync.WaitGroup
+	updates.Go(func() {
+		for delay := commitMarkPollInterval; wait.Sleep(ctx, delay) == nil; f.storeMarks() {
+			if delay = commitMarkInterval; !f.advanceMarks(ctx) {
+				delay = commitMarkPollInterval
+			}
 		}
+	})
+	return func() {
+		d.peerMarks.Store(nil)
+		cancel()
+		updates.Wait()
 	}
 }
 
-// advanceMarks also drops the marks of sets that have left the map. A member without a vote asks no set.
-func (f *peerMarkFile) advanceMarks(ctx context.Context) peerMarks {
-	n, previous := f.local.node, *f.marks.Load()
-	m := n.agent.GetMap()
+func (f *peerMarkFile) loadMarks(assigned clustermap.Drive) {
+	marks := peerMarks{}
+	content, err := drive.ReadFile(f.opened, peerMarksName, peerMarksVersion)
+	if err == nil {
+		err = codec.DecodeJSON(content, &marks)
+	}
+	if err == nil {
+		f.stored = marks
+		f.state.Store(&peerMarkState{marks: marks})
+		return
+	}
+	ownMark, ownErr := readCommitMark(f.opened, commitMarkName)
+	isNewPool := assigned.Founder && ownErr == nil && ownMark.Index == 0
+	// The release of format version 4 writes no empty file.
+	mayLackFile := isNewPool || f.local.node.agent.GetMap().GetFormatVersion() < clustermap.FormatVersion5
+	f.state.Store(&peerMarkState{marks: peerMarks{}, hasLostMarks: !mayLackFile || !errors.Is(err, fs.ErrNotExist)})
+}
+
+// storeMarks writes nothing while marks are lost, because the file would deny that they ever existed.
+func (f *peerMarkFile) storeMarks() {
+	state := f.state.Load()
+	if state.hasLostMarks || f.stored != nil && maps.Equal(state.marks, f.stored) || f.opened.Err() != nil || f.local.isHung() {
+		return
+	}
+	if f.opened.VerifyIdentity(); f.opened.Err() != nil { // a blank replacement may join another set
+		return
+	}
+	content, err := json.Marshal(state.marks)
+	if err == nil {
+		err = drive.WriteFile(f.opened, peerMarksName, peerMarksVersion, content)
+	}
+	if err != nil { // A full drive repeats this every second.
+		f.local.logger.Debug("cannot store the peer marks", "error", err)
+		return
+	}
+	f.stored = state.marks
+}
+
+// advanceMarks reports whether every witnessed set has a mark, and drops those of other sets. A member without a vote asks no set.
+func (f *peerMarkFile) advanceMarks(ctx context.Context) (isComplete bool) {
+	n, previous := f.local.node, f.state.Load()
+	m, services := n.agent.GetMap(), n.services.Load()
 	sets := m.ListWitnessedSets(f.set)
 	summaries := make([]clustermap.SetSummary, len(sets))
 	if slices.Contains(catalog.GetVoters(m, f.set), n.agent.GetNodeID()) {
-		ctx, cancel := context.WithTimeout(ctx, peerMarkTimeout)
-		defer cancel()
 		var calls sync.WaitGroup
 		for index, set := range sets {
-			// The zero summary of a failed call advances no mark.
-			calls.Go(func() { summaries[index], _ = n.services.Load().Catalog.GetSummary(ctx, set) })
+			calls.Go(func() {
+				callContext, cancel := context.WithTimeout(ctx, peerMarkTimeout)
+				defer cancel()
+				// The zero summary of a failed call neither advances nor contradicts a mark.
+				summaries[index], _ = services.Catalog.GetSummary(callContext, set)
+				services.Replicas.ReportMissingMark(ctx, m.GetSet(set), summaries[index], previous.marks[set])
+			})
 		}
 		calls.Wait()
 	}
 	marks := peerMarks{}
 	for index, set := range sets {
-		mark := previous[set]
-		mark.AdvanceToSummary(summaries[index])
-		if mark.Generation != 0 {
+		mark := previous.marks[set]
+		if mark.AdvanceToSummary(summaries[index]); mark.Generation != 0 {
 			marks[set] = mark
 		}
 	}
-	f.marks.Store(&marks)
-	return marks
+	isComplete = len(marks) == len(sets)
+	f.state.Store(&peerMarkState{marks: marks, hasLostMarks: previous.hasLostMarks && !isComplete})
+	return isComplete
 }
 
 type peerMarkRequest struct {
@@ -90,48 +149,18 @@ type peerMarkRequest struct {
 	Set     clustermap.SetID `json:"Set"`
 }
 
-type peerMarkReply struct {
-	Mark     clustermap.CommitMark `json:"Mark"`
-	IsLeader bool                  `json:"IsLeader"` // of the witness
-}
-
-func (n *Node) handleGetPeerMark(_ context.Context, _ clustermap.NodeID, request peerMarkRequest) (peerMarkReply, error) {
+func (n *Node) handleGetPeerMark(_ context.Context, _ clustermap.NodeID, request peerMarkRequest) (recovery.WitnessReply, error) {
 	for _, local := range n.drives {
-		if file, set := local.peerMarks.Load(), local.replica.Load(); file != nil && file.set == request.Witness {
-			return peerMarkReply{Mark: (*file.marks.Load())[request.Set], IsLeader: set != nil && set.Group().IsLeader()}, nil
+		file, set := local.peerMarks.Load(), local.replica.Load()
+		if file == nil || file.set != request.Witness {
+			continue
 		}
-	}
-	return peerMarkReply{}, fmt.Errorf("%w: set %d", catalog.ErrNoReplica, request.Witness)
-}
-
-// fetchPeerMarks asks the witnesses of set for its marks. A witness has answered if its leader or most of its voters have.
-// It waits for the other voters too, because those that answer first may have an outdated mark, or none.
-func (n *Node) fetchPeerMarks(ctx context.Context, set clustermap.SetID) (marks []clustermap.CommitMark, silentWitnesses []clustermap.SetID) {
-	ctx, cancel := context.WithTimeout(ctx, peerMarkTimeout)
-	defer cancel()
-	m := n.agent.GetMap()
-	witnesses := m.ListWitnessSets(set)
-	var mutex sync.Mutex
-	var calls sync.WaitGroup
-	answered := map[clustermap.SetID]bool{}
-	for _, witness := range witnesses {
-		voters, replyCount := catalog.GetVoters(m, witness), 0
-		for _, voter := range voters {
-			calls.Go(func() {
-				reply, err := rpc.CallJSON[peerMarkReply](ctx, n.transport, voter, rpc.ClassInteractive, methodGetPeerMark,
-					peerMarkRequest{Witness: witness, Set: set})
-				if err != nil {
-					return
-				}
-				mutex.Lock()
-				defer mutex.Unlock()
-				marks = append(marks, reply.Mark)
-				if replyCount++; reply.IsLeader || replyCount > len(voters)/2 {
-					answered[witness] = true
-				}
-			})
+		state := file.state.Load()
+		mark, exists := state.marks[request.Set]
+		if !exists && state.hasLostMarks {
+			return recovery.WitnessReply{}, fmt.Errorf("drive %s has lost its mark of set %d", local.Path, request.Set)
 		}
+		return recovery.WitnessReply{Mark: mark, IsLeader: set != nil && set.Group().IsLeader()}, nil
 	}
-	calls.Wait()
-	return marks, slices.DeleteFunc(witnesses, func(witness clustermap.SetID) bool { return answered[witness] })
+	return recovery.WitnessReply{}, fmt.Errorf("%w: set %d", catalog.ErrNoReplica, request.Witness)
 }

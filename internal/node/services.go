@@ -100,8 +100,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 		AuditLog: n.auditLog, Faults: &n.faults, Logger: logger, Registerer: registry,
 		SourceTransport: config.ImportTransport,
 	})
-	s.leaderTasks = append(s.leaderTasks, delayUntilLogConfirmed(walker.RunSet), s.Repair.RunSet, delayUntilLogConfirmed(scanner.RunSet),
-		n.reportUnconfirmedLog)
+	s.leaderTasks = append(s.leaderTasks, walker.RunSet, s.Repair.RunSet, scanner.RunSet)
 	n.services.Store(s)
 	rpc.HandleJSON(transport, methodGetPeerMark, n.handleGetPeerMark)
 	for _, local := range n.drives {
@@ -119,14 +118,6 @@ func (n *Node) getDataServices() admin.DataServices {
 	s := n.services.Load()
 	return admin.DataServices{Catalog: s.Catalog.ControlClient, Reports: s.Catalog.ReportClient, Objects: s.Objects, Repair: s.Repair,
 		Importer: s.Importer}
-}
-
-func delayUntilLogConfirmed(task func(context.Context, *catalogserver.Set)) func(context.Context, *catalogserver.Set) {
-	return func(ctx context.Context, set *catalogserver.Set) {
-		if set.WaitUntilLogConfirmed(ctx) == nil {
-			task(ctx, set)
-		}
-	}
 }
 
 func (s *Services) leadSet(ctx context.Context, set *catalogserver.Set) {

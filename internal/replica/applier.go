@@ -109,9 +109,6 @@ func (a *applier) runTask(task applyTask) error {
 		return fmt.Errorf("apply entries up to index %d: %w", last.GetIndex(), err)
 	}
 	a.applied, a.membership = position{Term: last.GetTerm(), Index: last.GetIndex()}, task.membership
-	if err := a.checkColdStartMark(); err != nil {
-		return err
-	}
 	a.group.appliedIndex.Store(a.applied.Index)
 	a.group.events.push(task.onApplied)
 	callbacks := a.callbacks

@@ -72,22 +72,10 @@ type GroupConfig struct {
 	// MayBootstrap lets the first of GetVoters create the group, once every one
 	// of GetVoters reports that it has never held any of the group's state.
 	// If GetVoters can later return only new nodes, it must be false on those
-	// nodes, or GetWitnessedCommit must be set.
+	// nodes, or Witness must be set.
 	MayBootstrap bool
-	// GetWitnessedCommit, if set, returns the latest commit of this group that another group has recorded.
-	// A cold start waits while that is ahead of the best log and, without some voter, while it fails.
-	GetWitnessedCommit func(ctx context.Context) (clustermap.CommitMark, error)
-	// FetchPeerMarks, if set beside GetWitnessedCommit, returns the marks of further witnesses, and whether all have answered.
-	// No cold start waits for an answer, but WaitUntilLogConfirmed does.
-	FetchPeerMarks func(ctx context.Context) (marks []clustermap.CommitMark, isComplete bool)
-	// ContradictsMark, if set, reports whether the state machine, which has applied the
-	// index of a witnessed mark in that mark's generation, has applied other entries than the witness saw.
-	ContradictsMark func(clustermap.CommitMark) bool
-	// GetStoredCommit, if set, returns a result of GetCommitMark that the node has stored outside
-	// FS. A cold start waits while that of any replica is ahead of the best log. It must not block.
-	GetStoredCommit func() clustermap.CommitMark
-	// IsDriveRestored, if set, reports whether the device with that mark is an older copy. It must not block.
-	IsDriveRestored func() bool
+	// Witness, if set, supplies the commit marks that reveal a rollback of most voters.
+	Witness Witness
 	// RecordOverride, if set, must succeed before the replica accepts an operator's override.
 	// After one, the log may lack entries whose results are in use outside the group.
 	RecordOverride func() error

@@ -20,15 +20,14 @@ type followerTracker struct {
 }
 
 type follower struct {
-	matchIndex    uint64
-	isFitToLead   bool
-	isStarved     bool
-	isUnconfirmed bool // WaitUntilLogConfirmed would wait there
-	space         reserve.Space
-	hasSpace      bool // space has been reported
-	contactTime   time.Time
-	contactTick   int // the leader's tickCount at the last response that counts for checkQuorum
-	dialledTick   int // the same at the last dialled response
+	matchIndex  uint64
+	isFitToLead bool
+	isStarved   bool
+	space       reserve.Space
+	hasSpace    bool // space has been reported
+	contactTime time.Time
+	contactTick int // the leader's tickCount at the last response that counts for checkQuorum
+	dialledTick int // the same at the last dialled response
 	// snapshotIndex is the index of the last snapshot that was opened for the follower, until it has caught up.
 	snapshotIndex uint64
 }
@@ -36,13 +35,10 @@ type follower struct {
 // isImpaired reports whether the follower lacks CPU time or space.
 func (f *follower) isImpaired() bool { return f.isStarved || f.space.Level >= reserve.LevelFull }
 
-// isBetterSuccessor prefers a follower that is not impaired, then a confirmed log, then the longer log, then the later response.
+// isBetterSuccessor prefers a follower that is not impaired, then the longer log, then the later response.
 func (f *follower) isBetterSuccessor(other *follower) bool {
 	if f.isImpaired() != other.isImpaired() {
 		return other.isImpaired()
-	}
-	if f.isUnconfirmed != other.isUnconfirmed {
-		return other.isUnconfirmed
 	}
 	return f.matchIndex > other.matchIndex || f.matchIndex == other.matchIndex && f.contactTime.After(other.contactTime)
 }
@@ -68,7 +64,6 @@ func (t *followerTracker) recordResponse(m *raftpb.Message, now time.Time) {
 	f.contactTick = min(t.tickCount, f.dialledTick+1) // a late heartbeat can take the next one's dialled response
 	if m.GetType() == raftpb.MsgHeartbeatResp {
 		f.isFitToLead, f.isStarved = m.GetIndex() == 1, m.GetLogTerm() == 1
-		f.isUnconfirmed = m.GetLogTerm() == 2
 		f.space, f.hasSpace = reserve.DecodeSpace(m.GetRejectHint()), true
 	} else if !m.GetReject() {
 		f.matchIndex = max(f.matchIndex, m.GetIndex())

@@ -52,10 +52,10 @@ type Group struct {
 	snapshots          sync.Map // the latest *snapshotSession of each follower, by replica ID
 
 	published         atomic.Pointer[publishedStatus]
-	heartbeatSender   atomic.Uint64 // the last one while the replica was polling
-	logConfirmed      chan struct{} // closed by verifyColdStart
+	heartbeatSender   atomic.Uint64                         // the last one while the replica was polling
+	isResumed         atomic.Bool                           // as in recovery.Evidence
+	missingMark       atomic.Pointer[clustermap.CommitMark] // from Host.ReportMissingMark
 	coldStartIndex    atomic.Uint64
-	coldStartMark     atomic.Pointer[clustermap.CommitMark] // the witness's, until checkColdStartMark has compared it
 	hasRestoredDrives atomic.Bool
 	commitIndex       atomic.Uint64
 	appliedIndex      atomic.Uint64
@@ -86,7 +86,6 @@ func newGroup(host *Host, config GroupConfig) (*Group, error) {
 		applied:    storage.getPosition(storage.appliedIndex),
 		membership: storage.state.membership,
 	}
-	g.logConfirmed = make(chan struct{})
 	g.loop.publishStatus()
 	return g, nil
 }
@@ -96,11 +95,6 @@ func (g *Group) start() {
 	g.goroutines.Go(g.applier.run)
 	g.goroutines.Go(g.loop.run)
 	g.goroutines.Go((&supervisor{group: g, startTime: time.Now()}).run)
-	if g.config.GetWitnessedCommit != nil {
-		g.goroutines.Go((&supervisor{group: g, startTime: time.Now()}).verifyColdStart)
-	} else {
-		close(g.logConfirmed)
-	}
 }
 
 // Fail stops the replica because of a disk or state machine error. It does not block.
@@ -169,7 +163,7 @@ func (g *Group) GetLeaderTerm() uint64 {
 // HasColdStarted reports whether the replica has recovered by the cold rule, which a rollback of every voter can pass.
 func (g *Group) HasColdStarted() bool { return g.GetColdStartIndex() != 0 }
 
-// HasRestoredDrives reports whether a quorum had GroupConfig.IsDriveRestored in a cold start of the replica.
+// HasRestoredDrives reports whether a cold start of the replica had recovery.Decision.AreDrivesRestored.
 func (g *Group) HasRestoredDrives() bool { return g.hasRestoredDrives.Load() }
 
 // GetColdStartIndex returns the last index of the best log in the replica's first cold start, or zero.

@@ -24,6 +24,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/replica/recovery"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
 
@@ -112,6 +113,27 @@ func (m *chainMachine) load() error {
 	return err
 }
 
+// testWitness answers like a control group in a cluster of one pool.
+type testWitness struct {
+	cluster *testCluster
+	node    nodeID
+}
+
+func (w testWitness) GetDriveMarks() recovery.DriveMarks {
+	stored, _ := w.cluster.storedCommits.LoadOrStore(w.node, clustermap.CommitMark{})
+	return recovery.DriveMarks{Stored: stored.(clustermap.CommitMark)}
+}
+
+func (w testWitness) PollWitnesses(context.Context) recovery.WitnessPoll {
+	if hook := w.cluster.onWitnessQuery.Load(); hook != nil {
+		(*hook)(w.node)
+	}
+	if w.cluster.isWitnessDown.Load() {
+		return recovery.WitnessPoll{}
+	}
+	return recovery.WitnessPoll{Control: &recovery.ControlReply{Mark: clustermap.CommitMark{Index: w.cluster.witnessedCommit.Load()}}}
+}
+
 type testReplica struct {
 	*Group
 	machine *chainMachine
@@ -130,6 +152,7 @@ type testCluster struct {
 	acknowledgedCount    atomic.Uint64
 	storedCommits        sync.Map // of clustermap.CommitMark by node
 	witnessedCommit      atomic.Uint64
+	isWitnessDown        atomic.Bool
 	observeApply         atomic.Pointer[func([]Command)]
 	onWitnessQuery       atomic.Pointer[func(nodeID)]
 	wrapNextSnapshot     atomic.Pointer[func(io.Reader) io.Reader]
@@ -190,16 +213,7 @@ func (c *testCluster) start(nodes ...nodeID) {
 			MayBootstrap: int(node) <= c.initialVoterCount, LogBytes: cmp.Or(c.logBytes, 256<<10),
 			GetVoters:   func() []nodeID { return *c.voters.Load() },
 			HasConflict: bytes.Equal, KeepsSuperseded: c.keepsSuperseded,
-			GetWitnessedCommit: func(context.Context) (clustermap.CommitMark, error) {
-				if hook := c.onWitnessQuery.Load(); hook != nil {
-					(*hook)(node)
-				}
-				return clustermap.CommitMark{Index: c.witnessedCommit.Load()}, nil
-			},
-			GetStoredCommit: func() clustermap.CommitMark {
-				stored, _ := c.storedCommits.LoadOrStore(node, clustermap.CommitMark{})
-				return stored.(clustermap.CommitMark)
-			},
+			Witness: testWitness{c, node},
 		})
 		require.NoError(c.test, err)
 		c.replicas[node].Store(&testReplica{group, machine})

@@ -25,6 +25,8 @@ const (
 	methodConfirmRead
 	methodReadTail
 	methodOverride
+	methodResume
+	methodReportMissingMark
 )
 
 // Host routes the Raft traffic of one node to its groups.
@@ -42,9 +44,6 @@ type Host struct {
 	isDriveLost    func(GroupID) bool
 	// supersedingGenerations has, by GroupID, the generation for which the last replica has stopped with ErrSuperseded.
 	supersedingGenerations sync.Map
-	// missingCommits has, by GroupID, the CommitMark that verifyColdStart has found the leader to lack.
-	// It keeps the reopened replica from rejoining the voters that have yet to hear the witness.
-	missingCommits sync.Map
 }
 
 type metrics struct {
@@ -88,6 +87,8 @@ func NewHost(config HostConfig) *Host {
 	registerHandler(h, methodOpenSnapshot, (*Group).serveOpenSnapshot)
 	registerHandler(h, methodReadSnapshot, (*Group).serveReadSnapshot)
 	registerHandler(h, methodConfirmRead, (*Group).serveConfirmRead)
+	registerHandler(h, methodResume, (*Group).serveResume)
+	registerHandler(h, methodReportMissingMark, (*Group).serveMissingMark)
 	h.transport.Handle(methodCachePayload, h.handleCachePayload)
 	h.transport.Handle(methodReadTail, h.handleReadTail)
 	h.registerGateMetrics(config.Registerer)

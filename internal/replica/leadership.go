@@ -147,12 +147,10 @@ func (l *raftLoop) transferToBestVoter() bool {
 	return l.startTransfer(l.followers.findBestVoter(l.now))
 }
 
-// startOptionalTransfer is startTransfer for a leader that has an alternative. It skips an impaired voter,
-// and one at which the work that needs a confirmed log would stop. A full filesystem outweighs that work.
+// startOptionalTransfer is startTransfer for a leader that has an alternative. It skips an impaired voter.
 func (l *raftLoop) startOptionalTransfer(id uint64) bool {
 	f := l.followers.getTransferCandidate(id, l.now)
-	return f != nil && !f.isImpaired() && (!f.isUnconfirmed || !l.group.IsLogConfirmed() || l.group.isLocallyFull()) &&
-		l.startTransfer(id)
+	return f != nil && !f.isImpaired() && l.startTransfer(id)
 }
 
 func (l *raftLoop) startTransfer(id uint64) bool {

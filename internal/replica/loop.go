@@ -40,6 +40,8 @@ type raftLoop struct {
 	reads      readState
 	truncation truncation
 	commitMark clustermap.CommitMark
+	// unappliedMarks are the witnesses' marks that compareAppliedMarks has yet to compare.
+	unappliedMarks []clustermap.CommitMark
 
 	pacing pacing
 	timer  electionTimer

@@ -40,8 +40,6 @@ func (l *raftLoop) sendMessage(m *raftpb.Message) {
 		}
 		if l.wasStarvedWithin(stallCooldown) {
 			m.LogTerm = new(uint64(1))
-		} else if !l.group.IsLogConfirmed() {
-			m.LogTerm = new(uint64(2))
 		}
 		if l.now.Sub(l.dialledResponseTime) >= heartbeatInterval/2 {
 			l.dialledResponseTime, m.Commit = l.now, new(uint64(1))

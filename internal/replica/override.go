@@ -158,7 +158,7 @@ func (g *Group) serveOverride(ctx context.Context, request overrideRequest) ([]b
 // learner's, the replica with the best log becomes the only voter of a new generation, and the others rejoin it.
 func (s *supervisor) recoverByOverride(p poll) {
 	summary := summarizeOverride(p)
-	summary.AddWitness(s.witnessed, 1)
+	summary.AddMarks(s.marks, 1, p.ListHistories()...)
 	switch {
 	case checkFenced(summary, p.Self.Fenced) != nil: // a voter has fallen silent since the operator's command
 	case summary.RunningCount >= summary.Quorum && !summary.IsRolledBack() &&

@@ -261,6 +261,7 @@ func (l *raftLoop) dispatchTask(entries []*raftpb.Entry, responses []*raftpb.Mes
 			if node == l.raft {
 				l.deliverResponses(responses)
 			}
+			l.compareAppliedMarks()
 		},
 	}
 	if l.leadership == nil && len(l.reads.batches) == 0 && l.now.Sub(l.dispatchTime) < followerApplyDelay {

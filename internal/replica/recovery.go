@@ -14,6 +14,8 @@ import (
 // bootstrapIndex is the index, and the term, at which a new group's log starts.
 const bootstrapIndex = 1
 
+const pollingReason = "polling the other voters"
+
 // overrideDuration is how long an operator's override stays in effect.
 const overrideDuration = 15 * time.Second
 
@@ -64,7 +66,7 @@ func (l *raftLoop) reconcileWithStateMachine() {
 	default:
 		state.commit = max(min(state.commit, storage.getLast().Index), applied)
 		storage.appliedIndex, l.dispatchedIndex = applied, applied
-		l.recovery = recoveryState{polling: true, isIdentitySaved: true, waitReason: "polling the other voters"}
+		l.recovery = recoveryState{polling: true, isIdentitySaved: true, waitReason: pollingReason}
 	}
 }
 
@@ -144,9 +146,9 @@ type pollRequest struct {
 }
 
 func (l *raftLoop) getReport() report {
-	var stored clustermap.CommitMark
-	if getStored := l.group.config.GetStoredCommit; getStored != nil {
-		stored = getStored()
+	var marks recovery.DriveMarks
+	if witness := l.group.config.Witness; witness != nil {
+		marks = witness.GetDriveMarks()
 	}
 	return report{
 		ID: l.state.id, Term: l.state.term, Last: l.storage.getLast(),
@@ -154,10 +156,9 @@ func (l *raftLoop) getReport() report {
 		Membership:  l.state.membership,
 		IsRecovered: l.isRecovered(), IsLeader: l.getRole() == RoleLeader,
 		IsOverridden: l.now.Before(l.recovery.overrideDeadline), Fenced: l.recovery.fenced,
-		IsRestoring: l.state.restoring.Index != 0, StoredCommit: stored, MayRecoverAsLearner: true, ServesOverride: true,
-		Fork:             l.group.host.getFork(l.group.config.ID),
-		IsDriveRestored:  l.group.config.IsDriveRestored != nil && l.group.config.IsDriveRestored(),
-		IsLogUnconfirmed: !l.group.IsLogConfirmed(),
+		Fork:        l.group.host.getFork(l.group.config.ID),
+		IsRestoring: l.state.restoring.Index != 0, StoredCommit: marks.Stored, MayRecoverAsLearner: true, ServesOverride: true,
+		IsDriveRestored: marks.IsDriveRestored(), History: l.getHistory(),
 	}
 }
 

@@ -2,7 +2,11 @@
 // the catalog of every erasure set use it.
 package replica
 
-import "io"
+import (
+	"io"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
 
 // Command is one committed proposal. Proposals are batched, so several commands
 // can have the same Index.
@@ -32,6 +36,12 @@ type StateMachine interface {
 	// Restore replaces the state with a snapshot's stream, atomically and durably.
 	// If stream fails, the previous state remains and the replica continues.
 	Restore(stream io.Reader) error
+}
+
+// HistoryKeeper is a StateMachine whose history can be compared with a commit mark.
+type HistoryKeeper interface {
+	// GetPositionSkips returns those of the applied entries. It runs concurrently with Apply, and must not block.
+	GetPositionSkips() clustermap.PositionSkips
 }
 
 // Snapshot is a consistent view of a state machine. It is streamed while Apply continues.

@@ -72,22 +72,10 @@ func (s *logStorage) readTail(request tailRequest) ([]*raftpb.Entry, error) {
 	return s.Entries(request.Last.Index+1, s.getLast().Index+1, maxTailBytes)
 }
 
-// findTailHolder returns the node of a stopped voter with the best log, if the cold start waits for nothing else.
-func findTailHolder(p poll, isGracePeriodOver bool) (node clustermap.NodeID, isFound bool) {
-	summary := p.SummarizeColdStart()
-	index := slices.IndexFunc(summary.Stopped, func(node clustermap.NodeID) bool { return p.StoppedReports[node].Last == summary.Floor.Last })
-	if index < 0 || summary.BestID != 0 || !p.GetMembership().IsVoter(p.Self.ID) {
-		return 0, false
-	}
-	summary.BestID = p.Self.ID
-	return summary.Stopped[index], summary.GetWaitReason(isGracePeriodOver) == ""
-}
-
-// copyStoppedTail brings the local log closer to a stopped voter's. The next poll shows the result.
-func (s *supervisor) copyStoppedTail(p poll) {
+// copyStoppedTail brings a voter's log closer to that of the stopped voter on node. The next poll shows the result.
+func (s *supervisor) copyStoppedTail(p poll, node clustermap.NodeID) {
 	g := s.group
-	node, isFound := findTailHolder(p, time.Since(s.startTime) >= coldStartGracePeriod)
-	if !isFound {
+	if !p.GetMembership().IsVoter(p.Self.ID) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(g.ctx, tailTimeout)

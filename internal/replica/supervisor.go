@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -38,17 +39,11 @@ type supervisor struct {
 	// knownVoters are the voters of the newest membership that a poll has shown.
 	knownVoters      []uint64
 	nextTransferTime time.Time
-	witnessed        clustermap.CommitMark // the latest of any witness
-	// fetchedMarks has each answer of the last fetchWitnessedCommit. They may be from different histories.
-	fetchedMarks      []clustermap.CommitMark
-	havePeersAnswered bool
+	marks            []clustermap.CommitMark // all that the witnesses have sent; they may be from different histories
 }
 
 func (s *supervisor) run() {
 	g := s.group
-	if mark, exists := g.host.missingCommits.Load(g.config.ID); exists {
-		s.witnessed = mark.(clustermap.CommitMark)
-	}
 	var previous Status
 	backoff := wait.Backoff{Min: minPollInterval, Max: maxPollInterval}
 	for g.ctx.Err() == nil {
@@ -171,11 +166,14 @@ func (s *supervisor) tryBootstrap(self report) bool {
 		voters = append(voters, r.ID)
 	}
 	// The witnesses protect a group whose voters have all been emptied.
-	if s.fetchWitnessedCommit() != nil {
+	if s.group.config.Witness != nil && s.pollWitnesses().Control == nil {
 		return false
 	}
 	marked := p.SummarizeColdStart().Commit
-	if marked.Advance(s.witnessed); marked.Index > 0 && !self.IsOverridden {
+	for _, mark := range s.marks {
+		marked.Advance(mark)
+	}
+	if marked.Index > 0 && !self.IsOverridden {
 		return false
 	}
 	slices.Sort(voters)
@@ -200,43 +198,69 @@ func (s *supervisor) pollVoters(self report, minimumTerm uint64) poll {
 	return p
 }
 
-// recover polls the voters for a replica that has restarted or has no leader.
+// recover carries out recovery.Decide for a replica that has restarted or has no leader.
 func (s *supervisor) recover(self report) {
-	if self.IsOverridden {
-		// The witness goes first, or a commit after the poll would pass for a rollback. An override needs no answer.
-		_ = s.fetchWitnessedCommit()
-	}
-	p := s.pollVoters(self, 0)
-	members := p.GetMembership()
-	leader, hasLeader := p.FindConfirmedLeader()
+	p, decision := s.collectEvidence(self)
 	switch {
-	case members.Generation > self.Membership.Generation: // self is outdated
-	case hasLeader && s.compareWithWitness(leader).IsRolledBack():
-		s.setWaitReason(self, s.compareWithWitness(leader).DescribeRollback())
-	case hasLeader && !members.Contains(self.ID):
-		s.update(self, func(l *raftLoop) { l.rejoin("it is not a member", true) })
-	case hasLeader:
-		s.setFloor(self, recovery.Floor{Term: leader.Term, Last: leader.Last})
-	case len(members.Voters) == 0:
-		s.setWaitReason(self, "waiting for a replica that has the group's state")
-	case self.IsOverridden:
+	case p.GetMembership().Generation > self.Membership.Generation: // pollPeers has changed self
+	case decision.Awaited == recovery.AwaitOverride:
 		s.recoverByOverride(p)
-	case self.IsRecovered:
-		s.setWaitReason(self, p.SummarizeColdStart().GetLostQuorumReason())
-	case len(p.GetRecoveredVoters()) >= members.GetQuorum() && time.Since(s.startTime) < coldStartGracePeriod:
-		s.setWaitReason(self, "waiting for the other voters to elect a leader")
+	case decision.IsRemoved:
+		s.update(self, func(l *raftLoop) { l.rejoin("it is not a member", true) })
+	case decision.Action == recovery.Serve:
+		if decision.IsColdStart {
+			s.group.hasRestoredDrives.CompareAndSwap(false, decision.AreDrivesRestored)
+			s.group.coldStartIndex.CompareAndSwap(0, max(decision.Floor.Last.Index, bootstrapIndex))
+		}
+		s.setFloor(self, decision.Floor)
 	default:
-		s.copyStoppedTail(p)
-		s.setWaitReason(self, s.recoverCold(p))
+		if decision.Awaited == recovery.AwaitStoppedLog {
+			s.copyStoppedTail(p, decision.LogHolder)
+		}
+		s.setWaitReason(self, decision.Reason)
 	}
+}
+
+// collectEvidence polls the voters, and then the witnesses and the fenced voters if recovery.Decide waits for those.
+func (s *supervisor) collectEvidence(self report) (poll, recovery.Decision) {
+	g := s.group
+	if mark := g.missingMark.Swap(nil); mark != nil {
+		s.addMarks(*mark)
+	}
+	if self.IsOverridden && g.config.Witness != nil {
+		s.pollWitnesses() // An override needs no answer, but starts a generation above every mark.
+	}
+	e := recovery.Evidence{
+		IsGracePeriodOver: time.Since(s.startTime) >= coldStartGracePeriod,
+		HasWitnesses:      g.config.Witness != nil, Marks: s.marks,
+		Poll: s.pollVoters(self, 0),
+	}
+	decision := recovery.Decide(e)
+	if decision.Awaited == recovery.AwaitWitnesses {
+		e.Witnesses, e.IsResumed = s.pollWitnesses(), g.isResumed.Load()
+		// These marks are newer than the poll, so a commit in between passes for a rollback. Only a further poll can tell.
+		if decision = recovery.Decide(e); decision.Awaited != recovery.AwaitWitnesses && decision.Awaited != recovery.AwaitFence {
+			e.Poll = s.pollVoters(self, 0)
+			decision = recovery.Decide(e)
+		}
+	}
+	if decision.Awaited == recovery.AwaitFence {
+		s.fenceTerm = cmp.Or(s.fenceTerm, decision.Floor.Term+1)
+		e.FenceTerm, e.Poll = s.fenceTerm, s.pollFencedVoters(self)
+		decision = recovery.Decide(e)
+	}
+	return e.Poll, decision
 }
 
 // setFloor replaces an earlier floor only by a lower one. Each is sufficient by
 // itself, and the log of an earlier one may have been lost with its only holder.
 func (s *supervisor) setFloor(self report, floor recovery.Floor) {
+	marks := slices.Clone(s.marks)
 	s.update(self, func(l *raftLoop) {
 		if l.recovery.polling || !l.isRecovered() && floor.Last.IsBehind(l.recovery.floor.Last) {
 			l.setRecoveryFloor(floor)
+			l.unappliedMarks = marks
+			l.compareAppliedMarks()
 		}
 	})
 }
@@ -248,41 +272,6 @@ func (s *supervisor) setWaitReason(self report, reason string) {
 			l.group.logger.Info("replica is recovering", "state", reason)
 		}
 	})
-}
-
-// recoverCold applies the cold rule and returns why it must wait, if it must.
-func (s *supervisor) recoverCold(p poll) (waitReason string) {
-	isGracePeriodOver := time.Since(s.startTime) >= coldStartGracePeriod
-	summary := p.SummarizeColdStart()
-	// A witness without a generation may be from before an override. It then outweighs only an incomplete poll.
-	isComplete, assumedGeneration := summary.RunningCount == len(p.GetMembership().Voters), summary.Generation
-	if isComplete {
-		assumedGeneration = 1
-	}
-	isWitnessSilent := summary.GetWaitReason(isGracePeriodOver) == "" && s.fetchWitnessedCommit() != nil
-	if isWitnessSilent && !isComplete {
-		return "waiting for the control group to confirm the commit index"
-	}
-	summary.AddWitness(s.witnessed, assumedGeneration)
-	if reason := summary.GetWaitReason(isGracePeriodOver); reason != "" {
-		return reason
-	}
-	if s.fenceTerm == 0 {
-		s.fenceTerm = summary.Floor.Term + 1
-	}
-	summary = s.pollFencedVoters(p.Self).SummarizeColdStart()
-	summary.AddWitness(s.witnessed, assumedGeneration)
-	summary.Floor.Term = max(summary.Floor.Term, s.fenceTerm)
-	waitReason = summary.GetWaitReason(isGracePeriodOver)
-	if waitReason == "" {
-		s.group.hasRestoredDrives.CompareAndSwap(false, summary.RestoredDriveCount >= summary.Quorum)
-		s.group.coldStartIndex.CompareAndSwap(0, max(summary.Floor.Last.Index, bootstrapIndex))
-		if s.group.config.ContradictsMark != nil && s.witnessed.Generation == summary.Generation {
-			s.group.coldStartMark.Store(new(s.witnessed))
-		}
-		s.setFloor(p.Self, summary.Floor)
-	}
-	return waitReason
 }
 
 // pollFencedVoters raises the terms of the running voters. A stopped one cannot raise its own, and

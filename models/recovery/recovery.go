@@ -1,10 +1,13 @@
-// Package recovery models how a restarted Raft replica, whose disk may have been
-// rolled back, rejoins a group of five voters. internal/replica implements it.
+// Package recovery explores recovery.Decide of internal/replica in two models. A rule
+// is disabled by falsifying the evidence that Decide checks, so the function has no switch for it.
 //
+// Model shows how a restarted Raft replica, whose disk may have been rolled back, rejoins its group.
 // Each leader appends one entry, so a log is a set of terms. A vote or an
 // acknowledgement is one step, and its receiver may count it arbitrarily late. A
 // poll reads its respondents in one step. Membership changes are not modelled.
-// At most two voters are rolled back or absent from a cold start.
+// At most one voter is rolled back, or fewer than a quorum are rolled back or absent from a cold start.
+//
+// MarkModel shows what the commit marks detect when all voters are rolled back.
 package recovery
 
 import (
@@ -14,10 +17,8 @@ import (
 )
 
 const (
-	voterCount     = 5
-	quorum         = 3
-	maxFaultyCount = 2
-	maxTerm        = 3
+	maxVoterCount = 5
+	maxTerm       = 3
 )
 
 // Rule is one rule of the protocol.
@@ -28,18 +29,25 @@ const (
 	PollAfterRestart    Rule = "a restarted replica is silent until it has polled"
 	RaiseTerm           Rule = "it ignores leaders below the highest polled term"
 	RequireLogFloor     Rule = "it votes for no log that is behind the polled one"
-	PollQuorum          Rule = "a quorum of others must answer, not only a leader"
+	PollQuorum          Rule = "n-q+1 others must answer a warm poll, not only a leader"
 	PollLeader          Rule = "the leader of the highest term must answer a warm poll"
 	PollRecoveredOnly   Rule = "only recovered voters count in a warm poll"
 	ConfirmVotes        Rule = "a vote counts only if its voter has not restarted"
 	FenceBeforeColdPoll Rule = "a cold start raises the respondents' terms first"
+	PollQuorumCold      Rule = "n-q+1 others must answer a cold poll"
+	CountStoppedLogs    Rule = "the log of a voter that cannot run counts in a cold start"
 )
 
 // Model bounds the search. Disabled names a rule to leave out, if any.
 type Model struct {
+	VoterCount                  int
 	MaxCandidacies, MaxRestarts uint8
 	Disabled                    Rule
+
+	outcomes map[pollKey][]pollOutcome // caches listOutcomes
 }
+
+func (m *Model) getQuorum() int { return m.VoterCount/2 + 1 }
 
 // The fields of a voter. Logs, and acknowledgements, have bit t set for the entry of term t.
 const (
@@ -50,28 +58,34 @@ const (
 	isLeader
 	isPolling
 	floorLog
-	isFaulty
+	faults
 	// The last two are in the memory of candidates and leaders, so they survive the voter's restart.
 	sentVotes
 	sentAcknowledgements
 	fieldCount
 )
 
+// The bits of faults.
+const (
+	rolledBack = 1 << iota
+	absent
+)
+
 type voter [fieldCount]uint8
 
 // State is a state of the group. Voters hold no references to each other, so sorting them removes symmetry.
 type State struct {
-	voters                       [voterCount]voter
-	leaderLogs                   [maxTerm + 1]uint8 // by term
-	committedLogs                [maxTerm + 1]uint8 // by the term that committed them
+	voters                       [maxVoterCount]voter // those beyond Model.VoterCount are zero
+	leaderLogs                   [maxTerm + 1]uint8   // by term
+	committedLogs                [maxTerm + 1]uint8   // by the term that committed them
 	hasTwoLeaders                bool
 	candidacyCount, restartCount uint8
 }
 
 // NewState returns a group whose first leader has appended an entry and not yet sent it.
-func NewState() State {
+func (m *Model) NewState() State {
 	var s State
-	for i := range s.voters {
+	for i := range m.VoterCount {
 		s.voters[i] = voter{term: 1, hasVoted: 1}
 	}
 	s.becomeLeader(0)
@@ -99,6 +113,10 @@ func (s *State) countVoters(field int, mask uint8) (count int) {
 	return count
 }
 
+func (m *Model) isInFaultModel(s *State) bool {
+	return s.countVoters(faults, rolledBack) <= 1 || s.countVoters(faults, rolledBack|absent) < m.getQuorum()
+}
+
 func (s *State) becomeLeader(i int) {
 	v := &s.voters[i]
 	v[log] |= 1 << v[term]
@@ -109,7 +127,7 @@ func (s *State) becomeLeader(i int) {
 }
 
 // normalize drops what can no longer matter and sorts the voters.
-func (s State) normalize() State {
+func (m *Model) normalize(s State) State {
 	var candidacies, leaderTerms uint8
 	for _, v := range s.voters {
 		candidacies |= v[candidacy]
@@ -119,12 +137,12 @@ func (s State) normalize() State {
 		s.voters[i][sentVotes] &= candidacies
 		s.voters[i][sentAcknowledgements] &= leaderTerms
 	}
-	slices.SortFunc(s.voters[:], func(a, b voter) int { return bytes.Compare(a[:], b[:]) })
+	slices.SortFunc(s.voters[:m.VoterCount], func(a, b voter) int { return bytes.Compare(a[:], b[:]) })
 	return s
 }
 
 // FindViolation implements explorer.Model.
-func (Model) FindViolation(s State) string {
+func (*Model) FindViolation(s State) string {
 	if s.hasTwoLeaders {
 		return "two leaders in one term"
 	}
@@ -141,9 +159,9 @@ func (Model) FindViolation(s State) string {
 type visitor = func(action string, next State)
 
 // VisitSuccessors implements explorer.Model.
-func (m Model) VisitSuccessors(s State, visit visitor) {
-	visitNormalized := func(action string, next State) { visit(action, next.normalize()) }
-	for i, v := range s.voters {
+func (m *Model) VisitSuccessors(s State, visit visitor) {
+	visitNormalized := func(action string, next State) { visit(action, m.normalize(next)) }
+	for i, v := range s.voters[:m.VoterCount] {
 		if !v.isRecovered() {
 			visitTailCopies(s, i, visitNormalized)
 		}
@@ -154,12 +172,12 @@ func (m Model) VisitSuccessors(s State, visit visitor) {
 		m.visitElectionSteps(s, i, visitNormalized)
 		m.visitRestarts(s, i, visitNormalized)
 		if v[isLeader] != 0 {
-			visitLeaderSteps(s, v, visitNormalized)
+			m.visitLeaderSteps(s, v, visitNormalized)
 		}
 	}
 }
 
-func (m Model) visitElectionSteps(s State, i int, visit visitor) {
+func (m *Model) visitElectionSteps(s State, i int, visit visitor) {
 	v := s.voters[i]
 	if v.isRecovered() && v[isLeader] == 0 && v[term] < maxTerm && s.candidacyCount < m.MaxCandidacies {
 		next := s
@@ -173,7 +191,7 @@ func (m Model) visitElectionSteps(s State, i int, visit visitor) {
 	if v[candidacy] == 0 {
 		return
 	}
-	for j := range s.voters {
+	for j := range m.VoterCount {
 		next := s
 		other := &next.voters[j]
 		other.raiseTerm(v[term])
@@ -187,14 +205,14 @@ func (m Model) visitElectionSteps(s State, i int, visit visitor) {
 			visit("vote", next)
 		}
 	}
-	if s.countVoters(sentVotes, v[candidacy]) >= quorum {
+	if s.countVoters(sentVotes, v[candidacy]) >= m.getQuorum() {
 		s.becomeLeader(i)
 		visit("become leader", s)
 	}
 }
 
-func visitLeaderSteps(s State, leader voter, visit visitor) {
-	for j, v := range s.voters {
+func (m *Model) visitLeaderSteps(s State, leader voter, visit visitor) {
+	for j, v := range s.voters[:m.VoterCount] {
 		if v[isPolling] == 0 && v[term] <= leader[term] && v != leader {
 			next := s
 			follower := &next.voters[j]
@@ -204,14 +222,14 @@ func visitLeaderSteps(s State, leader voter, visit visitor) {
 			visit("append and acknowledge", next)
 		}
 	}
-	if s.countVoters(sentAcknowledgements, 1<<leader[term]) >= quorum {
+	if s.countVoters(sentAcknowledgements, 1<<leader[term]) >= m.getQuorum() {
 		s.committedLogs[leader[term]] = leader[log]
 		visit("commit", s)
 	}
 }
 
 // visitRestarts restarts a voter intact, or rolled back to any prefix of its log without its later votes.
-func (m Model) visitRestarts(s State, i int, visit visitor) {
+func (m *Model) visitRestarts(s State, i int, visit visitor) {
 	if s.restartCount++; s.restartCount > m.MaxRestarts {
 		return
 	}
@@ -224,7 +242,7 @@ func (m Model) visitRestarts(s State, i int, visit visitor) {
 		v[sentVotes] = 0
 	}
 	visit("restart", s)
-	if v[isFaulty] = 1; s.countVoters(isFaulty, 1) > maxFaultyCount {
+	if v[faults] = rolledBack; !m.isInFaultModel(&s) {
 		return
 	}
 	for {
@@ -234,26 +252,6 @@ func (m Model) visitRestarts(s State, i int, visit visitor) {
 			return
 		}
 		v[log] &^= 1 << v[term]
-	}
-}
-
-// visitPolls tries both recovery rules with every set of respondents.
-func (m Model) visitPolls(s State, i int, visit visitor) {
-	for subset := range 1 << voterCount {
-		if subset&(1<<i) != 0 {
-			continue
-		}
-		if next, ok := m.recoverWarm(s, i, subset); ok {
-			visit("recover by the warm rule", next)
-		}
-		for stopped := range subset + 1 {
-			if stopped&^subset != 0 {
-				continue
-			}
-			if next, ok := m.recoverCold(s, i, subset|1<<i, stopped); ok {
-				visit("recover by the cold rule", next)
-			}
-		}
 	}
 }
 
@@ -269,71 +267,5 @@ func visitTailCopies(s State, i int, visit visitor) {
 			next.voters[i][log] = copied
 			visit("copy a stopped voter's tail", next)
 		}
-	}
-}
-
-// summarize returns the highest term and the best log of the voters in subset.
-func (s *State) summarize(subset int) (highestTerm, bestLog uint8) {
-	for j, v := range s.voters {
-		if subset&(1<<j) != 0 {
-			if highestTerm = max(highestTerm, v[term]); isBehind(bestLog, v[log]) {
-				bestLog = v[log]
-			}
-		}
-	}
-	return highestTerm, bestLog
-}
-
-func (m Model) recoverWarm(s State, i, subset int) (State, bool) {
-	if bits.OnesCount(uint(subset)) < quorum && m.Disabled != PollQuorum {
-		return s, false
-	}
-	highestTerm, bestLog := s.summarize(subset)
-	hasLeader := m.Disabled == PollLeader
-	for j, v := range s.voters {
-		if subset&(1<<j) != 0 {
-			if !v.isRecovered() && m.Disabled != PollRecoveredOnly {
-				return s, false
-			}
-			hasLeader = hasLeader || v[isLeader] != 0 && v[term] == highestTerm
-		}
-	}
-	m.setFloor(&s.voters[i], highestTerm, bestLog)
-	return s, hasLeader
-}
-
-// recoverCold polls subset. The voters in stopped cannot run, so they answer from their logs and keep their terms.
-func (m Model) recoverCold(s State, i, subset, stopped int) (State, bool) {
-	if bits.OnesCount(uint(subset)) <= quorum || bits.OnesCount(uint(subset&^stopped)) < quorum {
-		return s, false
-	}
-	fenceTerm, bestLog := s.summarize(subset)
-	if m.Disabled != FenceBeforeColdPoll {
-		fenceTerm++
-	}
-	for j := range s.voters {
-		switch {
-		case subset&(1<<j) == 0:
-			s.voters[j][isFaulty] = 1
-		case stopped&(1<<j) == 0:
-			s.voters[j].raiseTerm(fenceTerm)
-		case s.voters[j][isPolling] == 0:
-			return s, false
-		}
-	}
-	m.setFloor(&s.voters[i], fenceTerm, bestLog)
-	return s, fenceTerm <= maxTerm && s.countVoters(isFaulty, 1) <= maxFaultyCount
-}
-
-func (m Model) setFloor(v *voter, highestTerm, bestLog uint8) {
-	v[isPolling] = 0
-	if m.Disabled != RaiseTerm {
-		v.raiseTerm(highestTerm)
-	}
-	if v[term] == highestTerm { // a precaution: the log floor already excludes these votes
-		v[hasVoted] = 1
-	}
-	if m.Disabled != RequireLogFloor {
-		v[floorLog] = bestLog
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -39,29 +38,4 @@ func (s *Set) checkColdStartLogged() error {
 		return replica.ErrNotLeader
 	}
 	return fmt.Errorf("%w: set %d has not logged its cold start yet", catalog.ErrUnavailable, s.ID())
-}
-
-// logConfirmationTimeout is how long a request for receipts waits at a leader that has just started.
-const logConfirmationTimeout = 2 * time.Second
-
-// WaitUntilLogConfirmed returns nil once the witnesses have shown that the catalog is no restored copy. Until then the set
-// serves clients, but must cause no removal from another set or a tier, which its original drives could not undo.
-func (s *Set) WaitUntilLogConfirmed(ctx context.Context) error {
-	return s.group.WaitUntilLogConfirmed(ctx)
-}
-
-func (s *Set) checkLogConfirmed(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, logConfirmationTimeout)
-	defer cancel()
-	if s.WaitUntilLogConfirmed(ctx) != nil {
-		return fmt.Errorf("%w: the control group or another pool has not confirmed the log of set %d since its leader started",
-			catalog.ErrUnavailable, s.ID())
-	}
-	return nil
-}
-
-// isUnverified returns clustermap.SetSummary.IsUnverified.
-func (s *Set) isUnverified() bool {
-	return s.store.GetFormatVersion() >= clustermap.FormatVersion4 && s.group.HasColdStarted() &&
-		!s.group.IsLogConfirmed() && !s.store.HasKeyWriteAfter(s.group.GetColdStartIndex())
 }

@@ -33,13 +33,10 @@ type SetConfig struct {
 	Node      clustermap.NodeID
 	FS        drive.FS
 	Directory string // holds the log and the database
-	// MayBootstrap, GetWitnessedCommit, FetchPeerMarks, GetStoredCommit, IsDriveRestored and LogBytes are passed to replica.GroupConfig.
-	MayBootstrap       bool
-	GetWitnessedCommit func(ctx context.Context) (clustermap.CommitMark, error)
-	FetchPeerMarks     func(ctx context.Context) (marks []clustermap.CommitMark, isComplete bool)
-	GetStoredCommit    func() clustermap.CommitMark
-	IsDriveRestored    func() bool
-	LogBytes           int64
+	// MayBootstrap, Witness and LogBytes are passed to replica.GroupConfig.
+	MayBootstrap bool
+	Witness      replica.Witness
+	LogBytes     int64
 	// KeepsSuperseded means that the caller handles replica.ErrSuperseded.
 	KeepsSuperseded bool
 	// Lead, if set, runs for each term in which this replica leads. ctx ends with the term.
@@ -111,22 +108,18 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 	started := make(chan struct{})
 	defer close(started)
 	set.group, err = s.config.Host.StartGroup(replica.GroupConfig{
-		ID:                 replica.GroupID(config.ID),
-		Node:               config.Node,
-		FS:                 config.FS,
-		Directory:          GetLogDirectory(config.Directory),
-		StateMachine:       set.store,
-		InitialIntegrity:   replica.IntegrityUnknown,
-		GetVoters:          func() []clustermap.NodeID { return catalog.GetVoters(s.config.View.GetMap(), config.ID) },
-		MayBootstrap:       config.MayBootstrap,
-		GetWitnessedCommit: config.GetWitnessedCommit,
-		FetchPeerMarks:     config.FetchPeerMarks,
-		GetStoredCommit:    config.GetStoredCommit,
-		IsDriveRestored:    config.IsDriveRestored,
-		ContradictsMark:    set.store.ContradictsMark,
-		KeepsSuperseded:    config.KeepsSuperseded,
-		RecordOverride:     set.override.recordOverride,
-		LogBytes:           config.LogBytes,
+		ID:               replica.GroupID(config.ID),
+		Node:             config.Node,
+		FS:               config.FS,
+		Directory:        GetLogDirectory(config.Directory),
+		StateMachine:     set.store,
+		InitialIntegrity: replica.IntegrityUnknown,
+		GetVoters:        func() []clustermap.NodeID { return catalog.GetVoters(s.config.View.GetMap(), config.ID) },
+		MayBootstrap:     config.MayBootstrap,
+		Witness:          config.Witness,
+		RecordOverride:   set.override.recordOverride,
+		LogBytes:         config.LogBytes,
+		KeepsSuperseded:  config.KeepsSuperseded,
 		GetRequestShare: func() float64 {
 			return catalog.SlotTable(set.GetSlotStates()).ComputeShare(catalog.SlotOwned)
 		},

@@ -63,11 +63,6 @@ func (s *Set) serveAsLeader(ctx context.Context, op catalog.Opcode, payload []by
 	if op == catalog.OpList && s.group.IsLeader() && s.isAcquiringAnySlot() {
 		s.waitForHandoff(ctx, s.isAcquiringAnySlot)
 	}
-	if (op == catalog.OpImport || op == catalog.OpImportCompressed || op == catalog.OpReadReceipts) && s.group.IsLeader() {
-		if err := s.checkLogConfirmed(ctx); err != nil {
-			return nil, err
-		}
-	}
 	handler, kind := getHandler(op)
 	switch {
 	case !s.group.IsLeader():
@@ -146,7 +141,6 @@ func (s *Set) GetSummary() clustermap.SetSummary {
 	}
 	summary.Leader, summary.IsStagingBlocked = s.group.GetLeader(), s.isStagingBlocked.Load()
 	summary.Load = s.load.summarizeWindows(time.Now())
-	summary.IsUnverified = s.isUnverified()
 	summary.Walk, summary.WalkActivity = s.describeWalk()
 	space := s.group.GetVoterSpace()
 	summary.CatalogFull, summary.CatalogAvailableBytes = space.Level >= reserve.LevelFull, space.AvailableBytes

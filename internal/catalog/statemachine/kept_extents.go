@@ -61,16 +61,11 @@ func applySkipPositions(a *applyContext, command catalog.SkipPositionsCommand) (
 // index must be at least the one at which the store was opened.
 func (s *Store) HasUsedPositionsAfter(index uint64) bool {
 	skips := *s.positionSkips.Load()
-	return s.HasKeyWriteAfter(index) || len(skips) > 0 && skips[len(skips)-1].Index > index
+	return s.keyWriteIndex.Load() > index || len(skips) > 0 && skips[len(skips)-1].Index > index
 }
 
-// HasKeyWriteAfter is HasUsedPositionsAfter without the skips.
-func (s *Store) HasKeyWriteAfter(index uint64) bool { return s.keyWriteIndex.Load() > index }
-
-// ContradictsMark is PositionSkips.ContradictsMark for the locally applied state.
-func (s *Store) ContradictsMark(mark clustermap.CommitMark) bool {
-	return s.positionSkips.Load().ContradictsMark(mark)
-}
+// GetPositionSkips implements replica.HistoryKeeper.
+func (s *Store) GetPositionSkips() clustermap.PositionSkips { return *s.positionSkips.Load() }
 
 // HasReleasedExtentsAfter reports whether an entry after index has released the kept extents.
 func (s *Store) HasReleasedExtentsAfter(index uint64) bool {

@@ -27,11 +27,13 @@ type Report struct {
 	ServesOverride bool `json:"ServesOverride,omitempty"`
 	// Fork is that of the highest generation of which the replica's process has heard one.
 	Fork Fork `json:"Fork,omitzero"`
-	// StoredCommit is from GroupConfig.GetStoredCommit.
+	// StoredCommit is DriveMarks.Stored.
 	StoredCommit clustermap.CommitMark `json:"StoredCommit,omitzero"`
-	// IsDriveRestored is from GroupConfig.IsDriveRestored.
+	// IsDriveRestored is from DriveMarks.
 	IsDriveRestored bool `json:"IsDriveRestored,omitempty"`
-	// IsLogUnconfirmed means that WaitUntilLogConfirmed would wait.
+	// History is zero for a replica without a log, and for a state machine that keeps none.
+	History History `json:"History,omitzero"`
+	// IsLogUnconfirmed is set only by the release of format version 4, which serves before it has heard the witnesses.
 	IsLogUnconfirmed bool `json:"IsLogUnconfirmed,omitempty"`
 
 	Fenced []clustermap.NodeID `json:"-"` // only in the local replica's report
@@ -85,11 +87,23 @@ func (p Poll) GetRecoveredVoters() []Report {
 
 // FindConfirmedLeader applies the warm rule.
 func (p Poll) FindConfirmedLeader() (leader Report, found bool) {
+	return p.findLeader(Evidence{Poll: p}.getPollSize())
+}
+
+func (p Poll) findLeader(pollSize int) (leader Report, found bool) {
 	recovered := p.GetRecoveredVoters()
 	for _, r := range recovered {
 		if r.Term > leader.Term || r.Term == leader.Term && r.IsLeader {
 			leader = r
 		}
 	}
-	return leader, leader.IsLeader && len(recovered) >= p.GetMembership().GetQuorum()
+	return leader, leader.IsLeader && len(recovered) >= pollSize
+}
+
+// ListHistories returns the History of every replica that runs.
+func (p Poll) ListHistories() (histories []History) {
+	for _, r := range p.Reports {
+		histories = append(histories, r.History)
+	}
+	return histories
 }

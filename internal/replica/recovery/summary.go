@@ -1,19 +1,14 @@
 package recovery
 
 import (
-	"cmp"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
-// OverrideSuffix ends the wait reasons that no voter's return can resolve.
-const OverrideSuffix = "an override is required"
-
-// DivergedIndex replaces the index of a witnessed mark that the log contradicts. No log of that generation reaches it.
-const DivergedIndex = math.MaxUint64
+// firstGeneration is that of a group which has had no override.
+const firstGeneration = 1
 
 // Summary summarizes the voters' reports for the cold rule.
 type Summary struct {
@@ -31,6 +26,9 @@ type Summary struct {
 	Lost    []clustermap.NodeID // answered with another ID, or that the replica is corrupt
 	// Unknown has the poll's other possibleVoters that reported no log. Theirs may be the newest.
 	Unknown []clustermap.NodeID
+
+	bestStoppedNode clustermap.NodeID // of Stopped, with the best of their logs
+	isContradicted  bool              // a mark is from another history
 }
 
 // SummarizeColdStart classifies the voters of the newest membership, and finds their best log.
@@ -60,7 +58,7 @@ func (p Poll) SummarizeColdStart() Summary {
 		case p.StoppedReports[node].ID == id:
 			summary.Stopped = append(summary.Stopped, node)
 			if last := p.StoppedReports[node].Last; bestStopped.IsBehind(last) {
-				bestStopped = last
+				bestStopped, summary.bestStoppedNode = last, node
 			}
 		case isRunning || p.StoppedReports[node].IsStopped || slices.Contains(p.CorruptNodes, node):
 			summary.Lost = append(summary.Lost, node)
@@ -80,59 +78,47 @@ func (p Poll) SummarizeColdStart() Summary {
 	return summary
 }
 
-// GetLostQuorumReason is GetWaitReason for a recovered replica, which waits only if Raft itself has no quorum.
-func (c Summary) GetLostQuorumReason() string {
-	if c.RunningCount >= c.Quorum {
-		return ""
+// AddMarks compares marks with the best log, and with histories. It takes a mark that has no
+// generation, as format version 2 stored them, for one of assumedGeneration.
+func (c *Summary) AddMarks(marks []clustermap.CommitMark, assumedGeneration uint64, histories ...History) {
+	for _, mark := range marks {
+		if mark.Generation == 0 {
+			mark.Generation = assumedGeneration
+		}
+		c.Commit.Advance(mark)
+		for _, history := range histories {
+			c.isContradicted = c.isContradicted || history.Generation == c.Generation && history.Contradicts(mark)
+		}
 	}
-	return c.GetWaitReason(true)
 }
 
-// GetWaitReason returns why the cold rule is not satisfied, or the empty string.
-func (c Summary) GetWaitReason(isGracePeriodOver bool) string {
-	var awaited string
-	switch {
-	case len(c.Absent) > 0:
-		awaited = fmt.Sprintf("waiting for the voters on nodes %v", c.Absent)
-	case len(c.Stopped) > 0:
-		awaited = fmt.Sprintf("waiting for the voters on nodes %v, which are intact but cannot run", c.Stopped)
-	case len(c.Failed) > 0:
-		awaited = fmt.Sprintf("waiting for the voters on nodes %v, whose drives have failed or are missing", c.Failed)
-	case len(c.Unknown) > 0:
-		awaited = fmt.Sprintf("waiting for the replicas on nodes %v, which may have become voters", c.Unknown)
-	}
-	switch {
-	case c.IsRolledBack():
-		return c.DescribeRollback() + "; " + cmp.Or(awaited, OverrideSuffix)
-	case c.RunningCount < c.Quorum || c.BestID == 0 && len(c.Stopped) > 0:
-		return cmp.Or(awaited, fmt.Sprintf("the voters on nodes %v have lost their state; %s", c.Lost, OverrideSuffix))
-	case len(c.Absent) > 0 && (!isGracePeriodOver || c.RunningCount+len(c.Stopped) <= c.Quorum):
-		return awaited
-	}
-	return ""
-}
-
-// AddWitness takes a mark that has no generation, as at format version 2, for one of assumedGeneration.
-func (c *Summary) AddWitness(witnessed clustermap.CommitMark, assumedGeneration uint64) {
-	if witnessed.Generation == 0 {
-		witnessed.Generation = assumedGeneration
-	}
-	c.Commit.Advance(witnessed)
-}
-
-// IsRolledBack reports whether the best log is behind Commit.
+// IsRolledBack reports whether the best log is behind Commit, or a history contradicts a mark.
 func (c Summary) IsRolledBack() bool {
-	return clustermap.CommitMark{Generation: c.Generation, Index: c.Floor.Last.Index}.IsBehind(c.Commit)
+	return c.isContradicted || clustermap.CommitMark{Generation: c.Generation, Index: c.Floor.Last.Index}.IsBehind(c.Commit)
 }
 
-// DescribeRollback explains IsRolledBack to an operator.
-func (c Summary) DescribeRollback() string {
-	if c.Generation < c.Commit.Generation {
+func (c Summary) describeRollback() string {
+	switch {
+	case c.Generation < c.Commit.Generation:
 		return fmt.Sprintf("the best log ends at index %d of generation %d, but an override has started generation %d",
 			c.Floor.Last.Index, c.Generation, c.Commit.Generation)
-	}
-	if c.Commit.Index == DivergedIndex {
-		return "the best log continues an earlier copy, and lacks entries that were committed"
+	case c.isContradicted:
+		return "the log continues an earlier copy, and lacks entries that were committed"
 	}
 	return fmt.Sprintf("the best log ends at index %d, but index %d was committed", c.Floor.Last.Index, c.Commit.Index)
+}
+
+// describeAwaitedVoters returns the empty string if no further voter can contribute a log.
+func (c Summary) describeAwaitedVoters() string {
+	switch {
+	case len(c.Absent) > 0:
+		return fmt.Sprintf("waiting for the voters on nodes %v", c.Absent)
+	case len(c.Stopped) > 0:
+		return fmt.Sprintf("waiting for the voters on nodes %v, which are intact but cannot run", c.Stopped)
+	case len(c.Failed) > 0:
+		return fmt.Sprintf("waiting for the voters on nodes %v, whose drives have failed or are missing", c.Failed)
+	case len(c.Unknown) > 0:
+		return fmt.Sprintf("waiting for the replicas on nodes %v, which may have become voters", c.Unknown)
+	}
+	return ""
 }

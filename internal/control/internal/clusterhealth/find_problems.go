@@ -92,7 +92,7 @@ func (s *Snapshot) mergeFindings(findings []finding) Problem {
 	}
 	if s.Map.Run != nil {
 		problem.Run = RunContinues
-		if s.Run.State != controlstate.RunRunning || doRequestsFail || first.kind == fault.KindLogUnconfirmed {
+		if s.Run.State != controlstate.RunRunning || doRequestsFail {
 			problem.Run = RunWaits
 		}
 	}
@@ -211,6 +211,10 @@ func (s *Snapshot) hasLostCatalog(set *SetHealth) bool {
 	return (hasAcquiredSlots || s.WitnessedCommits[set.ID] > 0) && set.CountMembers(mayHoldCatalog) == 0
 }
 
+// ResumeRemedy ends the wait of a set for its witnesses.
+const ResumeRemedy = "If they cannot return now, and the set runs on its original drives and SSDs, " +
+	"`poolstore cluster resume SET` starts it without them"
+
 func (s *Snapshot) explainUnavailability(set *SetHealth) findingClass {
 	absent := s.ListMemberNames(set, func(member MemberHealth) bool { return !member.IsWorking() })
 	waiting := s.ListMemberNames(set, func(member MemberHealth) bool {
@@ -225,6 +229,9 @@ func (s *Snapshot) explainUnavailability(set *SetHealth) findingClass {
 	// A replica's report may be older than a voter's disappearance.
 	overrideIndex := slices.IndexFunc(set.Members, func(member MemberHealth) bool {
 		return member.Replica != nil && member.Replica.NeedsOverride()
+	})
+	witnessIndex := slices.IndexFunc(set.Members, func(member MemberHealth) bool {
+		return member.IsWorking() && member.Replica != nil && member.Replica.AwaitsWitnesses()
 	})
 	needsOverride := overrideIndex >= 0 && !set.HasQuorum &&
 		set.CountMembers(func(member MemberHealth) bool { return member.IsVoter && !member.IsWorking() }) == 0
@@ -244,6 +251,9 @@ func (s *Snapshot) explainUnavailability(set *SetHealth) findingClass {
 		class.remedy = "stop the pool's nodes and put back all of their original SSDs, or whichever devices last " +
 			"held the catalogs; an older copy cannot replace them. Only if they are gone, `poolstore cluster " +
 			"recover SET` continues from the best log that is left, and loses the writes that it lacks"
+	case witnessIndex >= 0 && !set.HasQuorum:
+		class.cause = "after a restart of most voters, the set is " + set.Members[witnessIndex].Replica.WaitReason
+		class.remedy = "start or reconnect the nodes that it waits for. " + ResumeRemedy
 	case len(stopped) > 0 && !set.HasQuorum:
 		class.cause = "the catalog replicas of " + phrase.FormatList(stopped) + " are not running"
 		class.remedy = "keep their files, which may hold acknowledged writes; if they do not start within a " +
