@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -80,5 +81,36 @@ func TestOverrideStartsAGenerationAboveEveryMark(t *testing.T) {
 			c.commitCommands(1)
 			require.Equal(t, (markedGeneration/clockGenerationStep+1)*clockGenerationStep, c.storeCommitMark(2))
 		}
+	})
+}
+
+func TestNoLeaderServesBeforeItHasAppliedAMarkOfSomeOtherHistory(t *testing.T) {
+	runCluster(t, 3, 3, func(t *testing.T, c *testCluster) {
+		c.commitCommands(5) // No voter has stored that the last one is committed.
+		c.witnessedCommit.Store(c.getReplica(1).GetStatus().CommitIndex)
+		c.witnessedHistoryID.Store(99)
+		c.crash(c.getNodes()...)
+		c.start(c.getNodes()...)
+		for range 10_000 {
+			require.Zero(t, c.findLeader())
+			time.Sleep(time.Millisecond)
+		}
+		require.True(t, slices.ContainsFunc(c.getNodes(), func(node nodeID) bool { return c.getReplica(node).GetStatus().NeedsOverride() }))
+	})
+}
+
+func TestOnlyAColdStartWaitsForTheWitness(t *testing.T) {
+	runCluster(t, 3, 3, func(t *testing.T, c *testCluster) {
+		c.isWitnessDown.Store(true)
+		for _, node := range c.getNodes() {
+			c.crash(node)
+			c.start(node)
+			c.waitUntilSettled()
+		}
+		c.swapDisks(nil)
+		c.requireRecovering(c.getNodes()...)
+		require.True(t, c.getReplica(1).GetStatus().AwaitsWitnesses())
+		c.isWitnessDown.Store(false)
+		require.Less(t, c.commitCommands(1), 2*time.Second)
 	})
 }

@@ -75,6 +75,8 @@ func (m *chainMachine) Apply(commands []Command, lastIndex uint64) error {
 
 func (m *chainMachine) GetAppliedIndex() uint64 { return m.getState().AppliedIndex }
 
+func (m *chainMachine) GetPositionSkips() clustermap.PositionSkips { return nil }
+
 func (m *chainMachine) Flush() (uint64, error) {
 	state := m.getState()
 	return state.AppliedIndex, drive.WriteFile(m.fs, "state", 1, state.encode())
@@ -131,7 +133,11 @@ func (w testWitness) PollWitnesses(context.Context) recovery.WitnessPoll {
 	if w.cluster.isWitnessDown.Load() {
 		return recovery.WitnessPoll{}
 	}
-	return recovery.WitnessPoll{Control: &recovery.ControlReply{Mark: clustermap.CommitMark{Index: w.cluster.witnessedCommit.Load()}}}
+	mark := clustermap.CommitMark{Index: w.cluster.witnessedCommit.Load(), HistoryID: w.cluster.witnessedHistoryID.Load()}
+	if mark.HistoryID != 0 {
+		mark.Generation = 1
+	}
+	return recovery.WitnessPoll{Control: &recovery.ControlReply{Mark: mark}}
 }
 
 type testReplica struct {
@@ -152,6 +158,7 @@ type testCluster struct {
 	acknowledgedCount    atomic.Uint64
 	storedCommits        sync.Map // of clustermap.CommitMark by node
 	witnessedCommit      atomic.Uint64
+	witnessedHistoryID   atomic.Uint64
 	isWitnessDown        atomic.Bool
 	observeApply         atomic.Pointer[func([]Command)]
 	onWitnessQuery       atomic.Pointer[func(nodeID)]

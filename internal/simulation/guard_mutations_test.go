@@ -197,8 +197,17 @@ func listGuardGroups() []guardGroup {
 			{"summary.Floor.Last.IsBehind(bestStopped)", "false"},
 			{"len(c.Unknown) > 0", "false"},
 			{"summary.Commit.Advance(r.StoredCommit)", ""},
-			{"c.Commit.Advance(witnessed)", ""},
+			{"c.Commit.Advance(mark)", ""},
 		}},
+		{"replica/recovery", "", [][2]string{
+			{"mustWait && leader.IsLogUnconfirmed", "mustWait && false"},
+			{"firstGeneration, leader.History, ", "firstGeneration, "},
+			{"assumedGeneration, p.Self.History)", "assumedGeneration)"},
+			{"len(set.Replies) <= set.VoterCount/2", "len(set.Replies) == 0"},
+			{"if !e.IsMembershipFixed {", "if false {"},
+		}},
+		{"replica", "OtherHistory", [][2]string{{"slices.ContainsFunc(l.unappliedMarks, history.Contradicts)", "false"}}},
+		{"replica", "control ResumedCopy", [][2]string{{"set == nil || !recovery.IsMarkMissing(summary, mark)", "true"}}},
 		{"replica", "AboveEveryMark", [][2]string{
 			{"max(l.state.membership.Generation, markedGeneration)", "l.state.membership.Generation"},
 		}},

@@ -144,6 +144,15 @@ func listSettingsMutations() []mutation {
 	}
 }
 
+func listRestoreMutations() []mutation {
+	const staleBody = `has the body "before the copy"`
+	return []mutation{
+		{"cold start without witnesses", []edit{insertAtStart("replica/recovery", "WitnessPoll", "listAwaited", "return nil")}, staleBody},
+		{"stale control mark counts as current", []edit{{"control", `IsCurrent: isCurrent`, "IsCurrent: true || isCurrent"}}, staleBody},
+		{"lost marks confirm a copy", []edit{{"node", `!exists && state\.hasLostMarks`, "!exists && false"}}, staleBody},
+	}
+}
+
 // writeOverlay returns the name of a file for the -overlay flag of go test.
 func writeOverlay(t *testing.T, directory string, edits []edit) string {
 	replacements := map[string]string{}
@@ -176,6 +185,7 @@ func writeOverlay(t *testing.T, directory string, edits []edit) string {
 func TestCheckersCatchBrokenBuilds(t *testing.T) {
 	checkMutationsAreCaught(t, "TestSeeds", listMutations())
 	checkMutationsAreCaught(t, "TestSettingsChanges", listSettingsMutations())
+	checkMutationsAreCaught(t, "TestRestoredPool", listRestoreMutations())
 }
 
 // checkMutationsAreCaught requires that a seed of the test named scenario catches each mutation.
