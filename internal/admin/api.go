@@ -44,6 +44,7 @@ const (
 	routeKeys         = "keys"
 	routeTiers        = "tiers"
 	routeCheckNodes   = "check-nodes"
+	routeResume       = "resume"
 	routeRecover      = "recover"
 	routeScrub        = "scrub"
 	routeUsage        = "usage"

@@ -220,7 +220,12 @@ func (c *Client) ForceRecovery(ctx context.Context, clusterSecret string, reques
 	return callLastResortRoute[control.RecoveryPlan](ctx, c, clusterSecret, routeRecover, request, request.IsDryRun)
 }
 
-// callLastResortRoute sends a request that embeds control.LastResortOptions.
+// ResumeSets starts sets without the witnesses that they wait for, on the authority of the cluster secret.
+func (c *Client) ResumeSets(ctx context.Context, clusterSecret string, request control.ResumeRequest) (control.ResumeResult, error) {
+	return callLastResortRoute[control.ResumeResult](ctx, c, clusterSecret, routeResume, request, false)
+}
+
+// callLastResortRoute sends a command that needs the cluster secret.
 func callLastResortRoute[Reply any](
 	ctx context.Context, c *Client, clusterSecret, route string, request any, isDryRun bool,
 ) (Reply, error) {

@@ -98,7 +98,7 @@ func callRoute[Reply any](
 			c.preferred.Store(int64(index + 1))
 		}
 		// An override has no operation ID, and a second one can give up further writes.
-		if !failure.isTransient() || route == routeRecover && failure.Code == CodeOutcomeUnknown {
+		if !failure.isTransient() || (route == routeRecover || route == routeResume) && failure.Code == CodeOutcomeUnknown {
 			// This says nothing about an earlier attempt, which may even have revoked the signing key.
 			if mayBeExecuted && slices.Contains([]string{routeExecute, routeImportStart, routeImportEnd}, route) {
 				failure.Code = CodeOutcomeUnknown

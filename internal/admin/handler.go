@@ -78,6 +78,7 @@ func NewHandler(config Config) *Handler {
 		routeCreateKey:    newBootstrapRoute(control.KindKeyCreate, h.createAdminKey),
 		routeExecute:      newCommandRoute(h.executeCommand),
 		routeRecover:      newSecretRoute(config.Agent.ForceRecovery),
+		routeResume:       newSecretRoute(config.Agent.ResumeSets),
 		routePlan:         newQueryRoute(config.Agent.PlanRun),
 		routePlanPool:     newQueryRoute(config.Agent.PlanPool),
 		routeRuns:         newQueryRoute(config.Agent.ListRuns),

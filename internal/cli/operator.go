@@ -22,6 +22,7 @@ func newOperatorCommands() []*cobra.Command {
 		newStatusCommand(),
 		newParentCommand("cluster", "Create, upgrade or recover a cluster",
 			newClusterInitCommand(), newClusterCreateKeyCommand(), newClusterUpgradeCommand(), newClusterRecoverCommand(),
+			newClusterResumeCommand(),
 			newReleaseExtentsCommand()),
 		newParentCommand("pool", "List, add and remove pools", newPoolListCommand(), newPoolAddCommand(), newPoolRemoveCommand()),
 		newRebalanceCommand(),

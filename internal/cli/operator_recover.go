@@ -18,10 +18,9 @@ type lastResortSession struct {
 	options       control.LastResortOptions
 }
 
-// newLastResortCommand returns a command with --cluster-secret-file, --powered-off, --dry-run and --yes. It needs no access key.
-func newLastResortCommand(usage, summary string, run func(lastResortSession) error) *cobra.Command {
+// newSecretCommand returns a command with --cluster-secret-file and --yes. It needs no access key.
+func newSecretCommand(usage, summary string, run func(s *operatorSession, clusterSecret string) error) *cobra.Command {
 	var secretFile string
-	var options control.LastResortOptions
 	command := newUnconnectedCommand(usage, summary, func(s *operatorSession) error {
 		secret, err := readSecretInput(secretFile, "cluster-secret-file", "POOLSTORE_CLUSTER_SECRET")
 		if err != nil {
@@ -30,13 +29,22 @@ func newLastResortCommand(usage, summary string, run func(lastResortSession) err
 		if err := s.createClient("", ""); err != nil {
 			return err
 		}
-		return run(lastResortSession{s, secret, options})
+		return run(s, secret)
 	})
 	addSecretFlag(command, &secretFile)
+	return addConfirmationFlag(command)
+}
+
+// newLastResortCommand is newSecretCommand with --powered-off and --dry-run.
+func newLastResortCommand(usage, summary string, run func(lastResortSession) error) *cobra.Command {
+	var options control.LastResortOptions
+	command := newSecretCommand(usage, summary, func(s *operatorSession, clusterSecret string) error {
+		return run(lastResortSession{s, clusterSecret, options})
+	})
 	command.Flags().BoolVar(&options.IsPoweredOff, "powered-off", false,
 		"state that the nodes which are given up do not run, so that no majority of the nodes has to answer")
 	command.Flags().BoolVar(&options.IsDryRun, "dry-run", false, "run the checks, show what would happen, and change nothing")
-	return addConfirmationFlag(command)
+	return command
 }
 
 // confirmUnlessDryRun is askConfirmation for a command that would change something.

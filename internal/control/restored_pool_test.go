@@ -310,3 +310,28 @@ func TestClusterThatIsRestoredWholeServesTheStateOfTheCopy(t *testing.T) {
 		require.Equal(t, http.StatusNotFound, c.GetGateway().SendS3Request(http.MethodGet, largePath, nil).Code)
 	})
 }
+
+func TestIntactControlVoterThatReturnsLateStopsARestoredControlGroup(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		pool := c.Servers[:5] // with four of the five control votes
+		time.Sleep(time.Minute)
+		swapDrives := clonePoolDrives(pool)
+		require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, "/later", nil).Code)
+		c.PutObjects(10, 100)
+		time.Sleep(time.Minute)
+		c.CrashServers(c.Servers...)
+		swapDrives()
+		c.StartServers(pool...)
+		time.Sleep(30 * time.Second)
+		c.StartServers(c.Servers[5:]...)
+		time.Sleep(time.Minute)
+		_, err := c.GetAgent().GetStatus(t.Context())
+		require.ErrorContains(t, err, "an override is required")
+		c.CrashServers(pool...)
+		swapDrives()
+		c.StartServers(pool...)
+		c.WaitUntilHealthy()
+		require.NotNil(t, c.GetAgent().GetSettings().GetBucket("later"))
+		c.RequireObjectsReadable()
+	})
+}

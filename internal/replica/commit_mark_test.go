@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -113,4 +115,39 @@ func TestOnlyAColdStartWaitsForTheWitness(t *testing.T) {
 		c.isWitnessDown.Store(false)
 		require.Less(t, c.commitCommands(1), 2*time.Second)
 	})
+}
+
+func TestIntactVoterThatReturnsLateStopsARolledBackGroup(t *testing.T) {
+	for name, commandCount := range map[string]int{"shorter log": 1, "longer log": 50} {
+		for _, isOverridden := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, overridden: %t", name, isOverridden), func(t *testing.T) {
+				runCluster(t, 5, 5, func(t *testing.T, c *testCluster) {
+					disks := c.cloneDisks()
+					c.commitCommands(20)
+					c.waitUntilSettled()
+					c.crash(c.getNodes()...)
+					originals := c.cloneDisks()
+					delete(disks, 5)
+					maps.Copy(c.disks, disks)
+					c.mayDiverge.Store(true)
+					c.start(1, 2, 3, 4)
+					c.commitCommands(commandCount)
+					c.start(5)
+					time.Sleep(time.Minute)
+					c.requireRecovering(c.getNodes()...)
+					require.True(t, c.getReplica(1).GetStatus().NeedsOverride())
+					expectedCount := 20
+					if delete(originals, 5); isOverridden {
+						expectedCount = commandCount
+						require.NoError(t, c.getReplica(1).host.ForceRecovery(t.Context(), 7, c.getNodes()))
+					} else {
+						c.swapDisks(originals)
+					}
+					c.acknowledgedCount.Store(uint64(expectedCount))
+					c.waitUntilSettled()
+					require.EqualValues(t, expectedCount, c.getReplica(5).machine.getState().CommandCount)
+				})
+			})
+		}
+	}
 }

@@ -52,9 +52,9 @@ type Group struct {
 	snapshots          sync.Map // the latest *snapshotSession of each follower, by replica ID
 
 	published         atomic.Pointer[publishedStatus]
-	heartbeatSender   atomic.Uint64                         // the last one while the replica was polling
-	isResumed         atomic.Bool                           // as in recovery.Evidence
-	missingMark       atomic.Pointer[clustermap.CommitMark] // from Host.ReportMissingMark
+	heartbeatSender   atomic.Uint64                     // the last one while the replica was polling
+	isResumed         atomic.Bool                       // as in recovery.Evidence
+	missingMark       atomic.Pointer[missingMarkReport] // until the supervisor has taken it
 	coldStartIndex    atomic.Uint64
 	hasRestoredDrives atomic.Bool
 	commitIndex       atomic.Uint64

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"sort"
 
 	"go.etcd.io/raft/v3"
@@ -101,6 +102,17 @@ func (s *logStorage) getPosition(index uint64) position {
 }
 
 func (s *logStorage) getLast() position { return s.getPosition(s.base.Index + uint64(len(s.slots))) }
+
+// listTermStarts returns the first retained entry of each of the last maxCount terms, in log order.
+func (s *logStorage) listTermStarts(maxCount int) (starts []position) {
+	for last := s.getLast(); last.Term != 0 && len(starts) < maxCount; last = s.getPosition(starts[0].Index - 1) {
+		offset := sort.Search(int(last.Index-s.base.Index), func(offset int) bool {
+			return s.getPosition(s.base.Index+uint64(offset)).Term == last.Term
+		})
+		starts = slices.Insert(starts, 0, position{Term: last.Term, Index: s.base.Index + uint64(offset)})
+	}
+	return starts
+}
 
 func (s *logStorage) contains(p position) bool { return p.Term != 0 && s.getPosition(p.Index) == p }
 

@@ -16,6 +16,9 @@ const bootstrapIndex = 1
 
 const pollingReason = "polling the other voters"
 
+// maxReportedTerms exceeds the elections that a group usually holds before its absent voters return.
+const maxReportedTerms = 32
+
 // overrideDuration is how long an operator's override stays in effect.
 const overrideDuration = 15 * time.Second
 
@@ -158,7 +161,7 @@ func (l *raftLoop) getReport() report {
 		IsOverridden: l.now.Before(l.recovery.overrideDeadline), Fenced: l.recovery.fenced,
 		Fork:        l.group.host.getFork(l.group.config.ID),
 		IsRestoring: l.state.restoring.Index != 0, StoredCommit: marks.Stored, MayRecoverAsLearner: true, ServesOverride: true,
-		IsDriveRestored: marks.IsDriveRestored(), History: l.getHistory(),
+		IsDriveRestored: marks.IsDriveRestored(), History: l.getHistory(), TermStarts: l.storage.listTermStarts(maxReportedTerms),
 	}
 }
 

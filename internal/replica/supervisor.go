@@ -40,6 +40,7 @@ type supervisor struct {
 	knownVoters      []uint64
 	nextTransferTime time.Time
 	marks            []clustermap.CommitMark // all that the witnesses have sent; they may be from different histories
+	missingEntry     recovery.CommittedEntry
 }
 
 func (s *supervisor) run() {
@@ -217,6 +218,10 @@ func (s *supervisor) recover(self report) {
 		if decision.Awaited == recovery.AwaitStoppedLog {
 			s.copyStoppedTail(p, decision.LogHolder)
 		}
+		if entry := decision.MissingEntry; entry.Index != 0 {
+			s.group.host.callNodes(s.group.ctx, s.group.config.ID, p.GetMembership().ListNodes(), methodReportMissingMark,
+				missingMarkReport{Generation: entry.Generation, Entry: entry})
+		}
 		s.setWaitReason(self, decision.Reason)
 	}
 }
@@ -224,15 +229,16 @@ func (s *supervisor) recover(self report) {
 // collectEvidence polls the voters, and then the witnesses and the fenced voters if recovery.Decide waits for those.
 func (s *supervisor) collectEvidence(self report) (poll, recovery.Decision) {
 	g := s.group
-	if mark := g.missingMark.Swap(nil); mark != nil {
-		s.addMarks(*mark)
+	if missing := g.missingMark.Swap(nil); missing != nil {
+		s.addMarks(missing.Mark)
+		s.missingEntry = cmp.Or(missing.Entry, s.missingEntry)
 	}
 	if self.IsOverridden && g.config.Witness != nil {
 		s.pollWitnesses() // An override needs no answer, but starts a generation above every mark.
 	}
 	e := recovery.Evidence{
 		IsGracePeriodOver: time.Since(s.startTime) >= coldStartGracePeriod,
-		HasWitnesses:      g.config.Witness != nil, Marks: s.marks,
+		HasWitnesses:      g.config.Witness != nil, Marks: s.marks, MissingEntry: s.missingEntry,
 		Poll: s.pollVoters(self, 0),
 	}
 	decision := recovery.Decide(e)

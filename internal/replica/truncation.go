@@ -52,6 +52,8 @@ func (l *raftLoop) advanceTruncation() time.Time {
 	}
 	limit, spareLimit, level := targetSegmentCount, maxSpareSegments, l.group.getLocalSpace().Level
 	switch {
+	case l.recovery.polling && level < reserve.LevelFull: // Its terms may be the evidence of a rollback.
+		return t.nextCheckTime
 	case l.now.Sub(t.lastWriteTime) >= idleLogTimeout:
 		limit, spareLimit = 1, 0
 	case level >= reserve.LevelFull:

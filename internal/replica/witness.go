@@ -74,10 +74,11 @@ func (l *raftLoop) resumePolling() {
 	}
 }
 
-// missingMarkReport says that the group, in Generation, serves without the entries of Mark.
+// missingMarkReport says that the group, in Generation, serves without the entries of Mark, or without Entry.
 type missingMarkReport struct {
-	Generation uint64                `json:"Generation"`
-	Mark       clustermap.CommitMark `json:"Mark"`
+	Generation uint64                  `json:"Generation"`
+	Mark       clustermap.CommitMark   `json:"Mark,omitzero"`
+	Entry      recovery.CommittedEntry `json:"Entry,omitzero"`
 }
 
 // ReportMissingMark is for a witness that has read summary from set after it took mark. If the set lacks the entries
@@ -88,13 +89,13 @@ func (h *Host) ReportMissingMark(ctx context.Context, set *clustermap.Set, summa
 	}
 	h.logger.Error("set lacks entries that it has committed", "set", set.ID, "generation", summary.Generation,
 		"applied_index", summary.AppliedIndex, "marked_generation", mark.Generation, "marked_index", mark.Index)
-	h.callMembers(ctx, set, methodReportMissingMark, missingMarkReport{summary.Generation, mark})
+	h.callNodes(ctx, GroupID(set.ID), listMemberNodes(set), methodReportMissingMark, missingMarkReport{Generation: summary.Generation, Mark: mark})
 }
 
 func (g *Group) serveMissingMark(ctx context.Context, request missingMarkReport) ([]byte, error) {
 	return queryLoop(ctx, g, func(l *raftLoop, reply func([]byte)) {
 		if l.state.membership.Generation == request.Generation && l.state.membership.Contains(l.state.id) {
-			g.missingMark.Store(&request.Mark)
+			g.missingMark.Store(&request)
 			g.isResumed.Store(false)
 			l.resumePolling()
 		}
@@ -105,7 +106,7 @@ func (g *Group) serveMissingMark(ctx context.Context, request missingMarkReport)
 // Resume lets the replicas of set that are recovering go on without the witnesses that do not answer.
 // Each remembers that until it restarts.
 func (h *Host) Resume(ctx context.Context, set *clustermap.Set) {
-	h.callMembers(ctx, set, methodResume, struct{}{})
+	h.callNodes(ctx, GroupID(set.ID), listMemberNodes(set), methodResume, struct{}{})
 }
 
 func (g *Group) serveResume(context.Context, struct{}) ([]byte, error) {
@@ -115,14 +116,21 @@ func (g *Group) serveResume(context.Context, struct{}) ([]byte, error) {
 	return nil, nil
 }
 
-// callMembers ignores failures. The callers observe the effect, and repeat the call.
-func (h *Host) callMembers(ctx context.Context, set *clustermap.Set, method rpc.Method, request any) {
+func listMemberNodes(set *clustermap.Set) (nodes []clustermap.NodeID) {
+	for _, member := range set.Members {
+		nodes = append(nodes, member.Node)
+	}
+	return nodes
+}
+
+// callNodes ignores failures. The callers observe the effect, and repeat the call.
+func (h *Host) callNodes(ctx context.Context, group GroupID, nodes []clustermap.NodeID, method rpc.Method, request any) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
-	for _, member := range set.Members {
+	for _, node := range nodes {
 		calls.Go(func() {
-			_, _ = peer{h.transport, GroupID(set.ID), member.Node}.call(ctx, rpc.ClassInteractive, method, request)
+			_, _ = peer{h.transport, group, node}.call(ctx, rpc.ClassInteractive, method, request)
 		})
 	}
 	calls.Wait()

@@ -206,6 +206,7 @@ func listGuardGroups() []guardGroup {
 			{"len(set.Replies) <= set.VoterCount/2", "len(set.Replies) == 0"},
 			{"if !e.IsMembershipFixed {", "if false {"},
 		}},
+		{"replica/recovery", "replica ReturnsLate", [][2]string{{"term != 0 && term != entry.Term", "false && term != 0"}, {"!leader.IsOverridden", "false"}}},
 		{"replica", "OtherHistory", [][2]string{{"slices.ContainsFunc(l.unappliedMarks, history.Contradicts)", "false"}}},
 		{"replica", "control ResumedCopy", [][2]string{{"set == nil || !recovery.IsMarkMissing(summary, mark)", "true"}}},
 		{"replica", "AboveEveryMark", [][2]string{

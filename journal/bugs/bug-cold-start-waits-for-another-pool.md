@@ -1,6 +1,6 @@
 # After a cold start, a pool that is down stops the others' moves and lifecycle work
 
-**Found by** a model testing the [marks that other pools keep](bug-pool-restored-with-the-control-voters.md), on real processes. **Open:** the wait is reported, but remains.
+**Found by** a model testing the [marks that other pools keep](bug-pool-restored-with-the-control-voters.md), on real processes. **At first** the wait was only reported.
 
 **How it shows.** All nodes lose power, and an empty pool stays off. The other pool serves clients, but a RestoreObject is still ongoing after 70 s and no transition runs.
 With three pools, a decommission moves nothing to the target that is up. Neither `status` nor a log named the wait. The restore and the transition finish when the pool returns.
@@ -18,3 +18,5 @@ With three pools, a decommission moves nothing to the target that is up. Neither
 **Limits.** No command ends the wait. By reading, a pool that will never return can be neither decommissioned nor evicted.
 
 **Tests.** `TestStatusNamesThePoolThatAnUnconfirmedSetWaitsFor`; `TestKnownIssueLifecycleWaitsForAnotherPoolAfterAColdStart` is expected to fail.
+
+**Since then,** a set that starts cold [waits for its witnesses before it serves](../cold-start-witnesses.md). That entry names the present tests.

@@ -13,3 +13,5 @@ A model testing the fix stalled a run by restarting a preferred leader without i
 **Cost.** Those start up to a second later after a restart. If the control group is down as well, they wait for it, and so do restores from a tier.
 
 **Tests.** `TestRunMovesNothingIntoARestoredPoolBeforeTheControlGroupReturns`, `TestRestoredPoolDeletesNoRemoteObjectBeforeTheControlGroupReturns`, `TestRunContinuesAfterItsSourcesLeaderRestartsWithoutALinkToTheControlLeader`.
+
+**Since then,** a set that starts cold [waits for its witnesses before it serves](../cold-start-witnesses.md). That entry names the present tests.

@@ -24,3 +24,5 @@ If the copy takes a write before then, the marks follow it, and the originals ne
 
 **Tests.** `TestTargetThatIsRestoredWithTheControlVotersStops`, `TestTargetThatWasCopiedDuringAControlOutageStops`, `TestPoolThatIsRestoredWithTheControlVotersDeletesNoRemoteObject`,
 `TestIntactPoolDependsOnAnotherPoolOnlyAfterAColdStart`.
+
+**Since then,** a set that starts cold [waits for its witnesses before it serves](../cold-start-witnesses.md). That entry names the present tests.

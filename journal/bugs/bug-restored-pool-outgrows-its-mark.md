@@ -16,3 +16,5 @@ The Raft term was no use as that identity: a copy and its original choose the sa
 **Limits.** After 16 cold starts without the control group, only the index is compared.
 
 **Test.** `TestRestoredPoolThatHasLoggedMoreThanItLostStopsWhenTheControlGroupReturns`.
+
+**Since then,** a set that starts cold [waits for its witnesses before it serves](../cold-start-witnesses.md). That entry names the present tests.

@@ -13,8 +13,10 @@ At first only the replicas of such a cold start asked. A model that restarted tw
 
 **Cost.** One call and one poll for each start of a voter. It keeps calling the control group for as long as that is down.
 
-**Open.** The set answers from the copy until the control group is up. It [then stops](bug-restored-pool-outgrows-its-mark.md), however much it has logged. Until then it cannot tell the copy from a
+**What stayed open.** The set answers from the copy until the control group is up. It [then stops](bug-restored-pool-outgrows-its-mark.md), however much it has logged. Until then it cannot tell the copy from a
 power loss at the time of the copy. So the only complete fix is that no set starts without a control quorum, which would stop every request after an ordinary power loss until that returns.
 
 **Tests.** `TestRestoredPoolStopsWhenTheControlGroupReturns`, `TestRestoredPoolThatRestartsStopsWhenTheControlGroupReturns` and `TestIntactPoolContinuesWhenTheControlGroupReturns` in `internal/control`.
 `TestKnownIssueRestoredPoolAnswersWithoutTheControlGroup` is expected to fail.
+
+**Since then,** a set that starts cold [waits for its witnesses before it serves](../cold-start-witnesses.md). That entry names the present tests.

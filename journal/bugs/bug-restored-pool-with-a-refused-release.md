@@ -8,4 +8,4 @@
 
 **Fix.** None is possible here, because only the earlier release's code runs on those machines. With this release on the same copies, they answer 503.
 
-**Test.** `TestKnownIssueRestoredPoolAnswersWithoutTheControlGroup` shows the same state with this release and an unreachable control group.
+**Test.** None. `TestRestoredPoolAnswersNothingWithoutTheControlGroup` shows that this release answers 503 in that state.

@@ -11,3 +11,5 @@ Such a leader runs no walk and no lifecycle action until the control group answe
 Earlier releases ignore the value. An unconfirmed replica can still win an election, because clients must not wait for the control group.
 
 **Tests.** `TestLeaderThatMustLeavePrefersAConfirmedSuccessor`, `TestLeaderResignsToAnUnconfirmedReplicaIfNoOtherRuns`.
+
+**Since then,** a set that starts cold [waits for its witnesses before it serves](../cold-start-witnesses.md). That entry names the present tests.

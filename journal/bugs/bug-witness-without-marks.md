@@ -1,6 +1,6 @@
 # A witness without marks confirmed a restored pool
 
-**Found by** a model reading the [fix for restored pools](bug-pool-restored-with-the-control-voters.md); reproduced in process. **Open** if no voter that answers has a mark.
+**Found by** a model reading the [fix for restored pools](bug-pool-restored-with-the-control-voters.md); reproduced in process. **It stayed open** if no voter that answers has a mark.
 
 **How it shows.** A decommission's target, which has the control votes, is restored from a copy. Two of the source's three voters have lost `peers.mark`, and the third is 20 ms slower.
 `status` lists no problem, and the target runs from the copy.
@@ -16,3 +16,5 @@
 **Cost.** One voter of a witness that drops packets now delays a cold start as a silent pool does, by 1 s.
 
 **Tests.** `TestRestoredTargetStopsIfOnlyTheSlowestWitnessVoterHasItsMark`; `TestKnownIssueWitnessWithoutMarksConfirmsARestoredPool` is expected to fail.
+
+**Since then,** a set that starts cold [waits for its witnesses before it serves](../cold-start-witnesses.md). That entry names the present tests.

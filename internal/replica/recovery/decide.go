@@ -32,6 +32,8 @@ type Evidence struct {
 	// Witnesses and Marks, which holds their earlier answers, must be older than Poll.
 	Witnesses WitnessPoll
 	Marks     []clustermap.CommitMark
+	// MissingEntry is the last Decision.MissingEntry of another replica.
+	MissingEntry CommittedEntry
 	// IsResumed means that an operator has waived the answers that Witnesses lacks.
 	IsResumed bool
 }
@@ -76,6 +78,8 @@ type Decision struct {
 	Floor   Floor
 	// LogHolder goes with AwaitStoppedLog.
 	LogHolder clustermap.NodeID
+	// MissingEntry, with Stop, is a local entry that a running group lacks. Its voters must poll again with it.
+	MissingEntry CommittedEntry
 
 	// The remaining fields go with Serve.
 
@@ -128,6 +132,15 @@ func (e Evidence) getPollSize() int {
 func (e Evidence) decideWarm(leader Report) Decision {
 	floor := Floor{Term: leader.Term, Last: leader.Last}
 	summary := Summary{Generation: leader.Membership.Generation, Floor: floor}
+	// The local log is a witness too, unless an override is about to start a generation without it.
+	if own := e.Poll.Self.getCommittedEntry(); !leader.IsOverridden {
+		if summary.compareEntry(own, leader); summary.IsRolledBack() {
+			decision := summary.newRefusal()
+			decision.MissingEntry = own
+			return decision
+		}
+	}
+	summary.compareEntry(e.MissingEntry, leader)
 	if summary.AddMarks(e.Marks, firstGeneration, leader.History, e.Poll.Self.History); summary.IsRolledBack() {
 		return summary.newRefusal()
 	}
@@ -153,6 +166,7 @@ func (e Evidence) decideCold() Decision {
 		assumedGeneration = firstGeneration
 	}
 	summary.AddMarks(e.Marks, assumedGeneration, p.Self.History)
+	summary.compareEntry(e.MissingEntry, p.Reports[GetNode(summary.BestID)])
 	otherCount := summary.RunningCount + len(summary.Stopped) - 1
 	lacksVoters := len(summary.Absent) > 0 && (!e.IsGracePeriodOver || otherCount < e.getPollSize())
 	if summary.IsRolledBack() || summary.RunningCount < summary.Quorum || lacksVoters {

@@ -32,4 +32,5 @@
 // Hence a group never serves a log that lacks an entry which the mark of a voter's hard disk or of an awaited witness covers.
 // An operator's resume waives the answers of rule 2, and nothing else. A witness that was not awaited still compares each
 // position that it reads with its mark (IsMarkMissing), and then makes the voters poll again with that mark.
+// So does a voter that was absent from the cold start, if the leader's log lacks the last entry that it has committed.
 package recovery

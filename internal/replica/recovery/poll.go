@@ -31,12 +31,39 @@ type Report struct {
 	StoredCommit clustermap.CommitMark `json:"StoredCommit,omitzero"`
 	// IsDriveRestored is from DriveMarks.
 	IsDriveRestored bool `json:"IsDriveRestored,omitempty"`
+	// TermStarts has the first retained entry of each of the log's last terms, in log order.
+	TermStarts []Position `json:"TermStarts,omitempty"`
 	// History is zero for a replica without a log, and for a state machine that keeps none.
 	History History `json:"History,omitzero"`
 	// IsLogUnconfirmed is set only by the release of format version 4, which serves before it has heard the witnesses.
 	IsLogUnconfirmed bool `json:"IsLogUnconfirmed,omitempty"`
 
 	Fenced []clustermap.NodeID `json:"-"` // only in the local replica's report
+}
+
+// getTerm returns the term of the log's entry at index, or zero if it is unknown.
+func (r Report) getTerm(index uint64) uint64 {
+	for _, start := range slices.Backward(r.TermStarts) {
+		if start.Index <= index && index <= r.Last.Index {
+			return start.Term
+		}
+	}
+	return 0
+}
+
+// CommittedEntry is the last entry that a replica knows to be committed. Its Term is zero if that is unknown.
+type CommittedEntry struct {
+	Generation uint64 `json:"Generation"`
+	Term       uint64 `json:"Term"`
+	Index      uint64 `json:"Index"`
+}
+
+// getCommittedEntry returns zero during a restore, when the log may be from another generation than the membership.
+func (r Report) getCommittedEntry() CommittedEntry {
+	if r.IsRestoring {
+		return CommittedEntry{}
+	}
+	return CommittedEntry{Generation: r.Membership.Generation, Term: r.getTerm(r.Commit), Index: r.Commit}
 }
 
 // Floor bounds what a replica may have promised before its restart. It

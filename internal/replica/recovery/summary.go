@@ -28,7 +28,7 @@ type Summary struct {
 	Unknown []clustermap.NodeID
 
 	bestStoppedNode clustermap.NodeID // of Stopped, with the best of their logs
-	isContradicted  bool              // a mark is from another history
+	isContradicted  bool              // a mark or a replica's commit is from another history
 }
 
 // SummarizeColdStart classifies the voters of the newest membership, and finds their best log.
@@ -71,6 +71,9 @@ func (p Poll) SummarizeColdStart() Summary {
 	if summary.Floor.Last.IsBehind(bestStopped) {
 		summary.Floor.Last, summary.BestID = bestStopped, 0
 	}
+	for _, r := range p.listAllReports() {
+		summary.compareEntry(r.getCommittedEntry(), p.Reports[GetNode(summary.BestID)])
+	}
 	summary.Unknown = slices.DeleteFunc(slices.Clone(p.PossibleVoters), func(node clustermap.NodeID) bool {
 		return slices.Contains(GetNodes(members.Voters), node) || slices.Contains(p.CorruptNodes, node) ||
 			p.Reports[node].ID != 0 || p.StoppedReports[node].IsStopped
@@ -89,6 +92,17 @@ func (c *Summary) AddMarks(marks []clustermap.CommitMark, assumedGeneration uint
 		for _, history := range histories {
 			c.isContradicted = c.isContradicted || history.Generation == c.Generation && history.Contradicts(mark)
 		}
+	}
+}
+
+// compareEntry compares entry with best, which is the report of the best log.
+func (c *Summary) compareEntry(entry CommittedEntry, best Report) {
+	if entry.Generation != c.Generation || entry.Term == 0 {
+		return
+	}
+	c.Commit.Advance(clustermap.CommitMark{Generation: entry.Generation, Index: entry.Index})
+	if term := best.getTerm(entry.Index); term != 0 && term != entry.Term && best.getCommittedEntry().Generation == entry.Generation {
+		c.isContradicted = true
 	}
 }
 
