@@ -2,6 +2,7 @@ package admin_test
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -57,7 +58,7 @@ func TestEveryRouteRefusesInvalidCredentials(t *testing.T) {
 			require.Equal(t, http.StatusForbidden, getStatus(path, sign), "%s with a %s credential", path, name)
 		}
 		expected := http.StatusBadRequest
-		if strings.HasSuffix(path, "/init") || strings.HasSuffix(path, "/create-key") || strings.HasSuffix(path, "/recover") {
+		if slices.Contains([]string{"init", "create-key", "recover", "resume"}, path[strings.LastIndex(path, "/")+1:]) {
 			expected = http.StatusForbidden // it accepts only the cluster secret
 		}
 		require.Equal(t, expected, getStatus(path, signAt(time.Now(), cluster.AccessKey, cluster.SecretKey)), path)

@@ -19,7 +19,8 @@ func newClusterResumeCommand() *cobra.Command {
 			if !strings.EqualFold(text, "all") && (err != nil || set == 0) {
 				return operatorUsageError{fmt.Errorf("set %q is invalid: use all or a set number from `poolstore status`", text)}
 			}
-			if err := s.askConfirmation("A set whose drives and SSDs were restored from a copy will answer from that copy."); err != nil {
+			if err := s.askConfirmation("If a set's drives and SSDs were restored from a copy, it will answer from that copy, " +
+				"and can delete remote objects and the source copies of moved versions for good."); err != nil {
 				return err
 			}
 			result, err := s.client.ResumeSets(s.ctx, clusterSecret, control.ResumeRequest{Set: clustermap.SetID(set)})
@@ -39,7 +40,11 @@ usually the other pools, have confirmed that its drives are not a restored copy.
 cannot return now, and you know that the set runs on its original drives and SSDs. It proves itself with the
 cluster secret, and needs no control leader.
 
-It discards nothing, and holds until the set's next such restart. It is refused for a set that waits for
-its own voters, or that a witness has shown to be behind. If a witness shows that later, the set stops.`
+On the original devices it loses nothing. A restored copy serves like any set until a witness returns and
+stops it: it gives old answers, and its lifecycle rules, deletes and moves can destroy remote objects and
+other pools' copies that the originals need.
+
+It holds until the set's next such restart. It is refused for a set that waits for its own voters, or that
+a witness has shown to be behind.`
 	return command
 }

@@ -114,6 +114,8 @@ func putTieredObject(c *nodetest.Cluster) string {
 func TestPoolThatIsRestoredWithTheControlVotersDeletesNoRemoteObject(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {
 		path, pool := putTieredObject(c), c.Servers[:5]
+		controlVoters := c.ListControlVoters() // The intact one stays off, or it would stop the control group.
+		witnesses := slices.DeleteFunc(slices.Clone(c.Servers[5:]), func(s *nodetest.Server) bool { return slices.Contains(controlVoters, s) })
 		swapDrives := clonePoolDrives(pool)
 		setLifecycleRules(c)
 		time.Sleep(time.Minute)
@@ -123,7 +125,7 @@ func TestPoolThatIsRestoredWithTheControlVotersDeletesNoRemoteObject(t *testing.
 		time.Sleep(20 * time.Second)
 		require.Equal(t, http.StatusServiceUnavailable, c.GetGateway().SendS3Request(http.MethodDelete, path, nil).Code)
 		time.Sleep(3 * time.Minute)
-		c.StartServers(c.Servers[5:]...)
+		c.StartServers(witnesses...)
 		time.Sleep(2 * time.Minute)
 		require.Len(t, c.Tier.ListKeys(), len(c.Objects)+1)
 		require.Contains(t, fmt.Sprint(c.GetStatus().ProblemDetails), "an override is required")

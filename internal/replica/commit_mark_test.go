@@ -151,3 +151,20 @@ func TestIntactVoterThatReturnsLateStopsARolledBackGroup(t *testing.T) {
 		}
 	}
 }
+
+func TestOriginalsRunAgainOnceTheLastDiskOfAnotherHistoryIsEmptied(t *testing.T) {
+	runCluster(t, 3, 3, func(t *testing.T, c *testCluster) {
+		copies := c.cloneDisks()
+		c.commitCommands(20)
+		c.mayDiverge.Store(true)
+		originals := c.swapDisks(copies)
+		c.commitCommands(30)
+		delete(originals, 3)
+		c.swapDisks(originals)
+		c.requireRecovering(c.getNodes()...)
+		c.swapDisks(map[nodeID]*drivetest.FS{3: drivetest.NewFS()})
+		c.acknowledgedCount.Store(20)
+		c.waitUntilSettled()
+		require.EqualValues(t, 20, c.getReplica(3).machine.getState().CommandCount)
+	})
+}

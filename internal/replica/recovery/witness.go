@@ -28,7 +28,8 @@ type WitnessPoll struct {
 // ControlReply is the control group's answer.
 type ControlReply struct {
 	Mark clustermap.CommitMark `json:"Mark"`
-	// IsCurrent means that the present control leader has read Mark from the set, and has polled the set ever since.
+	// IsCurrent means that the present control leader has read Mark from the set, and has tried to poll it ever since.
+	// If no relay reached the set while it ran on, Mark is old all the same, and only the pools that answer protect it.
 	IsCurrent bool `json:"IsCurrent"`
 }
 
