@@ -184,7 +184,7 @@ func (h *Handler) serveRequest(request *http.Request) (reply any, err error) {
 		return nil, err
 	}
 	if quorumErr != nil && needsControlLeader(name) {
-		return nil, quorumErr // instead of waiting for an election that cannot succeed
+		return nil, h.config.Agent.AppendWaitingSets(request.Context(), quorumErr) // instead of waiting for an election that cannot succeed
 	}
 	// The body may have arrived long after the headers. The cluster secret cannot be revoked.
 	if !route.needsSecret {
@@ -193,7 +193,7 @@ func (h *Handler) serveRequest(request *http.Request) (reply any, err error) {
 			timeout = keyRefreshTimeout
 		}
 		if err := h.config.Agent.ConfirmKey(request.Context(), key.ID, timeout); err != nil {
-			return nil, err
+			return nil, h.config.Agent.AppendWaitingSets(request.Context(), err)
 		}
 	}
 	ctx := context.WithValue(control.WithActor(request.Context(), key.ID), quorumErrorKey{}, quorumErr)

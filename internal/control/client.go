@@ -112,7 +112,7 @@ func (a *Agent) PlanPool(ctx context.Context, pool controlstate.PoolRequest) (Po
 // GetStatus returns the state of every pool, set, node and drive.
 func (a *Agent) GetStatus(ctx context.Context) (clusterhealth.ClusterStatus, error) {
 	status, err := queryLeader[clusterhealth.ClusterStatus](ctx, a, methodGetStatus, statusQuery{})
-	return status, a.appendWaitingSets(ctx, err)
+	return status, a.AppendWaitingSets(ctx, err)
 }
 
 type statusQuery struct {

@@ -99,8 +99,8 @@ func (a *Agent) pollVoters(ctx context.Context, m *clustermap.Map, set clusterma
 	return voters
 }
 
-// appendWaitingSets adds to the error of a status query, which is all that an operator sees without a control leader.
-func (a *Agent) appendWaitingSets(ctx context.Context, err error) error {
+// AppendWaitingSets adds to the error of a query, which is all that an operator sees without a control leader.
+func (a *Agent) AppendWaitingSets(ctx context.Context, err error) error {
 	if !errors.Is(err, ErrUnavailable) {
 		return err
 	}
