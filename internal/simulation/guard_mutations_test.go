@@ -155,7 +155,7 @@ func listGuardGroups() []guardGroup {
 		},
 		{"migration", "Verdict|Damaged|Overlapping|Differing", [][2]string{
 			{"case !value.IsIntact():", "case false:"},
-			{"location.Size() != value.Size()", "false"},
+			{"location.Size() != value.StoredSize()", "false"},
 			{"failure = checkBodyCRC(*body.value, crc)", "_ = crc"},
 			{"m.moveFailures[0] = checkBodyCRC(value, crc)", "_ = crc"},
 			{"cmp.Or(failure, c.mismatch)", "failure"},
