@@ -2,7 +2,7 @@
 
 **Problem.** A request that has timed out may take effect at any later time, and linearizability allows that. But SDKs hide the timeout:
 boto3 returned 200 for a PUT of A, after a retry, and 200 for a PUT of B. Then the first attempt of A replaced B.
-This entry covers a client whose close reaches its gateway.
+This entry covers a client whose close reaches its gateway, and [Stored retries](sdk-retries.md) one whose close does not.
 
 **The promise.** A write is never applied after a write of the same key that began after its client had closed the connection.
 

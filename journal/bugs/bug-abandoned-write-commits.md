@@ -22,4 +22,4 @@ or if the network loses the close. No server can exclude that, so the guarantee 
 **Cost.** One `poll` system call for each write. Behind nginx, a write that meets a stopped node gets 502, which SDKs retry.
 A client that shuts down its sending side before the reply counts as disconnected.
 
-**Tests.** `TestResumedNodeDropsTheWritesOfClosedConnections`, `TestProxiesSendAWriteOnlyOnce`, `TestProxiesPassOnADisconnect`, `TestNginxSendsAReadToAnotherNode`.
+**Tests.** `TestResumedNodeDropsTheWritesOfClosedConnections`, `TestProxySendsAWriteOnlyOnce`, `TestProxyPassesOnADisconnect`. [Late writes](../late-writes.md) later closed most of those gaps.

@@ -11,4 +11,4 @@ client's connection, and took the next request for that body.
 
 **Cost.** One new connection after each such refusal.
 
-**Test.** `TestClientsWorkBehindProxies`, in `check_refused_puts`.
+**Test.** `TestClientsWorkBehindTheProxy`, in `check_refused_puts`.

@@ -8,4 +8,4 @@
 
 **Fix.** `gzip off`. **Cost:** such objects travel uncompressed.
 
-**Test.** `TestProxiesLeaveAnHTMLObjectUnchanged`.
+**Test.** `TestProxyLeavesAnHTMLObjectUnchanged`.

@@ -1,9 +1,9 @@
-# Open: behind nginx, an abandoned PUT of several MB can still commit late
+# Behind nginx, an abandoned PUT of several MB replaced a later write
 
 **Found by** a model trying to break the fix that drops the writes of closed connections.
 
 **How it shows.** A node is paused. A client sends 4 MiB through nginx, times out after 3 s, and writes the key again elsewhere. The node resumes within nginx's 60 s and commits the first PUT, which becomes the
-current version. Bodies up to 3 MiB, requests without a body, HAProxy and direct connections are not affected. A request that timed out may take effect later, so no promise about acknowledged writes is broken.
+current version. Bodies up to 3 MiB, requests without a body, HAProxy and direct connections are not affected. This note used to say that no promise is broken, because a request that timed out may take effect later. But an SDK hides the timeout, and its caller sees two successes.
 
 **Cause.** Inferred: with `proxy_request_buffering off`, nginx stops reading from the client while the node's socket is full. It later forwards the rest, and keeps its connection to the node open.
 
@@ -16,4 +16,6 @@ current version. Bodies up to 3 MiB, requests without a body, HAProxy and direct
 
 A shorter `proxy_send_timeout` would protect only clients whose timeout is longer, as the default of 60 s does, and would end uploads that wait for a buffer or a restarting node.
 
-**Test.** `TestKnownIssueNginxHidesTheDisconnectOfAnAbandonedPut`, an expected failure.
+**Fix.** [Stored retries](../sdk-retries.md) protect the clients that number their attempts. The others remain exposed, so the configuration for nginx is no longer shipped.
+
+**Test.** `TestProxyPassesOnTheDisconnectOfAnAbandonedPut` is the test that failed with nginx, and now runs HAProxy.

@@ -15,19 +15,19 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node"
 )
 
 // The node is paused while clients send their bodies and give up. The sizes span the sum of the sockets' buffers.
-func TestKnownIssueNginxHidesTheDisconnectOfAnAbandonedPut(t *testing.T) {
+func TestProxyPassesOnTheDisconnectOfAnAbandonedPut(t *testing.T) {
 	t.Parallel()
 	resumed := make(chan struct{})
-	var hiddenCount atomic.Int64
+	var arrivedCount, hiddenCount atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == node.ServingPath {
 			return
 		}
+		arrivedCount.Add(1)
 		<-resumed
 		if _, err := io.Copy(io.Discard, request.Body); err == nil {
 			select {
@@ -37,8 +37,7 @@ func TestKnownIssueNginxHidesTheDisconnectOfAnAbandonedPut(t *testing.T) {
 			}
 		}
 	}))
-	address := runProxy(t, "nginx", server.Listener.Addr().String(), server.Listener.Addr().String())
-	waitForProbe(t, endpoint{url: "http://" + address, httpClient: http.DefaultClient}, node.ServingPath)
+	address := runProxy(t, server.Listener.Addr().String(), server.Listener.Addr().String())
 	var clients sync.WaitGroup
 	for size := 1 << 20; size <= 16<<20; size += 256 << 10 {
 		clients.Go(func() {
@@ -54,9 +53,6 @@ func TestKnownIssueNginxHidesTheDisconnectOfAnAbandonedPut(t *testing.T) {
 	clients.Wait()
 	close(resumed)
 	server.Close()
-	var violation error
-	if count := hiddenCount.Load(); count > 0 {
-		violation = fmt.Errorf("%d abandoned bodies arrived whole on a connection that stayed open", count)
-	}
-	knownissue.ExpectFailure(t, "bug-nginx-hides-a-disconnect.md", violation)
+	assert.Positive(t, arrivedCount.Load(), "requests that reached the node")
+	assert.Zero(t, hiddenCount.Load(), "abandoned bodies that arrived whole on a connection that stayed open")
 }

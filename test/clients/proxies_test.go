@@ -4,7 +4,6 @@ package clients
 
 import (
 	"bytes"
-	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -32,96 +31,56 @@ func newPlainEndpoint(cluster *harness.Cluster, address string) endpoint {
 	return endpoint{"http://" + address, cluster.AccessKey, cluster.SecretKey, "", http.DefaultClient}
 }
 
-// startProxy runs nginx or haproxy, with its configuration from deploy/proxy, in front of two nodes of cluster.
-func startProxy(t *testing.T, program string, cluster *harness.Cluster) endpoint {
-	target := newPlainEndpoint(cluster, runProxy(t, program, cluster.Nodes[0].Endpoint, cluster.Nodes[1].Endpoint))
-	waitForProbe(t, target, node.ServingPath)
-	return target
+// startProxy runs HAProxy in front of two nodes of cluster.
+func startProxy(t *testing.T, cluster *harness.Cluster) endpoint {
+	return newPlainEndpoint(cluster, runProxy(t, cluster.Nodes[0].Endpoint, cluster.Nodes[1].Endpoint))
 }
 
-// runProxy starts the proxy's process and returns the address on which it will listen.
-func runProxy(t *testing.T, program, firstAddress, secondAddress string) string {
+// runProxy starts HAProxy with its configuration from deploy/proxy, and returns its address once it serves.
+func runProxy(t *testing.T, firstAddress, secondAddress string) string {
 	reserved, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	address, directory := reserved.Addr().String(), t.TempDir()
-	writeConfig := func(name string) string {
-		example, err := os.ReadFile("../../deploy/proxy/" + name)
-		require.NoError(t, err)
-		writeFile(t, directory, name, []byte(strings.NewReplacer(
-			"node1:9000", firstAddress, "node2:9000", secondAddress,
-			"listen 80;", "listen "+address+";", "bind :80", "bind "+address,
-		).Replace(string(example))))
-		return filepath.Join(directory, name)
-	}
-	var arguments []string
-	if program == "nginx" {
-		var temporaryPaths string
-		for _, module := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
-			temporaryPaths += fmt.Sprintf("%s_temp_path %s; ", module, directory)
-		}
-		// Debian's main configuration has "gzip on".
-		writeFile(t, directory, "main.conf", fmt.Appendf(nil,
-			"daemon off; master_process off; pid nginx.pid; events {} http { access_log off; gzip on; %s include %s; }",
-			temporaryPaths, writeConfig("nginx.conf")))
-		arguments = []string{"-p", directory, "-c", "main.conf", "-e", "stderr"}
-	} else {
-		arguments = []string{"-db", "-f", writeConfig("haproxy.cfg")}
-	}
-	command := exec.CommandContext(t.Context(), program, arguments...)
+	example, err := os.ReadFile("../../deploy/proxy/haproxy.cfg")
+	require.NoError(t, err)
+	replacer := strings.NewReplacer("node1:9000", firstAddress, "node2:9000", secondAddress, "bind :80", "bind "+address)
+	writeFile(t, directory, "haproxy.cfg", []byte(replacer.Replace(string(example))))
+	command := exec.CommandContext(t.Context(), "haproxy", "-db", "-f", filepath.Join(directory, "haproxy.cfg"))
 	command.Stderr = t.Output()
 	require.NoError(t, reserved.Close())
 	require.NoError(t, command.Start())
 	t.Cleanup(func() { require.ErrorContains(t, command.Wait(), "killed") })
+	waitForProbe(t, endpoint{url: "http://" + address, httpClient: http.DefaultClient}, node.ServingPath)
 	return address
 }
 
-// runBehindProxies runs test for each proxy at the same time. Unlike t.Parallel, that does not depend on the core
-// count.
-func runBehindProxies(
-	t *testing.T, cluster *harness.Cluster, test func(t *testing.T, program string, target endpoint),
-) {
-	var subtests sync.WaitGroup
-	for _, program := range []string{"nginx", "haproxy"} {
-		subtests.Go(func() {
-			t.Run(program, func(t *testing.T) { test(t, program, startProxy(t, program, cluster)) })
-		})
-	}
-	subtests.Wait()
-}
-
-func TestClientsWorkBehindProxies(t *testing.T) {
+func TestClientsWorkBehindTheProxy(t *testing.T) {
 	t.Parallel()
-	runBehindProxies(t, harness.StartCluster(t, 1, harness.SmallShape),
-		func(t *testing.T, program string, target endpoint) {
-			for name, newClient := range clientConstructors {
-				t.Run(name, func(t *testing.T) {
-					newWorkload(t, newClient(t, target, name+"-"+program), target.httpClient).runRound()
-				})
-			}
-			script := newBoto3Script(t, target, "boto3-"+program).(scriptClient)
-			script.runCommand("check_empty_puts")
-			script.runCommand("check_refused_puts")
-			script.runCommand("check_unusual_requests")
-		})
+	target := startProxy(t, harness.StartCluster(t, 1, harness.SmallShape))
+	for name, newClient := range clientConstructors {
+		t.Run(name, func(t *testing.T) { newWorkload(t, newClient(t, target, name+"-bucket"), target.httpClient).runRound() })
+	}
+	script := newBoto3Script(t, target, "boto3-bucket").(scriptClient)
+	script.runCommand("check_empty_puts")
+	script.runCommand("check_refused_puts")
+	script.runCommand("check_unusual_requests")
 }
 
-func TestProxiesLeaveAnHTMLObjectUnchanged(t *testing.T) {
+func TestProxyLeavesAnHTMLObjectUnchanged(t *testing.T) {
 	t.Parallel()
 	const etag = `"etag"`
-	runWithMockNodes(t, func(t *testing.T, startProxy func(http.HandlerFunc) string) {
-		address := startProxy(func(writer http.ResponseWriter, _ *http.Request) {
-			writer.Header().Set("Content-Type", "text/html")
-			writer.Header().Set("ETag", etag)
-			_, _ = writer.Write(bytes.Repeat([]byte("<p>text</p>"), 100))
-		})
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, address+"/videos/index.html", nil)
-		require.NoError(t, err)
-		request.Header.Set("Accept-Encoding", "gzip")
-		response, err := http.DefaultClient.Do(request)
-		require.NoError(t, err)
-		require.NoError(t, response.Body.Close())
-		require.Equal(t, []string{etag, ""}, []string{response.Header.Get("ETag"), response.Header.Get("Content-Encoding")})
+	address := startProxyOfMockNodes(t, func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Type", "text/html")
+		writer.Header().Set("ETag", etag)
+		_, _ = writer.Write(bytes.Repeat([]byte("<p>text</p>"), 100))
 	})
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+address+"/videos/index.html", nil)
+	require.NoError(t, err)
+	request.Header.Set("Accept-Encoding", "gzip")
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, []string{etag, ""}, []string{response.Header.Get("ETag"), response.Header.Get("Content-Encoding")})
 }
 
 func TestEmptyPutsStoreOneVersionEach(t *testing.T) {
@@ -132,7 +91,7 @@ func TestEmptyPutsStoreOneVersionEach(t *testing.T) {
 	script.runCommand("check_empty_puts")
 }
 
-// slowCopySeconds exceeds the 60 s timeouts of boto3 and both proxies.
+// slowCopySeconds exceeds the 60 s timeouts of boto3 and the proxy.
 const slowCopySeconds = 65
 
 // slowResponse sends one byte a second.
@@ -199,22 +158,20 @@ func storeSlowObject(t *testing.T, cluster *harness.Cluster, bucket string) {
 	isSlow.Store(true)
 }
 
-func TestSlowCopyBehindProxiesStoresOneVersion(t *testing.T) {
+func TestSlowCopyBehindTheProxyStoresOneVersion(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, 1, harness.SmallShape)
 	storeSlowObject(t, cluster, "masters")
-	runBehindProxies(t, cluster, func(t *testing.T, program string, target endpoint) {
-		var copies sync.WaitGroup
-		for name, newClient := range clientConstructors {
-			copies.Go(func() {
-				t.Run(name, func(t *testing.T) {
-					key := program + "/" + name
-					newClient(t, target, "masters").copyObject("slow", key)
-					require.Equal(t, []string{string(make([]byte, slowCopySeconds))},
-						newGoSDK(t, target, "masters").readVersions(key))
-				})
+	target := startProxy(t, cluster)
+	var copies sync.WaitGroup
+	for name, newClient := range clientConstructors {
+		copies.Go(func() {
+			t.Run(name, func(t *testing.T) {
+				key := "copies/" + name
+				newClient(t, target, "masters").copyObject("slow", key)
+				require.Equal(t, []string{string(make([]byte, slowCopySeconds))}, newGoSDK(t, target, "masters").readVersions(key))
 			})
-		}
-		copies.Wait()
-	})
+		})
+	}
+	copies.Wait()
 }
