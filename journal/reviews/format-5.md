@@ -119,6 +119,12 @@ Read after they were merged.
 **Found:** an override that the control group first sees after the run's end no longer unbalanced it.
 **Verdict:** approved, with that remark.
 
+### A cold start quarantines the open extents for seven days
+
+**Examined:** repair that keeps bytes past an extent's length, the queue, the order of a new leader's entries, old logs, leader changes.
+**Found:** no loss. With a member offline, blocked staging never ended the quarantine. The simulation's 30 s left almost no fault inside a quarantine.
+**Verdict:** approved after a timeout for the first, and seeds with a long quarantine.
+
 ## Changed fault tests
 
 | Test | Change | As strict? |
@@ -147,3 +153,6 @@ Read after they were merged.
 | Other tests of diverged replicas | replaced; a diverged replica with the only complete log now means 503 | **No** at first: the refusals of `node check` and of a disputed set's snapshot lost their assertions. The review asked for both back. |
 | `TestOverrideInMidMoveRepeatsTheReleases` | checks all 60 versions and the missing count | Stricter. |
 | The independent import check | uses manifests; expects parts numbered from 1; its writer continues after MinIO refuses an expired retention | Yes, except that it **no longer** demands the source's gaps in part numbers. |
+| The known issue of a short rollback | became a regular test | Stricter. |
+| The known issue of an undetected restore of all drives | expects 500 on the original drives, the advice of `status`, and the body on the drives that ran last | **No.** The limit remains, and the guarantees must state it. |
+| `TestStopHaltsSetsThatAreCutOffAfterAcknowledgingIt` | waits for the first moved version, which took 3.3 to 5.3 s, instead of sleeping for 5 s | Yes. |
