@@ -125,6 +125,18 @@ Read after they were merged.
 **Found:** no loss. With a member offline, blocked staging never ended the quarantine. The simulation's 30 s left almost no fault inside a quarantine.
 **Verdict:** approved after a timeout for the first, and seeds with a long quarantine.
 
+### More branches of versions 2 and 3 are deleted
+
+**Examined:** whether a log below version 4 can still take an acquisition; the importer's requests from f5cd6ea.
+**Found:** nothing.
+**Verdict:** approved.
+
+### A mutable section whose length was damaged to zero is detected
+
+**Examined:** each writer of a location, for a legitimate record whose ranges do not add up to its size.
+**Found:** no such record. If every copy has that damage, the placeholder gets no retention and takes the section's bytes for ranges.
+**Verdict:** approved, with that remark.
+
 ## Changed fault tests
 
 | Test | Change | As strict? |
@@ -156,3 +168,4 @@ Read after they were merged.
 | The known issue of a short rollback | became a regular test | Stricter. |
 | The known issue of an undetected restore of all drives | expects 500 on the original drives, the advice of `status`, and the body on the drives that ran last | **No.** The limit remains, and the guarantees must state it. |
 | `TestStopHaltsSetsThatAreCutOffAfterAcknowledgingIt` | waits for the first moved version, which took 3.3 to 5.3 s, instead of sleeping for 5 s | Yes. |
+| `TestNoSetDivertsWhileAnOverrideNeedsTheUpgrade` | deleted with its state | Yes. Only version 3 reached it. |
