@@ -10,6 +10,7 @@ type SetSummary struct {
 	Epoch            Epoch  `json:"Epoch"` // the newest map epoch applied in the set's log
 	Run              RunID  `json:"Run"`   // the run applied with that epoch, or zero
 	SettingsRevision uint64 `json:"SettingsRevision"`
+	SettingsDigest   uint64 `json:"SettingsDigest,omitempty"` // as in settings.Version
 	Leader           NodeID `json:"Leader"`
 	AppliedIndex     uint64 `json:"AppliedIndex"`
 	Generation       uint64 `json:"Generation,omitempty"` // as in CommitMark

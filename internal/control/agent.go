@@ -48,6 +48,7 @@ type Agent struct {
 
 	enrollment    enrollment
 	refresher     refresher
+	receiver      settingsReceiver
 	addresses     addressBook
 	addressChange addressChange
 	reporter      nodeReporter
@@ -82,13 +83,14 @@ func NewAgent(config Config) (*Agent, error) {
 	a := &Agent{config: config, adoptLock: newChannelLock(), joined: make(chan struct{})}
 	a.ctx, a.cancel = context.WithCancel(context.Background())
 	a.view.Store(&viewState{})
+	a.receiver.pullLock = newChannelLock()
 	part := agentPart{a, &a.config, a.ctx}
 	a.enrollment = enrollment{agentPart: part}
 	a.refresher = refresher{agentPart: part, wakeup: make(chan struct{}, 1)}
 	a.addresses = addressBook{agentPart: part}
 	a.addressChange = addressChange{agentPart: part}
 	a.reporter = nodeReporter{agentPart: part, incarnation: controlstate.NewOperationID()}
-	a.voterHost = voterHost{agentPart: part}
+	a.voterHost = voterHost{agentPart: part, scrubCursors: map[string]scrubCursor{}}
 	a.recoverer = groupRecoverer{part}
 	if config.Registerer != nil {
 		if err := config.Registerer.Register(metricsCollector{a}); err != nil {
@@ -229,6 +231,9 @@ func (a *Agent) adoptStored(stored *publication) error {
 // view durable. After a disk error the node still uses the view, but the error
 // withholds its acknowledgement.
 func (a *Agent) adoptPublication(p *publication) error {
+	if err := a.resolveSettings(p); err != nil {
+		return fmt.Errorf("the server at %s: %w", a.config.Address, err)
+	}
 	a.adoptLock.lock()
 	defer a.adoptLock.unlock()
 	if err := a.ctx.Err(); err != nil {
@@ -272,6 +277,9 @@ func (a *Agent) installView(next *viewState) {
 				a.RequestRefresh()
 			})
 		}
+	}
+	if next.settings.value != previous.settings.value {
+		a.receiver.incoming.Store(nil)
 	}
 	if next.active.value != previous.active.value || next.settings.value != previous.settings.value {
 		a.changed.notifyAll()

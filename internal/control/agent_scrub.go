@@ -10,10 +10,7 @@ import (
 // scrubFiles rewrites damaged state files from memory, and restarts a voter whose log is damaged.
 func (h *voterHost) scrubFiles() error {
 	for _, local := range h.agent.listWorkingDrives() {
-		_, err := callDrive(&h.agent.driveCalls, "scrub "+local.UUID, func() ([]byte, error) {
-			return drive.ReadFile(local.FS, nodeStateFile, fileVersion)
-		})
-		if errors.Is(err, drive.ErrCorrupt) {
+		if h.isFileDamaged(local, nodeDirectory, readNodeReference) {
 			h.config.Logger.Warn("rewriting a damaged copy of the cluster map", "drive", local.Path)
 			h.agent.adoptLock.lock()
 			h.agent.store.markDamaged(local.UUID)
@@ -27,11 +24,9 @@ func (h *voterHost) scrubFiles() error {
 	if current == nil {
 		return nil
 	}
-	if _, err := callDrive(&h.agent.driveCalls, "scrub voter "+current.drive.UUID, func() ([]byte, error) {
-		return drive.ReadFile(current.drive.FS, voterStateFile, fileVersion)
-	}); errors.Is(err, drive.ErrCorrupt) {
+	if h.isFileDamaged(current.drive, voterDirectory, readVoterReference) {
 		h.config.Logger.Warn("rewriting the damaged state of the control replica", "drive", current.drive.Path)
-		if _, err := current.machine.Flush(); err != nil {
+		if _, err := current.machine.flushState(true); err != nil {
 			return err
 		}
 	}
@@ -42,4 +37,17 @@ func (h *voterHost) scrubFiles() error {
 		h.voterWakeup.notifyAll()
 	}
 	return err
+}
+
+// isFileDamaged scrubs the state file in directory, and the next part of its settings.
+func (h *voterHost) isFileDamaged(local LocalDrive, directory string, readReference func(drive.FS) (*settingsFile, error)) bool {
+	key := "scrub " + directory + " " + local.UUID
+	cursor := h.scrubCursors[key]
+	next, err := callDrive(&h.agent.driveCalls, key, func() (scrubCursor, error) {
+		return scrubStateFile(local.FS, directory, cursor, readReference)
+	})
+	if err == nil {
+		h.scrubCursors[key] = next
+	}
+	return errors.Is(err, drive.ErrCorrupt)
 }

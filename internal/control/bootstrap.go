@@ -48,7 +48,7 @@ func (e *enrollment) createCluster(ctx context.Context, request controlstate.Req
 		return err
 	}
 	m.FormatVersion = chooseFirstFormat(spec.Nodes)
-	change := (&settings.Settings{}).BeginChange(clustermap.FormatVersion4)
+	change := (&settings.Settings{}).BeginChange(m.GetFormatVersion())
 	key.CreationTime = e.config.Now().UTC()
 	change.PutKey(key)
 	first, err := change.Commit()

@@ -44,10 +44,9 @@ func (a *Agent) Execute(ctx context.Context, request controlstate.Request) (cont
 }
 
 func (a *Agent) changeBucket(
-	ctx context.Context, kind controlstate.OperationKind, name string, bucket, expected *clustermap.Bucket,
+	ctx context.Context, kind controlstate.OperationKind, name string, request controlstate.LeaderRequest,
 ) error {
-	request := controlstate.LeaderRequest{Request: controlstate.Request{ID: controlstate.NewOperationID(), Kind: kind,
-		Actor: getActor(ctx), Name: name}, Bucket: bucket, ExpectedBucket: expected}
+	request.Request = controlstate.Request{ID: controlstate.NewOperationID(), Kind: kind, Actor: getActor(ctx), Name: name}
 	_, err := callLeader[controlstate.Operation](ctx, a, methodExecute, request)
 	if errors.Is(err, ErrOutcomeUnknown) {
 		return fmt.Errorf("%w: %w", ErrUnavailable, err) // S3 clients retry both alike
@@ -58,7 +57,7 @@ func (a *Agent) changeBucket(
 // CreateBucket creates a bucket, assigning its ID and creation time. Like every
 // bucket change, it returns after every set has applied it, and acts for the key of WithActor.
 func (a *Agent) CreateBucket(ctx context.Context, bucket clustermap.Bucket) error {
-	return a.changeBucket(ctx, controlstate.KindBucketCreate, bucket.Name, &bucket, nil)
+	return a.changeBucket(ctx, controlstate.KindBucketCreate, bucket.Name, controlstate.LeaderRequest{Bucket: &bucket})
 }
 
 // UpdateBucket changes a bucket atomically. update receives a private copy, and
@@ -68,7 +67,8 @@ func (a *Agent) UpdateBucket(ctx context.Context, name string, update func(*clus
 		if err := a.Sync(ctx); err != nil {
 			return err
 		}
-		current := a.GetSettings().GetBucket(name)
+		held := a.GetSettings()
+		current := held.GetBucket(name)
 		if current == nil {
 			return settings.ErrNoSuchBucket
 		}
@@ -77,7 +77,8 @@ func (a *Agent) UpdateBucket(ctx context.Context, name string, update func(*clus
 			err = update(updated)
 		}
 		if err == nil {
-			err = a.changeBucket(ctx, controlstate.KindBucketUpdate, name, updated, current)
+			err = a.changeBucket(ctx, controlstate.KindBucketUpdate, name, controlstate.LeaderRequest{
+				Bucket: updated, ExpectedBucket: current, ExpectedRevision: settings.Buckets.GetRevision(held, name)})
 		}
 		if !errors.Is(err, settings.ErrBucketChanged) {
 			return err
@@ -96,7 +97,7 @@ func cloneBucket(bucket *clustermap.Bucket) (*clustermap.Bucket, error) {
 
 // DeleteBucket deletes the bucket with the given name and id if it is empty.
 func (a *Agent) DeleteBucket(ctx context.Context, name string, id clustermap.BucketID) error {
-	return a.changeBucket(ctx, controlstate.KindBucketDelete, name, nil, &clustermap.Bucket{ID: id})
+	return a.changeBucket(ctx, controlstate.KindBucketDelete, name, controlstate.LeaderRequest{ExpectedBucket: &clustermap.Bucket{ID: id}})
 }
 
 // PlanRun returns what a start request would move, without changing anything.
@@ -158,9 +159,22 @@ func describeWaitingServers(specs []clustermap.NodeSpec) []clusterhealth.Waiting
 	return servers
 }
 
+// NewSettingsRequest returns the request, without its ID and actor, for a command of settings.DefineCommand.
+func NewSettingsRequest(command settings.Command) (controlstate.Request, error) {
+	name, arguments, err := settings.EncodeCommand(command)
+	return controlstate.Request{Kind: controlstate.OperationKind(name), Arguments: arguments}, err
+}
+
 // EndSession makes every node refuse a console session of an access key.
 func (a *Agent) EndSession(ctx context.Context, keyID, sessionID string) error {
-	operation, err := a.Execute(ctx, controlstate.Request{ID: controlstate.NewOperationID(), Kind: controlstate.KindSessionEnd, Actor: keyID, Name: sessionID})
+	request, err := controlstate.Request{Kind: controlstate.KindSessionEnd, Name: sessionID}, error(nil)
+	if a.hasJoined() && a.GetMap().GetFormatVersion() >= clustermap.FormatVersion5 {
+		if request, err = NewSettingsRequest(settings.EndSession{ID: sessionID}); err != nil {
+			return err
+		}
+	}
+	request.ID, request.Actor = controlstate.NewOperationID(), keyID
+	operation, err := a.Execute(ctx, request)
 	if err == nil && operation.State != controlstate.OperationApplied {
 		return errors.New(operation.Message)
 	}

@@ -121,12 +121,16 @@ func encodeDocument(value any) ([]byte, error) {
 	return buffer.Bytes(), err
 }
 
-func decodeDocument(encoded []byte, value any) error {
+func decompressDocument(encoded []byte) ([]byte, error) {
 	decompressor, err := gzip.NewReader(bytes.NewReader(encoded))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	message, err := io.ReadAll(decompressor)
+	return io.ReadAll(decompressor)
+}
+
+func decodeDocument(encoded []byte, value any) error {
+	message, err := decompressDocument(encoded)
 	if err != nil {
 		return err
 	}

@@ -5,9 +5,12 @@ import (
 	"errors"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/replica"
 	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/settings"
+	"github.com/poolstore/poolstore/internal/settings/settingstest"
 )
 
 // QueryUnknownMethod sends the leader a request that only a later release would serve.
@@ -84,4 +87,27 @@ func (a *Agent) SetReplicaStatusError(err error) {
 		status, statusErr := a.recoverer.handleGetReplicaStatus(ctx, set)
 		return status, errors.Join(err, statusErr)
 	})
+}
+
+// ChangeSettings logs a change on the control leader, without the checks of a command.
+func (a *Agent) ChangeSettings(update func(*settings.Change)) error {
+	c := a.voterHost.coordinator.Load()
+	c.settings.settingsLock.lock()
+	defer c.settings.settingsLock.unlock()
+	s := c.getState()
+	return c.commitCommand(controlstate.Command{Settings: settingstest.Update(s.Settings, s.GetFormatVersion(), update)})
+}
+
+// FlushVoter writes the state of the node's control replica, as a truncation of its log does.
+func (a *Agent) FlushVoter() error {
+	_, err := a.voterHost.voter.Load().machine.Flush()
+	return err
+}
+
+// GetVoterSettings returns the settings of the node's control replica, or nil.
+func (a *Agent) GetVoterSettings() *settings.Settings {
+	if current := a.voterHost.voter.Load(); current != nil {
+		return current.machine.getState().Settings
+	}
+	return nil
 }

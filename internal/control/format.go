@@ -26,7 +26,7 @@ func checkFormatSupported(m *clustermap.Map) error {
 
 // encodeCommand returns a log entry that every voter which has applied s can decode.
 func encodeCommand(s *controlstate.State, entry *controlstate.Command) ([]byte, error) {
-	encoded, err := encodeMessage(entry)
+	encoded, err := encodeMessage(entry.PackSettings())
 	if err != nil {
 		return nil, err
 	}
@@ -38,7 +38,10 @@ func encodeCommand(s *controlstate.State, entry *controlstate.Command) ([]byte, 
 // decodeCommand decodes the log entry that follows s.
 func decodeCommand(s *controlstate.State, encoded []byte) (*controlstate.Command, error) {
 	decoded := &controlstate.Command{}
-	return decoded, decodeVersioned(encoded, s.GetLoggedFormatVersion(), decoded)
+	if err := decodeVersioned(encoded, s.GetLoggedFormatVersion(), decoded); err != nil {
+		return nil, err
+	}
+	return decoded, classifySettingsError(s.UnpackSettings(decoded))
 }
 
 // applyEntry returns the state after a log entry, and the result of ApplyCommand.

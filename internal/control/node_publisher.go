@@ -37,6 +37,7 @@ func (p *nodePublisher) runNodeWorker(id clustermap.NodeID) {
 			!now.Before(dueTime) {
 			attemptedVersion, attemptedPoll = view.stamp.Version, pollNumber
 			report, err := p.publishToNode(node, view, held)
+			hasTakenPage := err == nil && report.Stamp.IncomingSettings != held.IncomingSettings && !report.Stamp.IncomingSettings.IsComplete()
 			if err == nil {
 				held = report.Stamp
 			}
@@ -46,7 +47,9 @@ func (p *nodePublisher) runNodeWorker(id clustermap.NodeID) {
 			}
 			p.monitor.recordNodeReport(node, now, pollNumber, report, err)
 			dueTime = time.Now().Add(getNodePollInterval(m))
-			if (err != nil || report.Problem != "") && m.IsMember(id) {
+			if hasTakenPage {
+				dueTime = time.Now()
+			} else if (err != nil || report.Problem != "") && m.IsMember(id) {
 				dueTime = time.Now().Add(minNodePollInterval)
 				if view.stamp.PendingEpoch != 0 {
 					dueTime = time.Now().Add(pendingRetryInterval)

@@ -60,7 +60,7 @@ func (c *settingsChanger) confirmChanges(ctx context.Context, query changeQuery)
 		if !c.waitUntilApplied(ctx, operation.ID, pendingChangeTimeout) {
 			s := c.getState()
 			lagging := slices.DeleteFunc(s.Map.ListLiveSets(), func(set clustermap.SetID) bool {
-				return c.monitor.getSetObservation(set).Summary.SettingsRevision >= s.Settings.Revision
+				return c.getState().HasAppliedSettings(c.monitor.getSetObservation(set).Summary, s.Settings.Revision)
 			})
 			return fmt.Errorf("%w: `%s %s` (operation %s) waits for %s", ErrChangePending,
 				operation.Kind, operation.Subject, operation.ID, c.monitor.describeSets(s.Map, lagging))
@@ -86,7 +86,7 @@ func (c *settingsChanger) recordAppliedChanges() {
 			continue
 		}
 		lagging, err := c.monitor.waitForSets(func(_ clustermap.SetID, observation clusterhealth.SetObservation) bool {
-			return observation.Summary.SettingsRevision >= s.Settings.Revision
+			return c.getState().HasAppliedSettings(observation.Summary, s.Settings.Revision)
 		})
 		for index := 0; index < len(pending) && len(lagging) == 0 && err == nil; index++ {
 			pending[index].Message = ""

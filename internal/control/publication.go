@@ -22,6 +22,11 @@ type publication struct {
 	Map       []byte             `json:"Map,omitempty"`
 	Pending   []byte             `json:"Pending,omitempty"`
 	Settings  []byte             `json:"Settings,omitempty"`
+	// Settings with a digest are sent as SettingsDelta, and stored in SettingsFile. Both need format version 5.
+	SettingsDelta []byte        `json:"SettingsDelta,omitempty"`
+	SettingsFile  *settingsFile `json:"SettingsFile,omitempty"`
+	// resolvedSettings are those that SettingsDelta or SettingsFile leads to.
+	resolvedSettings *settings.Settings
 	// PendingDelta replaces Pending by a map without the nodes, sets and drives, which equal the active map's.
 	PendingDelta []byte `json:"PendingDelta,omitempty"`
 	// LeaderAddress is the sender's address, if the sender leads the control group.
@@ -62,8 +67,8 @@ func (v *viewState) findMap(epoch clustermap.Epoch) document[clustermap.Map] {
 	return document[clustermap.Map]{}
 }
 
-func (v *viewState) findSettings(revision uint64) document[settings.Settings] {
-	if revision == v.stamp.SettingsRevision {
+func (v *viewState) findSettings(stamp controlstate.Stamp) document[settings.Settings] {
+	if stamp.GetSettingsPosition() == v.stamp.GetSettingsPosition() {
 		return v.settings
 	}
 	return document[settings.Settings]{}
@@ -71,8 +76,11 @@ func (v *viewState) findSettings(revision uint64) document[settings.Settings] {
 
 // deriveFromState returns the view of s, reusing the receiver's encodings.
 func (v *viewState) deriveFromState(s *controlstate.State) (*viewState, error) {
-	next := &viewState{stamp: controlstate.Stamp{Version: s.Version, MapEpoch: s.Map.Epoch, SettingsRevision: s.Settings.Revision},
-		active: v.findMap(s.Map.Epoch), settings: v.findSettings(s.Settings.Revision)}
+	next := &viewState{stamp: controlstate.Stamp{Version: s.Version, MapEpoch: s.Map.Epoch, SettingsRevision: s.Settings.Revision,
+		SettingsDigest: s.Settings.Digest}, active: v.findMap(s.Map.Epoch)}
+	if next.settings = v.findSettings(next.stamp); s.Settings.HasDigest() {
+		next.settings.value = s.Settings // It needs no encoding.
+	}
 	err := errors.Join(next.active.fillFromValue(raiseMapFormat(s.Map)), next.settings.fillFromValue(s.Settings))
 	if s.Pending != nil {
 		next.stamp.PendingEpoch, next.pending = s.Pending.Map.Epoch, v.findMap(s.Pending.Map.Epoch)
@@ -83,8 +91,8 @@ func (v *viewState) deriveFromState(s *controlstate.State) (*viewState, error) {
 
 // deriveFromPublication returns the view that p describes, taking omitted documents from the receiver.
 func (v *viewState) deriveFromPublication(p *publication) (*viewState, error) {
-	next := &viewState{stamp: p.Stamp, active: v.findMap(p.Stamp.MapEpoch),
-		settings: v.findSettings(p.Stamp.SettingsRevision)}
+	next := &viewState{stamp: p.Stamp, active: v.findMap(p.Stamp.MapEpoch), settings: v.findSettings(p.Stamp)}
+	next.settings.value = cmp.Or(next.settings.value, p.resolvedSettings)
 	err := errors.Join(next.active.fillFromEncoding(p.Map), next.settings.fillFromEncoding(p.Settings))
 	err = cmp.Or(checkFormatSupported(next.active.value), err)
 	if err != nil || p.Stamp.PendingEpoch == 0 {
@@ -171,7 +179,11 @@ func (v *viewState) buildPublication(recipient clustermap.NodeID, held controlst
 			p.Pending = v.pending.encoded
 		}
 	}
-	if v.stamp.SettingsRevision != held.SettingsRevision {
+	switch position := held.GetSettingsPosition(); {
+	case position == v.stamp.GetSettingsPosition():
+	case v.settings.value.HasDigest():
+		p.SettingsDelta = v.settings.value.BuildDelta(held.IncomingSettings, position).Encode()
+	default:
 		p.Settings = v.settings.encoded
 	}
 	return p

@@ -10,6 +10,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 // After a forced recovery, the control group's log may lack changes that nodes and sets
@@ -27,22 +28,29 @@ func (r *groupRecoverer) fetchNewestView(ctx context.Context) {
 // prepareControlRecovery gives this node's view to the others, and makes the next control leader restore it.
 // That may be any node, because the group's membership lags behind the map.
 func (r *groupRecoverer) prepareControlRecovery(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
-	defer cancel()
 	view := r.agent.view.Load()
 	nodes := slices.DeleteFunc(slices.Clone(view.active.value.Nodes), func(node clustermap.Node) bool { return node.Evicted })
 	mapConcurrently(nodes, func(node clustermap.Node) (struct{}, error) {
-		return callNode[struct{}](ctx, r.config.Transport,
-			r.agent.addresses.resolveAddress(&node), methodPrepareRecovery, view.buildPublication(node.ID, controlstate.Stamp{}))
+		for held := view.stamp.KeepSettingsBases(); ; {
+			ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+			reply, err := callNode[controlstate.Stamp](ctx, r.config.Transport,
+				r.agent.addresses.resolveAddress(&node), methodPrepareRecovery, view.buildPublication(node.ID, held))
+			if cancel(); err != nil || reply.Version >= view.stamp.Version || reply.KeepSettingsBases() == held {
+				return struct{}{}, err
+			}
+			held = reply.KeepSettingsBases()
+		}
 	})
 }
 
 // fetchViewFromNode adopts the view of node, if it answers and its view is newer.
 func (r *groupRecoverer) fetchViewFromNode(ctx context.Context, node clustermap.Node) {
-	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
-	defer cancel()
-	p, err := callWithFallback[*publication](ctx, r.config.Transport, r.agent.addresses.resolveAddress(&node), methodGetView,
-		syncRequest{Node: r.agent.GetNodeID(), Held: r.agent.view.Load().stamp})
+	p, err := r.agent.pullView(ctx, func(held controlstate.Stamp) (*publication, error) {
+		ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+		defer cancel()
+		return callWithFallback[*publication](ctx, r.config.Transport, r.agent.addresses.resolveAddress(&node), methodGetView,
+			syncRequest{Node: r.agent.GetNodeID(), Held: held})
+	})
 	if err == nil && p != nil {
 		err = r.agent.adoptPublication(p)
 	}
@@ -54,17 +62,20 @@ func (r *groupRecoverer) fetchViewFromNode(ctx context.Context, node clustermap.
 // handleGetView returns nil unless this node's view is newer than the caller's.
 func (r *groupRecoverer) handleGetView(_ context.Context, request syncRequest) (*publication, error) {
 	if view := r.agent.view.Load(); view.stamp.Version > request.Held.Version {
-		return view.buildPublication(request.Node, controlstate.Stamp{}), nil
+		return view.buildPublication(request.Node, request.Held.KeepSettingsBases()), nil
 	}
 	return nil, nil
 }
 
-func (r *groupRecoverer) handlePrepareRecovery(_ context.Context, p *publication) (struct{}, error) {
-	err := r.agent.adoptPublication(p)
-	if err == nil {
+// handlePrepareRecovery returns what the node holds, so that the sender can continue with the settings that it lacks.
+func (r *groupRecoverer) handlePrepareRecovery(_ context.Context, p *publication) (controlstate.Stamp, error) {
+	switch err := r.agent.adoptPublication(p); {
+	case err == nil:
 		r.agent.voterHost.minTrustedVersion.Store(p.Stamp.Version + 1)
+	case !errors.Is(err, errDocumentMissing):
+		return controlstate.Stamp{}, err
 	}
-	return struct{}{}, err
+	return r.agent.getHeldStamp(), nil
 }
 
 // restoreLostState runs before the coordinator publishes or changes anything.
@@ -75,6 +86,13 @@ func (c *coordinator) restoreLostState() error {
 	}
 	c.logger.Warn("restoring the control state from the nodes' map", "logged_version", c.getState().Version,
 		"node_version", view.stamp.Version)
+	if view.settings.value.HasDigest() {
+		for page := range view.settings.value.ListDeltas(settings.Position{}) {
+			if err := c.commitCommand(controlstate.Command{SettingsPage: page.Encode()}); err != nil {
+				return err
+			}
+		}
+	}
 	return c.commitCommand(c.getState().BuildRestoration(controlstate.Restoration{Stamp: view.stamp, Map: view.active.value,
 		Settings: view.settings.value, Time: c.getTime()}, view.pending.value))
 }

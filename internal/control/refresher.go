@@ -151,7 +151,7 @@ func (r *refresher) getLocation() clusterhealth.NodeLocation {
 
 func (r *refresher) fetchView() error {
 	view := r.agent.view.Load()
-	request := syncRequest{Node: r.agent.GetNodeID(), Held: view.stamp}
+	request := syncRequest{Node: r.agent.GetNodeID()}
 	if view.active.value.GetFormatVersion() >= clustermap.FormatVersion4 { // an earlier release refuses the unknown field
 		request.Incarnation = r.agent.reporter.incarnation
 	}
@@ -162,10 +162,17 @@ func (r *refresher) fetchView() error {
 	if !r.isLocationCurrent(view.active.value) {
 		request.Location = r.getLocation()
 	}
-	ctx, cancel := context.WithTimeout(r.ctx, refreshTimeout)
-	defer cancel()
-	p, err := queryLeader[*publication](ctx, r.agent, methodSync, request)
-	if err != nil {
+	p, err := r.agent.pullView(r.ctx, func(held controlstate.Stamp) (*publication, error) {
+		ctx, cancel := context.WithTimeout(r.ctx, refreshTimeout)
+		defer cancel()
+		// The location was judged by the map of view.
+		held.MapEpoch, held.PendingEpoch = view.stamp.MapEpoch, view.stamp.PendingEpoch
+		request.Held = held
+		return queryLeader[*publication](ctx, r.agent, methodSync, request)
+	})
+	if errors.Is(err, errDocumentMissing) {
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	} else if err != nil {
 		return err
 	}
 	if err = r.agent.adoptPublication(p); err != nil && !errors.Is(err, errNotPersisted) {
@@ -186,11 +193,13 @@ func (r *refresher) fetchViewFromJoinAddress() {
 	if len(r.config.Join) == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(r.ctx, probeTimeout)
-	defer cancel()
-	id, held := r.agent.GetNodeID(), r.agent.view.Load()
-	p, err := callNode[*publication](ctx, r.config.Transport, r.config.Join[rand.IntN(len(r.config.Join))], methodGetView,
-		syncRequest{Node: id, Held: held.stamp})
+	id, address := r.agent.GetNodeID(), r.config.Join[rand.IntN(len(r.config.Join))]
+	p, err := r.agent.pullView(r.ctx, func(held controlstate.Stamp) (*publication, error) {
+		ctx, cancel := context.WithTimeout(r.ctx, probeTimeout)
+		defer cancel()
+		return callNode[*publication](ctx, r.config.Transport, address, methodGetView, syncRequest{Node: id, Held: held})
+	})
+	held := r.agent.view.Load()
 	if err != nil || p == nil || p.Stamp.MapEpoch <= held.stamp.MapEpoch {
 		return
 	}

@@ -22,6 +22,8 @@ func (t *leaderTerm) checkSummaryLogged(ctx context.Context, set clustermap.SetI
 	case summary.SettingsRevision > s.Settings.Revision:
 		cause = fmt.Sprintf("set %d has revision %d of the settings, and the control group only %d", set,
 			summary.SettingsRevision, s.Settings.Revision)
+	case summary.SettingsRevision == s.Settings.Revision && s.HasLostSettings(summary):
+		cause = fmt.Sprintf("set %d and the control group have different settings with revision %d", set, s.Settings.Revision)
 	case summary.Epoch > s.LastEpoch:
 		cause = fmt.Sprintf("set %d has epoch %d of the map, and the control group only %d", set, summary.Epoch, s.LastEpoch)
 	default:

@@ -54,7 +54,7 @@ func (c *settingsChanger) executeSettingsChange(
 func (c *settingsChanger) waitForSettings(needsEverySet bool) error {
 	revision := c.getState().Settings.Revision
 	lagging, err := c.monitor.waitForSets(func(_ clustermap.SetID, observation clusterhealth.SetObservation) bool {
-		return observation.Summary.SettingsRevision >= revision || !needsEverySet && observation.IsDown()
+		return c.getState().HasAppliedSettings(observation.Summary, revision) || !needsEverySet && observation.IsDown()
 	})
 	if err == nil && needsEverySet && len(lagging) > 0 {
 		return fmt.Errorf("%w: the change is logged but not yet applied in %s", ErrOutcomeUnknown,

@@ -22,6 +22,8 @@ const (
 type checkpoint struct {
 	AppliedIndex uint64              `json:"AppliedIndex"`
 	State        *controlstate.State `json:"State"`
+	// In the state file, SettingsFile replaces State.Settings that have a digest. It needs format version 5.
+	SettingsFile *settingsFile `json:"SettingsFile,omitempty"`
 }
 
 // WriteTo implements replica.Snapshot.
@@ -37,7 +39,7 @@ func (c *checkpoint) WriteTo(writer io.Writer) (int64, error) {
 // Close implements replica.Snapshot.
 func (*checkpoint) Close() error { return nil }
 
-// stateMachine keeps the whole state in memory and flushes it as one file.
+// stateMachine keeps the whole state in memory and flushes it as one file beside that of the settings.
 type stateMachine struct {
 	fs       drive.FS
 	current  atomic.Pointer[checkpoint]
@@ -52,6 +54,13 @@ func openStateMachine(filesystem drive.FS) (*stateMachine, error) {
 	}
 	if err := checkFormatSupported(loaded.State.Map); err != nil {
 		return nil, err
+	}
+	if f := loaded.SettingsFile; f != nil {
+		var err error
+		if loaded.State.Settings, err = f.loadSettings(filesystem, voterDirectory); err != nil {
+			return nil, err
+		}
+		loaded.SettingsFile = nil
 	}
 	machine := &stateMachine{fs: filesystem, fileLock: newChannelLock()}
 	machine.current.Store(loaded)
@@ -79,11 +88,43 @@ func (m *stateMachine) Apply(commands []replica.Command, lastIndex uint64) error
 func (m *stateMachine) GetAppliedIndex() uint64 { return m.current.Load().AppliedIndex }
 
 // Flush implements replica.StateMachine.
-func (m *stateMachine) Flush() (uint64, error) {
+func (m *stateMachine) Flush() (uint64, error) { return m.flushState(false) }
+
+// flushState rewrites the settings too if isDamaged.
+func (m *stateMachine) flushState(isDamaged bool) (uint64, error) {
 	m.fileLock.lock()
 	defer m.fileLock.unlock()
+	var committed *settingsFile
+	if !isDamaged {
+		committed, _ = readVoterReference(m.fs) // Without it, the settings are written in full.
+	}
 	current := m.current.Load()
-	return current.AppliedIndex, writeDocumentFile(m.fs, voterStateFile, current)
+	return current.AppliedIndex, m.writeCheckpoint(current, committed)
+}
+
+func readVoterReference(filesystem drive.FS) (*settingsFile, error) {
+	var stored struct {
+		SettingsFile *settingsFile `json:"SettingsFile"`
+	}
+	encoded, err := drive.ReadFile(filesystem, voterStateFile, fileVersion)
+	if err == nil {
+		encoded, err = decompressDocument(encoded)
+	}
+	if err == nil {
+		err = decodeReply(encoded, &stored)
+	}
+	return stored.SettingsFile, err
+}
+
+// writeCheckpoint needs fileLock.
+func (m *stateMachine) writeCheckpoint(c *checkpoint, committed *settingsFile) error {
+	return storeSettings(m.fs, voterDirectory, committed, c.State.Settings, func(next *settingsFile) error {
+		state := *c.State
+		if next != nil {
+			state.Settings = nil
+		}
+		return writeDocumentFile(m.fs, voterStateFile, &checkpoint{c.AppliedIndex, &state, next})
+	})
 }
 
 // OpenSnapshot implements replica.StateMachine.
@@ -104,7 +145,7 @@ func (m *stateMachine) Restore(stream io.Reader) error {
 	}
 	m.fileLock.lock()
 	defer m.fileLock.unlock()
-	if err := writeDocumentFile(m.fs, voterStateFile, restored); err != nil {
+	if err := m.writeCheckpoint(restored, nil); err != nil {
 		return err
 	}
 	m.current.Store(restored)

@@ -46,8 +46,8 @@ const (
 	// firstFetchRetryInterval spaces the fetches of a process that no leader has reached. Its map may be
 	// outdated, and the leader may then poll another address.
 	firstFetchRetryInterval = 5 * time.Second
-	// ScrubInterval is the least time between two checks of a node's control files. They hold at
-	// most a few MiB, and nothing else reads them before the next restart.
+	// ScrubInterval is the least time between two checks of a node's control files. A check
+	// reads a few MiB, and nothing else reads them before the next restart.
 	ScrubInterval = 30 * time.Second
 	// voterLogBytes spreads each rewrite of the state file over thousands of entries.
 	voterLogBytes = 4 << 20
@@ -161,7 +161,7 @@ const (
 	_ = uint64(leaderCallTimeout - discoveryTimeout - 2*setApplyTimeout - clusterhealth.SetCallTimeout - 2*policy.AcknowledgementTimeout)
 	_ = uint64(reservationLifetime - clusterhealth.SetCallTimeout - policy.AcknowledgementTimeout)
 	_ = uint64(policy.VoterDownTimeout - 3*voterRetryInterval)
-	_ = uint64(replica.MaxProposalBytes - 2*policy.MaxSettingsBytes)
+	_ = uint64(replica.MaxProposalBytes - 2*policy.MaxDocumentBytes)
 )
 
 func getNodePollInterval(m *clustermap.Map) time.Duration {

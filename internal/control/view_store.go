@@ -19,32 +19,32 @@ var errNotPersisted = errors.New("cannot store the cluster map on any drive")
 // Each drive has at most one write in flight, so an old write never replaces a newer copy.
 type viewStore struct {
 	mutex   sync.Mutex
-	version uint64 // of encoded
-	encoded []byte
+	version uint64 // that write stores
+	write   viewWriter
 	copies  map[string]*viewCopy // by the drive's UUID
 	changed broadcaster
 	writers sync.WaitGroup
 }
 
+// viewWriter stores one view on a drive. It must not rely on the drive's present copy if isDamaged.
+type viewWriter func(filesystem drive.FS, isDamaged bool) error
+
 // viewCopy is the state of the file on one drive.
 type viewCopy struct {
 	isCurrent bool
+	isDamaged bool
 	isWriting bool
 	writeTime time.Time // when the write in flight began
 	err       error     // of the last write
 }
 
-// storeView returns once a drive holds the view of version, which encode returns. It gives the
+// storeView returns once a drive holds the view of version, which write stores. It gives the
 // other drives a moment too, but only the first time. Calls must not overlap.
 func (s *viewStore) storeView(
-	ctx context.Context, drives []LocalDrive, version uint64, encode func() ([]byte, error),
+	ctx context.Context, drives []LocalDrive, version uint64, write viewWriter,
 ) error {
-	if s.encoded == nil || version != s.version {
-		encoded, err := encode()
-		if err != nil {
-			return err
-		}
-		s.replaceView(version, encoded)
+	if s.write == nil || version != s.version {
+		s.replaceView(version, write)
 	}
 	isStored := func() bool { return s.countCopies(drives).current > 0 }
 	isIdle := func() bool { return s.countCopies(drives).awaited == 0 }
@@ -64,10 +64,10 @@ func (s *viewStore) storeView(
 	}
 }
 
-func (s *viewStore) replaceView(version uint64, encoded []byte) {
+func (s *viewStore) replaceView(version uint64, write viewWriter) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.version, s.encoded = version, encoded
+	s.version, s.write = version, write
 	for _, stored := range s.copies {
 		stored.isCurrent = false
 	}
@@ -77,9 +77,17 @@ func (s *viewStore) replaceView(version uint64, encoded []byte) {
 func (s *viewStore) markDamaged(uuid string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if stored := s.copies[uuid]; stored != nil {
-		stored.isCurrent = false
+	stored := s.getCopy(uuid)
+	stored.isCurrent, stored.isDamaged = false, true
+}
+
+// getCopy needs the mutex.
+func (s *viewStore) getCopy(uuid string) *viewCopy {
+	if s.copies == nil {
+		s.copies = map[string]*viewCopy{}
 	}
+	s.copies[uuid] = cmp.Or(s.copies[uuid], &viewCopy{})
+	return s.copies[uuid]
 }
 
 type copyCounts struct {
@@ -111,13 +119,8 @@ func (s *viewStore) countCopies(drives []LocalDrive) (counts copyCounts) {
 func (s *viewStore) startWrites(drives []LocalDrive) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.copies == nil {
-		s.copies = map[string]*viewCopy{}
-	}
 	for _, local := range drives {
-		stored := cmp.Or(s.copies[local.UUID], &viewCopy{})
-		s.copies[local.UUID] = stored
-		if !stored.isCurrent && !stored.isWriting {
+		if stored := s.getCopy(local.UUID); !stored.isCurrent && !stored.isWriting {
 			stored.isWriting, stored.writeTime = true, time.Now()
 			s.writers.Go(func() { s.writeCopy(local.FS, stored) })
 		}
@@ -130,11 +133,13 @@ func (s *viewStore) writeCopy(filesystem drive.FS, stored *viewCopy) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for stored.isWriting {
-		version, encoded := s.version, s.encoded
+		version, write, wasDamaged := s.version, s.write, stored.isDamaged
+		stored.isDamaged = false
 		s.mutex.Unlock()
-		err := drive.WriteFile(filesystem, nodeStateFile, fileVersion, encoded)
+		err := write(filesystem, wasDamaged)
 		s.mutex.Lock()
-		stored.err, stored.isCurrent = err, err == nil && version == s.version
+		stored.isDamaged = stored.isDamaged || wasDamaged && err != nil
+		stored.err, stored.isCurrent = err, err == nil && version == s.version && !stored.isDamaged
 		stored.isWriting = err == nil && !stored.isCurrent
 	}
 }

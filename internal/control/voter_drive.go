@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"path"
 	"slices"
 	"time"
@@ -120,9 +119,15 @@ func copyVoter(source, target drive.FS) error {
 			return err
 		}
 	}
-	err = drive.CopyFile(source, voterStateFile, target, path.Join(voterCopyDirectory, path.Base(voterStateFile)))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) { // a young replica has never flushed
+	if names, err = source.List(voterDirectory); err != nil {
 		return err
+	}
+	for _, name := range names {
+		if name != path.Base(voterLogDirectory) {
+			if err := drive.CopyFile(source, path.Join(voterDirectory, name), target, path.Join(voterCopyDirectory, name)); err != nil {
+				return err
+			}
+		}
 	}
 	if err := target.Rename(voterCopyDirectory, voterDirectory); err != nil {
 		return err

@@ -107,10 +107,12 @@ func (command CreateBucket) Apply(c *Change) error {
 	return nil
 }
 
-// UpdateBucket replaces the named bucket if it equals Expected.
+// UpdateBucket replaces the named bucket if it equals Expected and has ExpectedRevision. The
+// revision rejects a delayed command although later ones have restored the expected value.
 type UpdateBucket struct {
 	Name             string
 	Bucket, Expected *clustermap.Bucket
+	ExpectedRevision uint64
 }
 
 // Apply implements Command.
@@ -119,7 +121,8 @@ func (command UpdateBucket) Apply(c *Change) error {
 	if current == nil {
 		return ErrNoSuchBucket
 	}
-	if !reflect.DeepEqual(current, command.Expected) { // both were decoded from JSON
+	// Both values were decoded from JSON.
+	if Buckets.GetRevision(c.Settings, command.Name) != command.ExpectedRevision || !reflect.DeepEqual(current, command.Expected) {
 		return ErrBucketChanged
 	}
 	updated := *command.Bucket

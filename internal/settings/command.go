@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"encoding/json"
 	"fmt"
 	"reflect"
 
@@ -15,13 +16,23 @@ type Command interface {
 
 var commandTypes = map[string]reflect.Type{}
 
-// DefineCommand lets a request carry a T as JSON, under name. It must be called during initialization, and returns name.
-func DefineCommand[T Command](name string) string {
+// DefineCommand lets a request carry a T as JSON, under name. It must be called during initialization.
+func DefineCommand[T Command](name string) {
 	if commandTypes[name] != nil {
 		panic(fmt.Sprintf("settings: command %q is already defined", name))
 	}
 	commandTypes[name] = reflect.TypeFor[T]()
-	return name
+}
+
+// EncodeCommand returns the name and the arguments of a command that DefineCommand has defined.
+func EncodeCommand(command Command) (name string, arguments []byte, err error) {
+	for name, commandType := range commandTypes {
+		if commandType == reflect.TypeOf(command) {
+			arguments, err = json.Marshal(command)
+			return name, arguments, err
+		}
+	}
+	return "", nil, fmt.Errorf("command of type %T is not defined", command)
 }
 
 // DecodeCommand returns the named command with its arguments, and rejects unknown ones.

@@ -11,13 +11,17 @@ import (
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
+// pageBytes is decoded in a tenth of a second, and crosses a link of 20 Mbit/s within a publication's timeout.
+// Tests lower it.
+var pageBytes = 4 << 20
+
 const (
-	// pageBytes is decoded in a tenth of a second, and crosses a link of 20 Mbit/s within a publication's timeout.
-	pageBytes = 4 << 20
 	// maxDeltaBytes leaves room for base64 and a map in a log entry of 16 MiB.
 	maxDeltaBytes = MaxChangeBytes + 1<<20
-	// MaxSetBytes limits CountSetBytes, so that a set gets all of its entries in one delta.
-	MaxSetBytes = 8 << 20
+	// MaxSetBytes limits CountSetBytes, so that a set gets all of its entries in one delta. Only buckets may exceed it.
+	MaxSetBytes = maxDeltaBytes - MaxBuckets*maxBucketSummaryBytes
+	// maxBucketSummaryBytes is the size of an entry in which every field has its longest value.
+	maxBucketSummaryBytes = 300
 )
 
 // The errors of deltas and changes.
@@ -26,11 +30,18 @@ var (
 	ErrTooLarge  = rpc.NewError("control.settings_too_large", "the settings would be too large")
 )
 
-// Position says what a receiver holds: the entries of Version or, unless
-// Cursor is zero, only those up to that key. The zero value is nothing.
+// Position says what a receiver holds. The zero value is nothing.
 type Position struct {
 	Version
-	Cursor entryKey `json:"cursor,omitzero"`
+	Transfer transfer `json:"transfer,omitzero"`
+}
+
+// transfer is the progress of a transfer in pages. It is zero in complete settings.
+type transfer struct {
+	// The receiver holds its Version only up to the key Cursor.
+	Cursor entryKey `json:"cursor"`
+	// Beyond Cursor, it holds the entries of Remainder, or none if that is zero.
+	Remainder Version `json:"remainder"`
 }
 
 // Delta takes its receiver from Base to Target. With a zero Base it replaces whatever the receiver holds.
@@ -49,51 +60,81 @@ func (s *Settings) GetPosition() Position {
 	if s == nil {
 		return Position{}
 	}
-	return Position{s.Version, s.cursor}
+	return Position{s.Version, s.transfer}
 }
 
 // IsComplete reports whether no page of a transfer is outstanding.
-func (p Position) IsComplete() bool { return p.Cursor == entryKey{} }
-
-func (p Position) coversKey(key entryKey) bool {
-	return p.IsComplete() || compareKeys(key, p.Cursor) <= 0
-}
+func (p Position) IsComplete() bool { return p.Transfer == transfer{} }
 
 // BuildLastDelta returns the delta from the settings that Change.Commit has derived s from. Only the log that has
 // those may apply it, because its base may have no digest. s must have one.
 func (s *Settings) BuildLastDelta() *Delta {
+	if s.history == nil {
+		return s.BuildDelta()
+	}
 	return s.collectEntries(Position{Version: s.history.base}, s.history.keys)
 }
 
 func (s *Settings) collectEntries(base Position, keys []entryKey) *Delta {
-	d := &Delta{Base: base, Target: Position{s.Version, base.Cursor}}
+	d := &Delta{Base: base, Target: Position{Version: s.Version}}
 	for _, key := range keys {
-		if base.coversKey(key) {
-			d.entries = append(d.entries, keyedEntry{key, s.getEntry(key)})
-		}
+		d.entries = append(d.entries, keyedEntry{key, s.getEntry(key)})
 	}
 	return d
 }
 
-// BuildDelta returns the next delta for a receiver that holds held. s must have a digest. If s is not known to descend
-// from held, that is the first page of all entries. Each further page also updates the earlier ones, so
-// a transfer needs no state at the sender, and may continue from a later revision or another sender.
-func (s *Settings) BuildDelta(held Position) *Delta {
-	keys, isKnown := s.listChangedKeys(held.Version)
-	d := s.collectEntries(held, keys)
-	byteCount := d.countBytes()
-	if !isKnown || byteCount > maxDeltaBytes {
-		d, byteCount = &Delta{Target: Position{Version: s.Version}}, 0
-	} else if held.IsComplete() {
-		return d
-	}
-	for key, stored := range s.listEntries(btreemap.GT(d.Base.Cursor)) {
-		if byteCount += stored.countBytes(key); byteCount > pageBytes && len(d.entries) > 0 {
+// BuildDelta returns the next delta for a receiver that holds each of held. It follows the first that s is known
+// to descend from, and otherwise begins to replace all entries. s must have a digest.
+//
+// A delta of more than pageBytes is cut into pages. Each page also updates the earlier ones, so a transfer
+// needs no state at the sender, and may continue from a later revision or from another sender.
+func (s *Settings) BuildDelta(held ...Position) *Delta {
+	for _, base := range held {
+		if d := s.buildPage(base); d != nil {
 			return d
 		}
-		d.entries, d.Target.Cursor = append(d.entries, keyedEntry{key, stored}), key
 	}
-	d.Target.Cursor = s.cursor
+	return s.appendRemainder(&Delta{Target: Position{Version: s.Version}}, s.listEntries(btreemap.Min[entryKey]()))
+}
+
+// buildPage returns nil if no delta can follow base.
+func (s *Settings) buildPage(base Position) *Delta {
+	keys, isKnown := s.listChangedKeys(base.Version)
+	progress := base.Transfer
+	if base.IsComplete() {
+		progress.Remainder = base.Version
+	}
+	isBeyondCursor := func(key entryKey) bool { return compareKeys(key, progress.Cursor) > 0 }
+	d := s.collectEntries(base, slices.DeleteFunc(keys, isBeyondCursor))
+	remainingKeys, isRemainderKnown := s.listChangedKeys(progress.Remainder)
+	switch d.Target.Transfer = progress; {
+	case !isKnown || d.countBytes() > maxDeltaBytes:
+		return nil
+	case progress.Remainder == Version{}:
+		return s.appendRemainder(d, s.listEntries(btreemap.GT(progress.Cursor)))
+	case !isRemainderKnown:
+		return nil
+	}
+	return s.appendRemainder(d, func(yield func(entryKey, *entry) bool) {
+		for _, key := range remainingKeys {
+			if isBeyondCursor(key) && !yield(key, s.getEntry(key)) {
+				return
+			}
+		}
+	})
+}
+
+// appendRemainder adds as many of entries to d as fit into a page.
+func (s *Settings) appendRemainder(d *Delta, entries iter.Seq2[entryKey, *entry]) *Delta {
+	byteCount := d.countBytes()
+	for key, stored := range entries {
+		changed := keyedEntry{key, stored}
+		if byteCount += changed.countBytes(); byteCount > pageBytes && len(d.entries) > 0 {
+			return d
+		}
+		d.entries, d.Target.Transfer.Cursor = append(d.entries, changed), key
+	}
+	d.Target.Transfer = s.transfer
 	return d
 }
 
@@ -144,10 +185,12 @@ func (d *Delta) ReplacesAll() bool { return d.Base == Position{} }
 
 func (d *Delta) countBytes() (byteCount int) {
 	for _, changed := range d.entries {
-		byteCount += cmp.Or(changed.entry, &entry{}).countBytes(changed.key)
+		byteCount += changed.countBytes()
 	}
 	return byteCount
 }
+
+func (e keyedEntry) countBytes() int { return cmp.Or(e.entry, &entry{}).countBytes(e.key) }
 
 // ApplyDelta returns the settings at d.Target, which may be incomplete. s may be nil.
 func (s *Settings) ApplyDelta(d *Delta) (*Settings, error) {
@@ -162,8 +205,8 @@ func (s *Settings) ApplyDelta(d *Delta) (*Settings, error) {
 		keys[index] = changed.key
 		next.setEntry(changed.key, changed.entry)
 	}
-	next.Version, next.cursor, next.history = d.Target.Version, d.Target.Cursor, nil
-	if !d.ReplacesAll() && d.Base.IsComplete() {
+	next.Version, next.transfer, next.history = d.Target.Version, d.Target.Transfer, nil
+	if !d.ReplacesAll() && d.Base.IsComplete() && d.Target.IsComplete() {
 		next.history = s.history.appendStep(s.Version, keys)
 	}
 	return next, nil

@@ -3,6 +3,7 @@ package settings
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"unicode/utf8"
 
@@ -12,10 +13,11 @@ import (
 	"github.com/poolstore/poolstore/internal/codec"
 )
 
-// A delta is | version(1) = 5 | S2 block of its body |. See docs/formats/settings.md.
+// A delta is | 05 | S2 block of its body |. See docs/formats/settings.md.
 //
 //	body      base target count { key value }...
-//	position  revision digest(8) key
+//	position  version 00, or version 01 cursor-key remainder-version
+//	version   revision digest(8)
 //	key       kind(1) name
 //	value     00, which deletes the key, or 01 revision JSON
 
@@ -36,7 +38,14 @@ func (d *Delta) appendBody(dst []byte) []byte {
 }
 
 func appendPosition(dst []byte, p Position) []byte {
-	return appendKey(codec.AppendUint64(codec.AppendUvarint(dst, p.Revision), p.Digest), p.Cursor)
+	if dst = codec.AppendBool(appendVersion(dst, p.Version), !p.IsComplete()); p.IsComplete() {
+		return dst
+	}
+	return appendVersion(appendKey(dst, p.Transfer.Cursor), p.Transfer.Remainder)
+}
+
+func appendVersion(dst []byte, v Version) []byte {
+	return codec.AppendUint64(codec.AppendUvarint(dst, v.Revision), v.Digest)
 }
 
 func appendKey(dst []byte, key entryKey) []byte {
@@ -71,13 +80,13 @@ func DecodeDelta(encoded []byte) (*Delta, error) {
 func decodeBody(body []byte) (*Delta, error) {
 	r := codec.NewReader(body)
 	d := &Delta{Base: readPosition(r), Target: readPosition(r)}
-	if d.Target.Digest == 0 || d.Target.Revision < d.Base.Revision || !d.ReplacesAll() && d.Base.IsComplete() && !d.Target.IsComplete() {
+	if d.Target.Digest == 0 || d.Target.Revision < d.Base.Revision {
 		r.Failf("no settings delta leads from %+v to %+v", d.Base, d.Target)
 	}
 	var previous entryKey
 	for count := r.Count(); count > 0 && r.Err() == nil; count-- {
 		key := readKey(r)
-		if compareKeys(key, previous) <= 0 || !d.Target.coversKey(key) {
+		if compareKeys(key, previous) <= 0 || !d.Target.IsComplete() && compareKeys(key, d.Target.Transfer.Cursor) > 0 {
 			r.Failf("settings entry %+v is out of order", key)
 		}
 		d.entries, previous = append(d.entries, keyedEntry{key, readValue(r, key)}), key
@@ -89,8 +98,16 @@ func decodeBody(body []byte) (*Delta, error) {
 }
 
 func readPosition(r *codec.Reader) Position {
-	return Position{Version{r.Uvarint(), r.Uint64()}, readKey(r)}
+	p := Position{Version: readVersion(r)}
+	if r.Bool() {
+		if p.Transfer = (transfer{readKey(r), readVersion(r)}); p.Transfer.Cursor.Kind == 0 {
+			r.Failf("the cursor of a settings transfer has kind 0")
+		}
+	}
+	return p
 }
+
+func readVersion(r *codec.Reader) Version { return Version{r.Uvarint(), r.Uint64()} }
 
 func readKey(r *codec.Reader) entryKey {
 	key := entryKey{r.Byte(), r.String()}
@@ -128,6 +145,9 @@ func (s *Settings) ApplyEncoded(encoded []byte) (*Settings, error) {
 func (s *Settings) MarshalJSON() ([]byte, error) {
 	if !s.HasDigest() {
 		return json.Marshal(newDocument(s))
+	}
+	if s.transfer.Remainder != (Version{}) {
+		return nil, errors.New("settings that mix two revisions cannot be stored")
 	}
 	var pages [][]byte
 	for d := range s.ListDeltas(Position{}) {

@@ -3,8 +3,8 @@ package settings
 import "slices"
 
 // minHistoryWeight is how many changes and changed keys, together, are remembered at least. At most twice as
-// many are. That is about 1,400 changes of buckets in 500 KiB. A holder that has missed more gets all entries.
-const minHistoryWeight = 4096
+// many are. That is about 2,700 changes of buckets in 1 MiB. A holder that has missed more gets all entries.
+const minHistoryWeight = 8192
 
 // step is one element of an immutable list of the recent changes, newest first.
 type step struct {
@@ -56,6 +56,20 @@ func (s *Settings) listChangedKeys(base Version) (keys []entryKey, isKnown bool)
 		}
 	}
 	return nil, false
+}
+
+// GetPreviousVersion returns the base of the last change or delta that led to s, or zero if that is unknown.
+func (s *Settings) GetPreviousVersion() Version {
+	if s.history == nil {
+		return Version{}
+	}
+	return s.history.base
+}
+
+// DescendsFrom reports whether base is the version of s or of a recent predecessor, so that a delta can follow it.
+func (s *Settings) DescendsFrom(base Version) bool {
+	_, isKnown := s.listChangedKeys(base)
+	return isKnown
 }
 
 // IsOtherHistory reports whether version has the revision of s, or of a recent predecessor, with other content.

@@ -20,8 +20,7 @@ type EndSession struct {
 	ID string `json:"id"`
 }
 
-// CommandEndSession names an EndSession.
-var CommandEndSession = DefineCommand[EndSession]("console sign-out")
+func init() { DefineCommand[EndSession]("console sign-out") }
 
 // Apply implements Command.
 func (command EndSession) Apply(c *Change) error {

@@ -33,9 +33,8 @@ type Version struct {
 // Settings is one immutable revision of all entries. The zero value has none.
 type Settings struct {
 	Version
-	entries *btreemap.BTreeMap[entryKey, *entry]
-	// cursor is the last key that a transfer in pages has covered. It is zero in complete settings.
-	cursor                  entryKey
+	entries                 *btreemap.BTreeMap[entryKey, *entry]
+	transfer                transfer
 	history                 *step
 	entryCounts             [maxKindNumber + 1]int32
 	byteCount, setByteCount int

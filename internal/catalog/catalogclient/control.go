@@ -15,8 +15,7 @@ import (
 
 // ApplySettings applies settings unless the set has an equal or later revision.
 func (c *ControlClient) ApplySettings(ctx context.Context, set clustermap.SetID, current *settings.Settings) error {
-	_, err := callSetJSON[struct{}](ctx, c.router, set, catalog.OpApplySettings, current.BuildSetDocument())
-	return err
+	return c.sendSettings(ctx, set, current)
 }
 
 // ApplyEpoch records a map epoch and its run (zero for none) unless the set has an

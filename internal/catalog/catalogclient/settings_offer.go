@@ -8,10 +8,12 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 // settingsOfferInterval is how long a set may refuse a node's requests for older settings before that node sends
-// its own. The control leader normally brings them within milliseconds, and they may have several MiB.
+// its own. The control leader normally brings them within milliseconds.
 const settingsOfferInterval = time.Second
 
 // settingsOffer paces the offers of one node to one set.
@@ -39,7 +41,36 @@ func (c *router) offerSettings(ctx context.Context, set clustermap.SetID, callEr
 	if !errors.Is(callErr, catalog.ErrStaleSettings) || !c.getRoute(set).settingsOffer.recordRefusal() {
 		return
 	}
-	if _, err := callSetJSON[struct{}](ctx, c, set, catalog.OpApplySettings, c.view.GetSettings().BuildSetDocument()); err != nil {
+	if err := c.sendSettings(ctx, set, c.view.GetSettings()); err != nil {
 		c.logger.Debug("cannot give a set this node's settings", "set", set, "error", err)
 	}
+}
+
+// sendSettings returns nil once set has current, or a revision that is not lower.
+func (c *router) sendSettings(ctx context.Context, set clustermap.SetID, current *settings.Settings) error {
+	held := current.GetPreviousVersion() // A wrong guess costs a small log entry without effect.
+	for isRaised := false; held.Revision < current.Revision; {
+		op, payload, err := catalog.EncodeSettings(current, held)
+		if err == nil {
+			_, err = c.callSet(ctx, set, rpc.ClassInteractive, op, payload)
+		}
+		switch {
+		case errors.Is(err, settings.ErrOtherBase):
+			summary, err := callSetJSON[clustermap.SetSummary](ctx, c, set, catalog.OpGetSummary, struct{}{})
+			if err != nil {
+				return err
+			}
+			held = settings.Version{Revision: summary.SettingsRevision, Digest: summary.SettingsDigest}
+		case errors.Is(err, catalog.ErrStaleSettings) && current.HasDigest() && !isRaised:
+			// The set's leader has missed the activation of the format version, which the digest proves.
+			version := max(c.view.GetMap().GetFormatVersion(), clustermap.FormatVersion5)
+			if _, err := c.callSet(ctx, set, rpc.ClassInteractive, catalog.OpRaiseFormat, []byte{byte(version)}); err != nil {
+				return err
+			}
+			isRaised = true
+		default:
+			return err
+		}
+	}
+	return nil
 }

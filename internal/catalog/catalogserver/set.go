@@ -269,13 +269,8 @@ func (s *Set) runMaintenance(ctx context.Context) error {
 	if err := s.raiseFormatVersion(ctx); err != nil {
 		return err
 	}
-	// A set that had no quorum during a settings change catches up by itself.
-	if settings := s.server.config.View.GetSettings(); settings != nil &&
-		settings.Revision > s.store.GetSettingsRevision() {
-		if _, err := proposeJSON[struct{}](ctx, s, catalog.OpApplySettings,
-			settings.BuildSetDocument()); err != nil {
-			return err
-		}
+	if err := s.catchUpSettings(ctx); err != nil {
+		return err
 	}
 	return errors.Join(s.closeExpiredExtents(ctx), s.purgeTombstones(ctx, maintenanceInterval),
 		s.purgeAbsentSlots(ctx, maintenanceInterval))

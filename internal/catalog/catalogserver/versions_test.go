@@ -64,7 +64,7 @@ func TestSetSettingsDecideAuthorization(t *testing.T) {
 		// The gateway's view keeps the revision above.
 		current := f.View.GetSettings()
 		putAfterChange := func(update func(*settings.Change)) error {
-			current = settingstest.Update(current, clustermap.FormatVersion4, update)
+			current = settingstest.Update(current, clustermap.NewestFormatVersion, update)
 			require.NoError(t, f.client.ApplySettings(t.Context(), 1, current))
 			_, err := f.client.PutVersion(t.Context(), request)
 			return err

@@ -41,7 +41,7 @@ func (s *Set) getPool() (*clustermap.Pool, error) {
 func needsWriteQuorum(op catalog.Opcode) bool {
 	switch op {
 	case catalog.OpKeepExtents, catalog.OpSkipPositions, catalog.OpSkipUnconfirmedExtentIDs, catalog.OpRaiseFormat,
-		catalog.OpApplySettings, catalog.OpApplyEpoch, catalog.OpSeal, catalog.OpAcquire,
+		catalog.OpApplySettings, catalog.OpApplySettingsDelta, catalog.OpApplyEpoch, catalog.OpSeal, catalog.OpAcquire,
 		catalog.OpReleaseKeptExtentsForKey:
 		return false
 	default:

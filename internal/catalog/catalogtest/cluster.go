@@ -180,7 +180,7 @@ func (c *Cluster) WaitForLeader(set clustermap.SetID) *Node {
 
 // UpdateSettings applies a new revision in every set.
 func (c *Cluster) UpdateSettings(update func(*settings.Change)) {
-	next := settingstest.Update(c.View.GetSettings(), clustermap.FormatVersion4, update)
+	next := settingstest.Update(c.View.GetSettings(), c.View.GetMap().GetFormatVersion(), update)
 	for _, set := range c.View.GetMap().Sets {
 		require.NoError(c.test, c.Gateway.Client.ApplySettings(c.test.Context(), set.ID, next))
 	}

@@ -15,18 +15,72 @@ func applySettingsDocument(a *applyContext, document settings.SetDocument) (stru
 	if err != nil {
 		return struct{}{}, err
 	}
+	a.deleteSettings()
 	a.updateState(func(state *setState) { state.settings = next })
-	a.setJSON([]byte{prefixSettings}, &document)
+	a.setJSON(encodeSettingsKey(nil), &document)
 	return struct{}{}, nil
 }
 
-func (r *reader) loadSettings() *settings.Settings {
+func decodeSettingsDelta(payload []byte) (*settings.Delta, error) {
+	delta, err := settings.DecodeDelta(payload)
+	if err != nil {
+		return nil, err
+	}
+	return delta, delta.CheckSetDelta()
+}
+
+func applySettingsDelta(a *applyContext, delta *settings.Delta) ([]byte, error) {
+	if delta.Target.Revision <= a.state.settings.Revision {
+		return nil, nil
+	}
+	next, err := a.state.settings.ApplyDelta(delta)
+	if err != nil {
+		return nil, err
+	}
+	if delta.ReplacesAll() {
+		a.deleteSettings()
+	}
+	for key, value := range delta.ListRecords() {
+		if value == nil {
+			a.delete(encodeSettingsKey(key))
+		} else {
+			a.set(encodeSettingsKey(key), value)
+		}
+	}
+	a.updateState(func(state *setState) { state.settings = next })
+	return nil, nil
+}
+
+// encodeSettingsKey returns the database key of a record of the settings. That of their document is the bare prefix.
+func encodeSettingsKey(recordKey []byte) []byte { return append([]byte{prefixSettings}, recordKey...) }
+
+// deleteSettings deletes the stored form of the present settings.
+func (a *applyContext) deleteSettings() {
+	if !a.state.settings.HasDigest() {
+		a.delete(encodeSettingsKey(nil))
+		return
+	}
+	for _, key := range a.state.settings.ListRecordKeys() {
+		a.delete(encodeSettingsKey(key))
+	}
+}
+
+func (r *reader) loadSettings() (loaded *settings.Settings) {
 	var document settings.SetDocument
-	r.getJSON([]byte{prefixSettings}, &document)
-	loaded, err := document.BuildSettings()
+	var err error
+	if r.getJSON(encodeSettingsKey(nil), &document); document.Revision > 0 {
+		loaded, err = document.BuildSettings()
+	} else {
+		loaded, err = settings.LoadRecords(func(yield func(key, value []byte) bool) {
+			r.scan(encodeSettingsKey([]byte{0}), []byte{prefixSettings + 1}, func(key, value []byte) bool { return yield(key[1:], value) })
+		})
+	}
 	r.check(err)
 	return loaded
 }
+
+// GetSettingsVersion returns the version of the locally applied settings.
+func (s *Store) GetSettingsVersion() settings.Version { return s.state.Load().settings.Version }
 
 // checkSettingsRevision returns ErrStaleSettings unless the set has at least the required revision.
 func (s *setState) checkSettingsRevision(required uint64) error {

@@ -21,6 +21,7 @@ func (s *Store) SummarizeState() clustermap.SetSummary {
 		Epoch:            state.Epoch,
 		Run:              state.Run,
 		SettingsRevision: state.settings.Revision,
+		SettingsDigest:   state.settings.Digest,
 		AppliedIndex:     s.GetAppliedIndex(),
 		Position:         s.GetPosition(),
 	}

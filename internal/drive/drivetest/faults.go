@@ -26,6 +26,9 @@ const (
 // If it returns an error, the operation fails with that error and has no effect.
 type FaultHook func(operation Operation, name string) error
 
+// CountWrittenBytes returns the sum of all writes to files.
+func (f *FS) CountWrittenBytes() int64 { return f.writtenBytes.Load() }
+
 // SetFaultHook replaces the hook. nil removes it.
 func (f *FS) SetFaultHook(hook FaultHook) { f.hook.Store(&hook) }
 

@@ -72,6 +72,7 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 	if err != nil {
 		return 0, err
 	}
+	f.fs.writtenBytes.Add(int64(len(data)))
 	return len(data), nil
 }
 

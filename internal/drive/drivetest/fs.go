@@ -23,8 +23,9 @@ const defaultCapacityBytes = 1 << 40
 // FS is an in-memory filesystem. File data is durable after Sync, and a name after
 // a sync of its directory. Direct I/O must be aligned, as on a real disk.
 type FS struct {
-	id   uint64
-	hook atomic.Pointer[FaultHook]
+	id           uint64
+	hook         atomic.Pointer[FaultHook]
+	writtenBytes atomic.Int64
 
 	mutex         sync.Mutex
 	root          *inode

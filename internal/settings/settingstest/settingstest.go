@@ -2,7 +2,14 @@
 package settingstest
 
 import (
+	"encoding/base64"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
 	"maps"
+	"math/rand/v2"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/settings"
@@ -50,4 +57,26 @@ func ApplyCommand(command settings.Command) func(*settings.Change) {
 			panic(err)
 		}
 	}
+}
+
+// NewLargeBucket returns a bucket with about byteCount bytes of tags that do not compress. It depends only on its arguments.
+func NewLargeBucket(id clustermap.BucketID, byteCount int) clustermap.Bucket {
+	var seed [32]byte
+	binary.BigEndian.PutUint32(seed[:], uint32(id))
+	content := make([]byte, byteCount*3/4)
+	_, _ = rand.NewChaCha8(seed).Read(content) // It never fails.
+	return clustermap.Bucket{ID: id, Name: fmt.Sprintf("bucket-%05d", id),
+		Tags: []clustermap.Pair{{Name: "content", Value: base64.StdEncoding.EncodeToString(content)}}}
+}
+
+// Describe returns the version and a hash of all entries, for comparing settings.
+func Describe(s *settings.Settings) string {
+	if s == nil {
+		return "none"
+	}
+	encoded, err := json.Marshal(s)
+	if err != nil {
+		panic(err)
+	}
+	return fmt.Sprintf("revision %d, digest %x, content %x", s.Revision, s.Digest, xxh3.Hash(encoded))
 }

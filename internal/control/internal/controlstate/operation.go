@@ -105,6 +105,8 @@ type Request struct {
 	Tier        clustermap.Tier      `json:"tier,omitzero"`
 	Throttle    clustermap.Throttle  `json:"throttle,omitzero"`
 	Window      clustermap.Window    `json:"window,omitzero"`
+	// Arguments holds a command of settings.DefineCommand, which uses none of the fields above. It needs format version 5.
+	Arguments json.RawMessage `json:"arguments,omitempty"`
 }
 
 // LeaderRequest extends Request with the arguments that only gateways may send.
@@ -112,6 +114,8 @@ type LeaderRequest struct {
 	Request
 	Bucket         *clustermap.Bucket `json:"Bucket,omitempty"`
 	ExpectedBucket *clustermap.Bucket `json:"ExpectedBucket,omitempty"` // an update applies only to this value, a deletion to its ID
+	// ExpectedRevision is that of ExpectedBucket's entry, in an update. It is zero before format version 5.
+	ExpectedRevision uint64 `json:"ExpectedRevision,omitempty"`
 }
 
 // OperationState is the outcome of a command.

@@ -17,7 +17,7 @@ const lostMessage = "its outcome was lost with the control group's log; `poolsto
 type Restoration struct {
 	Stamp    Stamp              `json:"Stamp"`
 	Map      *clustermap.Map    `json:"Map"`
-	Settings *settings.Settings `json:"Settings"`
+	Settings *settings.Settings `json:"Settings"` // nil in the log if they are State.IncomingSettings
 	Time     time.Time          `json:"Time"`
 }
 
@@ -26,7 +26,8 @@ type RebuiltHandoffs struct {
 	Handoffs []Handoff `json:"Handoffs"`
 }
 
-// BuildRestoration returns the entry that applies r. pending is the undecided map that came with r.Map, or nil.
+// BuildRestoration returns the entry that applies r. If r.Settings have a digest, their pages must precede it.
+// pending is the undecided map that came with r.Map, or nil.
 func (s *State) BuildRestoration(r Restoration, pending *clustermap.Map) Command {
 	entry, others := Command{Restore: &r}, []*clustermap.Map{s.Map, pending}
 	if s.Pending != nil {
@@ -36,6 +37,9 @@ func (s *State) BuildRestoration(r Restoration, pending *clustermap.Map) Command
 			operation.State, operation.Message = OperationPending, lostMessage
 			entry.Operation = &operation
 		}
+	}
+	if r.Settings.HasDigest() {
+		r.Settings = nil
 	}
 	// Every node stores an operator's change before it is activated, so pending has the IDs that a lost one assigned.
 	r.Map = r.Map.Derive(r.Map.Epoch)

@@ -35,6 +35,8 @@ type State struct {
 	// traffic cannot push operator commands out of the history.
 	BucketOperations []Operation `json:"BucketOperations"`
 	Runs             []RunRecord `json:"Runs"`
+	// IncomingSettings has the pages that precede a Restoration.
+	IncomingSettings *settings.Settings `json:"IncomingSettings,omitempty"`
 	// AreHandoffsLost is set from a restoration until Handoffs is rebuilt from the sets.
 	AreHandoffsLost bool `json:"AreHandoffsLost,omitempty"`
 	// WitnessedCommits is a log index that each set is known to have committed.
@@ -80,6 +82,12 @@ type Command struct {
 	Positions   map[clustermap.SetID]uint64                `json:"Positions,omitempty"`
 	Generations map[clustermap.SetID]uint64                `json:"Generations,omitempty"`
 	Statistics  map[clustermap.SetID]SetStatistics         `json:"Figures,omitempty"`
+
+	// In the log, SettingsDelta replaces Settings that have a digest. It needs format version 5.
+	SettingsDelta []byte `json:"SettingsDelta,omitempty"`
+	// SettingsPage is a delta of State.IncomingSettings. It needs format version 5.
+	SettingsPage     []byte             `json:"SettingsPage,omitempty"`
+	incomingSettings *settings.Settings // the result of SettingsPage
 }
 
 // ApplyCommand returns the state after c, and false if c's coordinator is deposed.
@@ -89,6 +97,9 @@ func (s *State) ApplyCommand(c *Command) (*State, bool) {
 	}
 	next := *s
 	next.Coordinator = c.Coordinator
+	if c.TakeOver || c.Restore != nil || c.incomingSettings != nil {
+		next.IncomingSettings = c.incomingSettings
+	}
 	if c.Restore != nil {
 		next.applyRestoration(c.Restore)
 	}
@@ -277,6 +288,9 @@ type Stamp struct {
 	MapEpoch         clustermap.Epoch `json:"MapEpoch"`
 	PendingEpoch     clustermap.Epoch `json:"PendingEpoch"` // zero if no map is undecided
 	SettingsRevision uint64           `json:"SettingsRevision"`
+	SettingsDigest   uint64           `json:"SettingsDigest,omitempty"`
+	// IncomingSettings is the progress of a transfer in pages, in a node's statement of what it holds.
+	IncomingSettings settings.Position `json:"IncomingSettings,omitzero"`
 }
 
 // SetStatistics are the measured figures of a set that the control group logs.

@@ -24,15 +24,16 @@ type TierScan struct {
 type SettingsDecider struct {
 	// tierRuleRevisions is the last revision of this term that stored a rule naming each tier.
 	tierRuleRevisions map[string]uint64
+	maxBytes          int // MaxSettingsBytes, except in tests
 }
 
 // NewSettingsDecider returns the decider of one term.
 func NewSettingsDecider() SettingsDecider {
-	return SettingsDecider{tierRuleRevisions: map[string]uint64{}}
+	return SettingsDecider{tierRuleRevisions: map[string]uint64{}, maxBytes: MaxSettingsBytes}
 }
 
 func beginChange(s *controlstate.State) *settings.Change {
-	return s.Settings.BeginChange(clustermap.FormatVersion4)
+	return s.Settings.BeginChange(s.GetFormatVersion())
 }
 
 func buildEntry(change *settings.Change, operation *controlstate.Operation) (controlstate.Command, error) {
@@ -54,7 +55,7 @@ func (d *SettingsDecider) DecideChange(
 		entry, err = buildEntry(change, &operation)
 	}
 	if err == nil {
-		err = checkSettingsSize(s.Settings, entry.Settings, request)
+		err = d.checkSettingsSize(s.Settings, entry.Settings, request)
 	}
 	switch {
 	case err == nil:
@@ -87,11 +88,15 @@ func (d *SettingsDecider) applyRequest(s *controlstate.State, change *settings.C
 // decodeCommand has a case for each command whose arguments are fields of the request, as in format version 4.
 // A new command needs none.
 func decodeCommand(s *controlstate.State, request controlstate.LeaderRequest) (settings.Command, error) {
+	if request.Arguments != nil {
+		return settings.DecodeCommand(string(request.Kind), request.Arguments)
+	}
 	switch request.Kind {
 	case controlstate.KindBucketCreate:
 		return settings.CreateBucket{Bucket: *request.Bucket, ID: s.LastBucketID + 1}, nil
 	case controlstate.KindBucketUpdate:
-		return settings.UpdateBucket{Name: request.Name, Bucket: request.Bucket, Expected: request.ExpectedBucket}, nil
+		return settings.UpdateBucket{Name: request.Name, Bucket: request.Bucket, Expected: request.ExpectedBucket,
+			ExpectedRevision: request.ExpectedRevision}, nil
 	case controlstate.KindKeyCreate:
 		return settings.CreateKey{Key: request.Key}, nil
 	case controlstate.KindKeyRevoke:
@@ -124,28 +129,33 @@ func checkActor(current *settings.Settings, request controlstate.Request) error 
 }
 
 // checkSettingsSize refuses a request that makes next larger than both current and the limit for its kind.
-func checkSettingsSize(current, next *settings.Settings, request controlstate.LeaderRequest) error {
-	limitBytes := MaxSettingsBytes + operatorReserveBytes
+func (d *SettingsDecider) checkSettingsSize(current, next *settings.Settings, request controlstate.LeaderRequest) error {
+	limitBytes, countBytes := d.maxBytes, (*settings.Settings).CountBytes
+	if !next.HasDigest() {
+		limitBytes, countBytes = MaxDocumentBytes, countDocumentBytes
+	}
 	switch request.Kind {
-	case controlstate.KindBucketCreate, controlstate.KindBucketUpdate:
-		// Only the admin API changes an import.
-		if reflect.DeepEqual(request.Bucket.Import, cmp.Or(request.ExpectedBucket, &clustermap.Bucket{}).Import) {
-			limitBytes = MaxSettingsBytes
-		}
-	case controlstate.KindKeyCreate, controlstate.KindTierAdd, controlstate.KindSessionEnd:
-	default: // however often they are repeated, the others add only a few bytes
-		return nil
+	case controlstate.KindKeyRevoke, controlstate.KindTierRemove, controlstate.KindThrottle, controlstate.KindPause,
+		controlstate.KindResume, controlstate.KindWindow, controlstate.KindLifecycleScan:
+		return nil // However often they are repeated, they add only a few bytes.
 	}
-	encoded, err := json.Marshal(next)
-	if err != nil || len(encoded) < limitBytes {
-		return err
+	// Only the admin API changes an import.
+	if !request.Kind.IsBucketChange() || !reflect.DeepEqual(request.Bucket.Import, cmp.Or(request.ExpectedBucket, &clustermap.Bucket{}).Import) {
+		limitBytes += limitBytes / operatorReserveDivisor
 	}
-	unchanged, err := json.Marshal(current.SkipRevisions(1))
-	if err == nil && len(encoded) > len(unchanged) {
-		return fmt.Errorf("%w: those of all buckets, keys and tiers together are limited to %d MiB",
-			settings.ErrTooLarge, limitBytes>>20)
+	if byteCount := countBytes(next); byteCount >= limitBytes && byteCount > countBytes(current.SkipRevisions(1)) {
+		return fmt.Errorf("%w: those of all buckets, keys and tiers together are limited to %d MiB", settings.ErrTooLarge, limitBytes>>20)
 	}
-	return err
+	if byteCount := next.CountSetBytes(); next.HasDigest() && byteCount > settings.MaxSetBytes && byteCount > current.CountSetBytes() &&
+		!request.Kind.IsBucketChange() { // The number of buckets bounds their part.
+		return fmt.Errorf("%w: what each set stores of the buckets and keys is limited to %d MiB", settings.ErrTooLarge, settings.MaxSetBytes>>20)
+	}
+	return nil
+}
+
+func countDocumentBytes(s *settings.Settings) int {
+	encoded, _ := json.Marshal(s) // Each entry has been encoded before.
+	return len(encoded)
 }
 
 // DecideFreeze returns the entry that stops all writes to a bucket, so that none can follow its emptiness check.

@@ -15,8 +15,10 @@ const (
 	// of a machine, because the new voter needs a copy of the whole catalog.
 	catalogVoterDownTimeout = 10 * time.Minute
 
-	// MaxSettingsBytes keeps one revision within one log entry.
-	MaxSettingsBytes = 8 << 20
-	// operatorReserveBytes lies beyond MaxSettingsBytes, so that S3 requests cannot take the room for keys, tiers and imports.
-	operatorReserveBytes = 1 << 20
+	// MaxSettingsBytes bounds the memory of every node. It allows 50 KiB for each of the largest number of buckets.
+	MaxSettingsBytes = 512 << 20
+	// MaxDocumentBytes replaces it at format version 4, and keeps one revision within one log entry.
+	MaxDocumentBytes = 8 << 20
+	// Operators may exceed either by an eighth, so that S3 requests cannot take the room for keys, tiers and imports.
+	operatorReserveDivisor = 8
 )

@@ -1,0 +1,140 @@
+package control
+
+import (
+	"math/rand/v2"
+	"os"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
+	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/settings"
+	"github.com/poolstore/poolstore/internal/settings/settingstest"
+)
+
+func putLargeBucket(base *settings.Settings, format clustermap.FormatVersion, id clustermap.BucketID, byteCount int) *settings.Settings {
+	return settingstest.Update(base, format, func(change *settings.Change) { change.PutBucket(settingstest.NewLargeBucket(id, byteCount)) })
+}
+
+func flushSettings(filesystem drive.FS, current *settings.Settings) error {
+	machine := &stateMachine{fs: filesystem, fileLock: newChannelLock()}
+	machine.current.Store(&checkpoint{AppliedIndex: current.Revision, State: &controlstate.State{Settings: current}})
+	_, err := machine.Flush()
+	return err
+}
+
+func readFlushedSettings(t *testing.T, filesystem drive.FS) *settings.Settings {
+	machine, err := openStateMachine(filesystem)
+	require.NoError(t, err)
+	return machine.getState().Settings
+}
+
+// The power fails before each operation of each write, and some operations fail, so that a write follows one with an unknown outcome.
+func TestStoredSettingsSurviveAPowerLossAtAnyOperation(t *testing.T) {
+	random, filesystem := rand.New(rand.NewPCG(1, 2)), drivetest.NewFS()
+	current := putLargeBucket(nil, clustermap.FormatVersion4, 1, 100)
+	require.NoError(t, flushSettings(filesystem, current))
+	current = readFlushedSettings(t, filesystem)
+	previous, allowed := current, []string{settingstest.Describe(current)}
+	filesystem.SetFaultHook(func(operation drivetest.Operation, _ string) error {
+		if operation != drivetest.OperationRead {
+			require.Contains(t, allowed, settingstest.Describe(readFlushedSettings(t, filesystem.CrashClone(random))))
+		}
+		if random.IntN(40) == 0 {
+			return syscall.EIO
+		}
+		return nil
+	})
+	for range 150 {
+		if random.IntN(20) == 0 { // another history
+			current = previous
+		}
+		previous, current = current, putLargeBucket(current, clustermap.FormatVersion5, clustermap.BucketID(1+random.IntN(3)), random.IntN(40_000))
+		allowed = append(allowed, settingstest.Describe(current))
+		if flushSettings(filesystem, current) == nil {
+			allowed = allowed[len(allowed)-1:]
+			require.Equal(t, allowed[0], settingstest.Describe(readFlushedSettings(t, filesystem.CrashClone(nil))))
+		}
+	}
+	filesystem.SetFaultHook(nil)
+	require.NoError(t, flushSettings(filesystem, putLargeBucket(nil, clustermap.FormatVersion5, 1, 100)))
+	require.Len(t, filesystem.ListFiles(voterDirectory), 2, "a rewrite removes the earlier files")
+}
+
+func TestRewritesAtMostDoubleTheBytesOfChanges(t *testing.T) {
+	const changeCount, bucketBytes = 1000, 3000
+	for _, bucketCount := range []int{1, 300} {
+		filesystem := drivetest.NewFS()
+		current := settingstest.Build(func(change *settings.Change) {
+			for id := range bucketCount {
+				change.PutBucket(settingstest.NewLargeBucket(clustermap.BucketID(1+id), bucketBytes))
+			}
+		})
+		require.NoError(t, flushSettings(filesystem, current))
+		firstBytes := filesystem.CountWrittenBytes()
+		for range changeCount {
+			current = putLargeBucket(current, clustermap.FormatVersion5, 1, bucketBytes)
+			require.NoError(t, flushSettings(filesystem, current))
+		}
+		require.Less(t, (filesystem.CountWrittenBytes()-firstBytes)/changeCount, int64(2*drive.BlockSize+500))
+		f, err := readVoterReference(filesystem)
+		require.NoError(t, err)
+		require.LessOrEqual(t, f.Length, 2*f.FirstLength+minAppendedBytes)
+		require.Greater(t, f.Number, uint64(1))
+	}
+}
+
+func TestDriveWithoutRoomForARewriteTakesChanges(t *testing.T) {
+	const bucketBytes = 2 * reservedRewriteBytes
+	filesystem, current := drivetest.NewFS(), putLargeBucket(nil, clustermap.FormatVersion5, 1, bucketBytes)
+	filesystem.SetCapacity(3*bucketBytes + bucketBytes/4)
+	for _, byteCount := range []int{0, bucketBytes, 500_000, 100, 100} {
+		current = putLargeBucket(current, clustermap.FormatVersion5, 2, byteCount)
+		require.NoError(t, flushSettings(filesystem, current))
+	}
+	require.Equal(t, settingstest.Describe(current), settingstest.Describe(readFlushedSettings(t, filesystem)))
+}
+
+func TestDamagedSettingsFileIsNeverUsed(t *testing.T) {
+	const name = voterDirectory + "/settings-1"
+	current := putLargeBucket(putLargeBucket(nil, clustermap.FormatVersion5, 1, settingsScrubBytes), clustermap.FormatVersion5, 2, settingsScrubBytes/2)
+	for description, damageFile := range map[string]func(*drivetest.FS){
+		"first length": func(filesystem *drivetest.FS) { require.True(t, filesystem.FlipBit(name, 3)) },
+		"later record": func(filesystem *drivetest.FS) { require.True(t, filesystem.FlipBit(name, settingsScrubBytes*5/4)) },
+		"missing":      func(filesystem *drivetest.FS) { require.NoError(t, filesystem.Remove(name)) },
+		"truncated": func(filesystem *drivetest.FS) {
+			file, err := filesystem.Open(name, 0)
+			require.NoError(t, err)
+			require.NoError(t, file.Truncate(drive.BlockSize))
+		},
+	} {
+		filesystem := drivetest.NewFS()
+		require.NoError(t, flushSettings(filesystem, current))
+		damageFile(filesystem)
+		_, err := openStateMachine(filesystem)
+		require.ErrorIs(t, err, drive.ErrCorrupt, description)
+		require.NotErrorIs(t, err, os.ErrNotExist, description)
+		cursor, err := scrubStateFile(filesystem, voterDirectory, scrubCursor{}, readVoterReference)
+		if description == "later record" {
+			require.NoError(t, err, "one scrub reads only a part")
+			_, err = scrubStateFile(filesystem, voterDirectory, cursor, readVoterReference)
+		}
+		require.ErrorIs(t, err, drive.ErrCorrupt, description)
+	}
+}
+
+func TestVoterStopsAtADeltaOfOtherSettings(t *testing.T) {
+	common := putLargeBucket(nil, clustermap.FormatVersion5, 1, 100)
+	logged, other := putLargeBucket(common, clustermap.FormatVersion5, 2, 100), putLargeBucket(common, clustermap.FormatVersion5, 3, 100)
+	entry, err := encodeCommand(&controlstate.State{Settings: other}, &controlstate.Command{Settings: putLargeBucket(other, clustermap.FormatVersion5, 4, 100)})
+	require.NoError(t, err)
+	_, _, err = applyEntry(&controlstate.State{Settings: logged}, entry)
+	require.ErrorIs(t, err, settings.ErrOtherBase)
+	_, isApplied, err := applyEntry(&controlstate.State{Coordinator: "successor", Settings: logged}, entry)
+	require.NoError(t, err, "the entry of a deposed coordinator has no effect")
+	require.False(t, isApplied)
+}
