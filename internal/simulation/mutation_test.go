@@ -153,6 +153,15 @@ func listRestoreMutations() []mutation {
 	}
 }
 
+func listDeltaMutations() []mutation {
+	const differs = `has other settings at revision \d+`
+	return []mutation{
+		{"delta applied to another base", []edit{{"settings", `held != d\.Base`, "s == nil"}}, differs},
+		{"delta omits the missed changes", []edit{{"settings", `keys = append\(keys, current\.keys\.\.\.\)`, "keys = slices.Clone(s.history.keys)"}}, differs},
+		{"set keeps the record of a deleted entry", []edit{{"catalog/statemachine", `if value == nil \{\s+a\.delete\(encodeSettingsKey\(key\)\)`, "if value == nil {"}}, differs},
+	}
+}
+
 // writeOverlay returns the name of a file for the -overlay flag of go test.
 func writeOverlay(t *testing.T, directory string, edits []edit) string {
 	replacements := map[string]string{}
@@ -186,6 +195,7 @@ func TestCheckersCatchBrokenBuilds(t *testing.T) {
 	checkMutationsAreCaught(t, "TestSeeds", listMutations())
 	checkMutationsAreCaught(t, "TestSettingsChanges", listSettingsMutations())
 	checkMutationsAreCaught(t, "TestRestoredPool", listRestoreMutations())
+	checkMutationsAreCaught(t, "TestSettingsDeltas", listDeltaMutations())
 }
 
 // checkMutationsAreCaught requires that a seed of the test named scenario catches each mutation.

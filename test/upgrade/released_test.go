@@ -93,6 +93,7 @@ func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 	require.NoError(t, err)
 	c.MustRunCLI("migration", "throttle", "512KiB/s")
 	traffic := c.session.StartTraffic(t.Context(), bench.TrafficOptions{Rate: 200})
+	stopChanges := c.startSettingsChanges()
 	var halves [2][]*devcluster.Node // each has a majority of one pool and a minority of the other
 	for index, node := range c.Nodes {
 		halves[index%2] = append(halves[index%2], node)
@@ -120,6 +121,7 @@ func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 	c.MustRunCLI("migration", "throttle", "max")
 	c.MustRunCLI("decommission", "status", "pool-1", "--wait")
 	require.NoError(t, traffic.Stop().Err())
+	requireChangesKept := stopChanges()
 	require.NoError(t, devcluster.KillNodes(c.Nodes...))
 	remainingNodes := c.GetPoolNodes("pool-2")
 	c.selectBinary(oldBinary)
@@ -127,4 +129,5 @@ func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 	c.selectBinary(newBinary)
 	require.NoError(t, c.StartNodes(t.Context(), remainingNodes...))
 	c.RequireCleanAudit(c.session)
+	requireChangesKept(remainingNodes)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 // TestHooks reaches into a store for the tests of the packages above it.
@@ -19,6 +20,9 @@ func (s *Store) GetTestHooks() TestHooks { return TestHooks{s} }
 
 // GetTestHooks must be called only by tests.
 func (r LocalReader) GetTestHooks() TestHooks { return r.store.GetTestHooks() }
+
+// GetSettings returns the locally applied settings.
+func (s TestHooks) GetSettings() *settings.Settings { return s.store.state.Load().settings }
 
 // FlushWithAppliedIndex stores the state of an idle replica under an earlier index. After a
 // crash, the replica applies the entries that follow index for a second time.
