@@ -31,7 +31,7 @@ type coordinator struct {
 
 func newCoordinator(ctx context.Context, a *Agent, v *voter) *coordinator {
 	term := &leaderTerm{agent: a, machine: v.machine, group: v.group, catalogs: a.services.Catalog,
-		logger: a.config.Logger, token: controlstate.NewOperationID()}
+		logger: a.config.Logger, token: controlstate.NewOperationID(), deltaLock: newChannelLock()}
 	term.ctx, term.cancel = context.WithCancel(ctx)
 	monitor := &healthMonitor{leaderTerm: term, nodes: map[clustermap.NodeID]clusterhealth.NodeObservation{},
 		setObservations: map[clustermap.SetID]clusterhealth.SetObservation{}, setChecks: map[clustermap.SetID]clusterhealth.SetCheck{}}

@@ -111,3 +111,8 @@ func (a *Agent) GetVoterSettings() *settings.Settings {
 	}
 	return nil
 }
+
+// CommitSettings logs next on the control leader, without the lock that makes it follow the present settings.
+func (a *Agent) CommitSettings(next *settings.Settings) error {
+	return a.voterHost.coordinator.Load().commitCommand(controlstate.Command{Settings: next})
+}

@@ -23,6 +23,9 @@ type leaderTerm struct {
 	token    string          // fences the commands of earlier coordinators
 	ctx      context.Context // ends with the leadership, or when a proposal's outcome is unknown
 	cancel   context.CancelFunc
+	// deltaLock keeps the settings unchanged from encodeCommand's check of a delta's base until the
+	// delta is applied. So a stale change is an error for its caller, and never an entry that stops every voter.
+	deltaLock channelLock
 }
 
 func (t *leaderTerm) getState() *controlstate.State { return t.machine.getState() }
@@ -41,6 +44,10 @@ func (t *leaderTerm) commitCommand(entry controlstate.Command) error {
 	if refused := entry.Operation; refused != nil && refused.State == controlstate.OperationRefused {
 		t.logger.Warn("refused a command", "command", refused.Kind, "operation_id", refused.ID, "reason",
 			refused.Message)
+	}
+	if entry.Settings != nil || entry.Restore != nil {
+		t.deltaLock.lock()
+		defer t.deltaLock.unlock()
 	}
 	entry.Coordinator = t.token
 	encoded, err := encodeCommand(t.getState(), &entry)

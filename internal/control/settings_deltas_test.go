@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -19,6 +20,7 @@ import (
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 	"github.com/poolstore/poolstore/internal/settings"
 	"github.com/poolstore/poolstore/internal/settings/settingstest"
 )
@@ -227,6 +229,53 @@ func TestScrubRewritesDamagedSettingsFiles(t *testing.T) {
 		c.CrashServers(c.Servers...)
 		c.StartServers(c.Servers...)
 		requireSameSettings(c)
+		c.RequireObjectsReadable()
+	})
+}
+
+func TestConcurrentDeltasOfOneBaseStopNoVoter(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.SetConditions(rpctest.Conditions{Delay: 10 * time.Millisecond})
+		leader, errs := c.GetLeader().GetAgent(), make(chan error)
+		base := leader.GetVoterSettings()
+		for _, id := range []string{"first", "second"} {
+			go func() {
+				errs <- leader.CommitSettings(settingstest.Update(base, clustermap.FormatVersion5, settingstest.ApplyCommand(settings.EndSession{ID: id})))
+			}()
+		}
+		require.NoError(t, <-errs)
+		require.ErrorIs(t, <-errs, settings.ErrOtherBase)
+		c.RequireApplied(pauseMigration)
+		requireSameSettings(c)
+	})
+}
+
+func TestNodeWhoseOnlySettingsFileIsDamagedRejoinsWithItsShards(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.PutObjects(5, 100_000)
+		require.NoError(t, c.GetGateway().GetServices().Repair.CloseSharedExtents(t.Context(), 1))
+		time.Sleep(time.Minute)
+		damaged := c.Servers[1]
+		id := damaged.GetAgent().GetNodeID()
+		c.CrashServers(damaged)
+		shards := damaged.Drives[0].ListFiles("extents/v1/shards")
+		require.NotEmpty(t, shards)
+		require.True(t, damaged.Drives[0].FlipBit("control/settings-1", 20))
+		damaged.Drives[0].SetFaultHook(func(operation drivetest.Operation, name string) error {
+			assert.False(t, slices.Contains(shards, name) && operation == drivetest.OperationMetadata, "%s is replaced", name)
+			return nil
+		})
+		c.StartServers(damaged)
+		c.WaitUntilHealthy()
+		require.Equal(t, id, damaged.GetAgent().GetNodeID())
+		require.Subset(t, damaged.Drives[0].ListFiles("extents/v1/shards"), shards)
+		c.CrashServers(c.Servers[2], damaged)
+		require.Contains(t, damaged.Log.String(), "ignoring a damaged copy")
+		c.StartServers(damaged)
+		require.Equal(t, id, damaged.GetAgent().GetNodeID(), "the rewritten file is readable")
+		c.StartServers(c.Servers[2])
+		c.WaitUntilHealthy()
+		c.CrashServers(c.Servers[2])
 		c.RequireObjectsReadable()
 	})
 }

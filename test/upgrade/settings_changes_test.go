@@ -107,7 +107,7 @@ func (c *settingsChanges) putObject(ctx context.Context, node *devcluster.Node, 
 }
 
 func (c *settingsChanges) requireKept(nodes []*devcluster.Node) {
-	ctx := c.t.Context()
+	ctx, client := c.t.Context(), c.ConnectAdmin()
 	for index, name := range c.buckets {
 		_, err := c.ConnectS3(nodes[index%len(nodes)]).PutObject(ctx, &s3.PutObjectInput{Bucket: &name, Key: &name})
 		require.NoError(c.t, err, name)
@@ -117,7 +117,9 @@ func (c *settingsChanges) requireKept(nodes []*devcluster.Node) {
 	}
 	for index, id := range c.revokedKeyIDs {
 		require.ErrorContains(c.t, c.putObject(ctx, nodes[index%len(nodes)], id), "InvalidAccessKeyId", id)
-		c.requireRefusal("cannot be reused", "key", "create", "--access-key", id, "--permission", "read")
+		_, err := client.Execute(ctx, control.Request{ID: control.NewOperationID(), Kind: control.KindKeyCreate,
+			Key: clustermap.AccessKey{ID: id, Secret: changedSecret, Permission: clustermap.PermissionRead}})
+		require.ErrorContains(c.t, err, "cannot be reused")
 	}
 	number, err := c.readTagNumber(ctx, nodes[0])
 	require.NoError(c.t, err)
