@@ -8,7 +8,7 @@ type CommitMark struct {
 	// Generation is raised by an override that gives committed entries up. Zero means unknown.
 	Generation uint64 `json:"Generation"`
 	Index      uint64 `json:"Index"`
-	// HistoryID is PositionSkips.GetHistoryID of Index. A set's own drives do not keep it. It needs format version 4.
+	// HistoryID is PositionSkips.GetHistoryID of Index. A set's own drives do not keep it.
 	HistoryID uint64 `json:"HistoryID,omitempty"`
 	// Position is a position that the catalog has had, near Index. It is kept like HistoryID.
 	Position uint64 `json:"Position,omitempty"`
@@ -34,7 +34,7 @@ func (m *CommitMark) AdvanceToSummary(summary SetSummary) {
 	}
 }
 
-// ListWitnessSets returns the sets that keep the mark of set: one of each other pool that is not retired, from format version 4.
+// ListWitnessSets returns the sets that keep the mark of set: one of each other pool that is not retired.
 func (m *Map) ListWitnessSets(set SetID) (witnesses []SetID) {
 	for _, pool := range m.Pools {
 		if witness := m.selectWitness(set, m.ListPoolSets(pool.ID)); witness != 0 {
@@ -57,7 +57,7 @@ func (m *Map) ListWitnessedSets(witness SetID) []SetID {
 // selectWitness returns the witness of set among candidates, which are the sets of one pool, or zero.
 func (m *Map) selectWitness(set SetID, candidates []SetID) SetID {
 	own := m.GetSetPool(set)
-	if own == nil || len(candidates) == 0 || m.GetFormatVersion() < FormatVersion4 {
+	if own == nil || len(candidates) == 0 {
 		return 0
 	}
 	if pool := m.GetSetPool(candidates[0]); pool.ID == own.ID || pool.State == PoolRetired {

@@ -230,11 +230,11 @@ type ImportProgress struct {
 	UpdateTime time.Time       `json:"UpdateTime"`         // which is the pass's end once Ranges is empty
 	// ExpectedVersions is what the last complete pass found, or zero.
 	ExpectedVersions int64 `json:"ExpectedVersions"`
-	// UnconfirmedDeletions were granted to steps that have not replied. It is logged from format version 4.
+	// UnconfirmedDeletions were granted to steps that have not replied.
 	UnconfirmedDeletions int64 `json:"UnconfirmedDeletions,omitempty"`
-	// HasFoundChange is logged, from format version 4, before the pass first updates or deletes a version.
+	// HasFoundChange is logged before the pass first updates or deletes a version.
 	HasFoundChange bool `json:"HasFoundChange,omitempty"`
-	// PendingChanges may have been made, and are not in Counts. They are logged from format version 4.
+	// PendingChanges may have been made, and are not in Counts.
 	PendingChanges []ImportChange `json:"PendingChanges,omitempty"`
 
 	VersionsPerSecond float64  `json:"VersionsPerSecond"`

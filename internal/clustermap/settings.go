@@ -40,7 +40,7 @@ type Bucket struct {
 	Lifecycle    []LifecycleRule `json:"Lifecycle"`
 	CORS         []CORSRule      `json:"CORS"`
 	Import       *Import         `json:"Import,omitempty"`
-	// HasMFADeleteSetting is stored, from format version 4, once a client has disabled MFA delete. S3 reports it only then.
+	// HasMFADeleteSetting is stored once a client has disabled MFA delete. S3 reports it only then.
 	HasMFADeleteSetting bool `json:"HasMFADeleteSetting,omitempty"`
 }
 

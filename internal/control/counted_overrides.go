@@ -29,7 +29,7 @@ func (c *mapChanger) reportDivergedSets(
 			}
 		}
 		if replica.IsCountedOverride(generations[set]) && slices.ContainsFunc(append(s.ListUnsealed(set), assigned), isOutdated) {
-			c.agent.config.Faults.SetReportFor(upgradeReportLifetime, fault.Report{
+			c.agent.config.Faults.SetReportFor(divergenceReportLifetime, fault.Report{
 				Kind:  fault.OverrideNeedsRepetition,
 				Cause: fmt.Sprintf("an earlier release has overridden set %d from a catalog that lacks handoffs, so its slots cannot move", set),
 				Remedy: fmt.Sprintf("copy out what was written since that override, which can be lost; then stop a majority of the set's "+

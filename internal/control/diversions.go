@@ -104,7 +104,7 @@ func (d *slotDiverter) tryUpdateDiversions(refusing clustermap.SetID) (isStale b
 			sets, change.Operation.Kind = change.Map.ReturnDivertedSlots(measured), controlstate.KindSlotReturn
 		}
 		change.Operation.Subject = d.monitor.describeSets(change.Map, sets)
-		return len(sets) > 0 && !isStale && !d.maps.isUpgradeNeeded && d.maps.checkCountedOverridesAligned(snapshot.Map, change.Map) == nil
+		return len(sets) > 0 && !isStale && d.maps.checkCountedOverridesAligned(snapshot.Map, change.Map) == nil
 	})
 	return isStale, err
 }

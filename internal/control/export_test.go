@@ -19,14 +19,6 @@ func (a *Agent) QueryUnknownMethod(ctx context.Context) error {
 	return err
 }
 
-// SetUpgradeNeeded puts the control leader into the state that follows an override at format version 3.
-func (a *Agent) SetUpgradeNeeded(isNeeded bool) {
-	changer := a.voterHost.coordinator.Load().maps
-	changer.mapLock.lock()
-	defer changer.mapLock.unlock()
-	changer.setUpgradeNeeded(isNeeded)
-}
-
 // DivertFullSetsInTerm serves a request for a diversion on the control leader, with ctx as the context of its term.
 func (a *Agent) DivertFullSetsInTerm(ctx context.Context) error {
 	c := a.voterHost.coordinator.Load()

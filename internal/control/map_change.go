@@ -21,7 +21,6 @@ type mapChanger struct {
 	mapLock channelLock // held from reading the map until its successor is decided
 	// alignedGenerations has the generations of the overridden sets at which alignOverriddenSets last found nothing to do.
 	alignedGenerations atomic.Pointer[map[clustermap.SetID]uint64]
-	isUpgradeNeeded    bool // see setUpgradeNeeded
 }
 
 // executeMapChange decides a command unless an earlier attempt has, and then

@@ -87,14 +87,11 @@ func (h *healthMonitor) recordCommits() error {
 	histories, positions := map[clustermap.SetID]uint64{}, map[clustermap.SetID]uint64{}
 	for _, set := range s.Map.ListLiveSets() {
 		summary, mark := h.getSetObservation(set).Summary, s.GetWitnessedMark(set)
-		if s.Map.GetFormatVersion() < clustermap.FormatVersion3 {
-			summary.Generation = 0
-		}
 		mark.AdvanceToSummary(summary)
-		if mark.Position != 0 && s.Map.GetFormatVersion() >= clustermap.FormatVersion4 {
+		if mark.Position != 0 {
 			positions[set] = mark.Position
 		}
-		if mark.HistoryID != 0 && s.Map.GetFormatVersion() >= clustermap.FormatVersion4 {
+		if mark.HistoryID != 0 {
 			histories[set] = mark.HistoryID
 		}
 		if commits[set] = mark.Index; mark.Generation > 0 {

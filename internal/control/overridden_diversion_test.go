@@ -93,14 +93,3 @@ func TestUnalignedSetDoesNotDivertWhileAnotherSetIsDown(t *testing.T) {
 		waitForDiversionOfSecondSet(c)
 	})
 }
-
-func TestNoSetDivertsWhileAnOverrideNeedsTheUpgrade(t *testing.T) {
-	nodetest.RunWithSSDs(t, []int{5, 3}, func(_ *testing.T, c *nodetest.Cluster) {
-		c.RequireApplied(startRebalance)
-		c.RequireRunCompletes()
-		c.GetLeader().GetAgent().SetUpgradeNeeded(true)
-		requireFullSecondSetKeepsItsSlots(c)
-		c.GetLeader().GetAgent().SetUpgradeNeeded(false)
-		waitForDiversionOfSecondSet(c)
-	})
-}

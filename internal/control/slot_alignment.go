@@ -14,7 +14,6 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
-	"github.com/poolstore/poolstore/internal/fault"
 )
 
 // An override can take handoffs and steps of the walk out of a set's log, while the other ends of those steps remain.
@@ -26,8 +25,8 @@ import (
 //
 // A leader repeats these steps until it has found every table in order, under the sets' present generations.
 
-// upgradeReportLifetime outlasts a round of the maintenance loop, and ends the report of a leader that has been deposed.
-const upgradeReportLifetime = 30 * time.Second
+// divergenceReportLifetime outlasts a round of the maintenance loop, and ends the report of a leader that has been deposed.
+const divergenceReportLifetime = 30 * time.Second
 
 // slotTables has the slot table of each live set.
 type slotTables map[clustermap.SetID]catalog.SlotTable
@@ -74,9 +73,8 @@ func (c *mapChanger) alignOverriddenSets() error {
 	if c.reportDivergedSets(s, tables, holders, generations) {
 		return nil
 	}
-	// The ownership does not wait for a reset that fails, as each does until `cluster upgrade`.
-	steps, hasResets := c.planAlignment(tables, holders, generations)
-	c.setUpgradeNeeded(hasResets && s.Map.GetFormatVersion() < clustermap.FormatVersion4)
+	// The ownership does not wait for a reset that fails.
+	steps := c.planAlignment(tables, holders, generations)
 	_, errs := mapConcurrently(steps, func(step func(context.Context) error) (struct{}, error) { return struct{}{}, step(ctx) })
 	if tables.needsNewHandoffs(s, holders) {
 		c.logger.Warn("handing slots off again after an override")
@@ -98,9 +96,6 @@ func (c *mapChanger) needsAlignment(set clustermap.SetID) bool {
 // slots would have no owner meanwhile. The caller holds mapLock.
 func (c *mapChanger) checkAlignable(next *clustermap.Map) error {
 	current := c.getState().Map
-	if c.isUpgradeNeeded && !slices.Equal(current.Assignments, next.Assignments) {
-		return errors.New("an overridden set still has slots that have moved away; run `poolstore cluster upgrade` first")
-	}
 	if err := c.checkCountedOverridesAligned(current, next); err != nil {
 		return err
 	}
@@ -132,33 +127,22 @@ func (c *mapChanger) fetchSlotHolders(ctx context.Context, sets []clustermap.Set
 	return tables, findSlotHolders(sets, states), nil
 }
 
-// setUpgradeNeeded keeps commands from giving slots back to a set that would adopt its outdated records. The caller holds mapLock.
-func (c *mapChanger) setUpgradeNeeded(isNeeded bool) {
-	if c.isUpgradeNeeded = isNeeded; isNeeded {
-		c.agent.config.Faults.SetReportFor(upgradeReportLifetime, fault.Report{Kind: fault.OverrideNeedsUpgrade,
-			Cause: "an overridden set still has slots that have moved away, so listings or a run fail", Remedy: "run `poolstore cluster upgrade`"})
-	} else {
-		c.agent.config.Faults.ClearReport(fault.OverrideNeedsUpgrade, "")
-	}
-}
-
 // planAlignment returns the calls that make the holders' source lists and the overridden sets' tables agree.
 // Each is conditional on the state that was read, so it may arrive late.
 func (c *mapChanger) planAlignment(
 	tables slotTables, holders []slotHolder, generations map[clustermap.SetID]uint64,
-) (steps []func(context.Context) error, hasResets bool) {
+) (steps []func(context.Context) error) {
 	for slots, holder := range splitByHolder(catalog.GetAllSlots(), holders) {
 		for _, set := range slices.Sorted(maps.Keys(generations)) {
 			for _, command := range tables.listResets(set, holder, slots) {
 				steps = append(steps, func(ctx context.Context) error { return c.catalogs.ResetSlots(ctx, set, command) })
-				hasResets = true
 			}
 		}
 		for _, fence := range tables.listReleasedSources(holder, slots) {
 			steps = append(steps, func(ctx context.Context) error { return c.catalogs.DropReleasedSource(ctx, fence) })
 		}
 	}
-	return steps, hasResets
+	return steps
 }
 
 // splitByHolder yields the ranges within slots that have one holder each. It skips slots without a holder.

@@ -169,10 +169,10 @@ func (c *coordinator) assignSteps(ctx context.Context) (steps []func(), hasLarge
 				task.grantedDeletions = maxDeletions
 			}
 			request := stepRequest{
-				passID: getPassID(c.bucket), Keys: task.keys, SplitCount: task.splitCount, MaxDeletions: &maxDeletions,
+				passID: getPassID(c.bucket), Keys: task.keys, SplitCount: task.splitCount, MaxDeletions: maxDeletions,
 				DefersDeletions: allowsMore,
 			}
-			if task.splitCount == 0 && c.hasFormatVersion4() {
+			if task.splitCount == 0 {
 				task.stepID = rand.Uint64() | 1
 				request.StepID, request.PendingChanges = task.stepID, c.listPendingChanges(task.keys.KeyRange)
 			}
@@ -288,9 +288,7 @@ func (c *coordinator) commitCheckpoint() error {
 	logged := *checkpoint
 	logged.Ranges, logged.UpdateTime = c.queue.listRanges(), now.UTC()
 	logged.PendingChanges = c.listPendingChanges(clustermap.KeyRange{})
-	if logged.UnconfirmedDeletions += c.sumRunningGrants(nil); !c.hasFormatVersion4() {
-		logged.UnconfirmedDeletions = 0
-	}
+	logged.UnconfirmedDeletions += c.sumRunningGrants(nil)
 	c.problem, checkpoint.Failures = "", nil
 	c.reportFault()
 	err := c.log.CommitProgress(c.bucket.ID, logged)
@@ -299,10 +297,6 @@ func (c *coordinator) commitCheckpoint() error {
 		c.checkpointLogged = nil
 	}
 	return err
-}
-
-func (c *coordinator) hasFormatVersion4() bool {
-	return c.service.config.Agent.GetMap().GetFormatVersion() >= clustermap.FormatVersion4
 }
 
 // reportFault shows a stalled or failed pass in the cluster's status.

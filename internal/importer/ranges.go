@@ -17,7 +17,7 @@ type rangeTask struct {
 	// deferredDeletions is the number that the previous step of this range was not granted.
 	deferredDeletions int64
 	grantedDeletions  int64  // to the running step
-	stepID            uint64 // of that step; zero before format version 4
+	stepID            uint64 // of that step
 }
 
 // rangeQueue holds the disjoint ranges that a pass has not finished. Ranges are split only while there are fewer than

@@ -13,7 +13,7 @@
 //   - Every write names its pass, and each set refuses all but the bucket's active one. An append
 //     also names the key's latest version. So a late or repeated step cannot undo a later one.
 //   - A range leaves the checkpoint in the same entry that adds its counts and failures.
-//   - From format version 4, an update or a deletion is in the checkpoint from before it is made until it is counted.
+//   - An update or a deletion is in the checkpoint from before it is made until it is counted.
 //   - Keys are listed only from markers that the source has issued.
 //   - Without --force, a pass has the source of the previous one, and deletes no large share of the bucket.
 //   - An import is finished only after a whole pass has found no difference and no failure,

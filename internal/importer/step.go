@@ -2,7 +2,6 @@ package importer
 
 import (
 	"context"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,14 +14,12 @@ import (
 // only to divide the range into at most that many.
 type stepRequest struct {
 	passID
-	Keys       source.Range `json:"Keys"`
-	SplitCount int          `json:"SplitCount,omitempty"`
-	// MaxDeletions is nil only from a coordinator of format version 2. Nodes of that release, whose
-	// listings can skip keys, refuse the field, and so leave the steps to the upgraded ones.
-	MaxDeletions *int64 `json:"MaxDeletions"`
+	Keys         source.Range `json:"Keys"`
+	SplitCount   int          `json:"SplitCount,omitempty"`
+	MaxDeletions int64        `json:"MaxDeletions"`
 	// DefersDeletions is set if the pass allows more than MaxDeletions, so that further ones are no failures.
 	DefersDeletions bool `json:"DefersDeletions,omitempty"`
-	// StepID is set from format version 4. The step then reports its updates and deletions, and its reply's counts of them are ignored.
+	// StepID is set unless SplitCount is. The step then reports its updates and deletions, and its reply's counts of them are ignored.
 	StepID uint64 `json:"StepID,omitempty"`
 	// PendingChanges are those that interrupted steps have left in Keys.
 	PendingChanges []clustermap.ImportChange `json:"PendingChanges,omitempty"`
@@ -68,9 +65,7 @@ func (s *Service) handleStep(
 	}
 	page.limitNewBytes()
 	deletions := deletionBudget{defersExcess: request.DefersDeletions}
-	if deletions.remaining.Store(math.MaxInt64); request.MaxDeletions != nil {
-		deletions.remaining.Store(*request.MaxDeletions)
-	}
+	deletions.remaining.Store(request.MaxDeletions)
 	reply.Remaining = page.listRemaining(request.Keys)
 	reporter := &changeReporter{worker: w, coordinator: from, stepID: request.StepID}
 	if err := reporter.reportMadeUpdates(ctx, request.PendingChanges); err != nil {

@@ -62,8 +62,8 @@ func ReadDistribution(r *codec.Reader) Distribution {
 	return d
 }
 
-// DistributePayload sends payload, with which a later command ends, to the followers of group. It
-// requires format version 3. A follower that fails or is slow is missing from the result.
+// DistributePayload sends payload, with which a later command ends, to the followers of group.
+// A follower that fails or is slow is missing from the result.
 func DistributePayload(
 	ctx context.Context, transport *rpc.Transport, group GroupID, followers []clustermap.NodeID, payload []byte,
 ) Distribution {

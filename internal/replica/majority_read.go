@@ -44,7 +44,7 @@ type logSuffix struct {
 
 // ReadWithMajority calls read, which must read the local state machine and return a scope for GroupConfig.HasConflict.
 // It returns nil if that state had every command of the scope that was committed before the call. It works on any
-// voter, and requires format version 3.
+// voter.
 func (g *Group) ReadWithMajority(ctx context.Context, read func() (scope []byte, err error)) error {
 	var request confirmRequest
 	members, err := queryLoop(ctx, g, func(l *raftLoop, reply func(membership)) {

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 
 	"github.com/poolstore/poolstore/internal/catalog"
-	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/replica"
 )
 
@@ -32,7 +31,7 @@ func (s *Set) skipColdStartPositions(ctx context.Context) error {
 // checkColdStartLogged refuses a key write that could precede the entry of skipColdStartPositions. Its client retries.
 func (s *Set) checkColdStartLogged() error {
 	switch {
-	case !s.isColdStartSkipDue() || s.store.GetFormatVersion() < clustermap.FormatVersion4:
+	case !s.isColdStartSkipDue():
 		return nil
 	case !s.group.IsLeader():
 		return replica.ErrNotLeader

@@ -61,16 +61,3 @@ func serveSealInGeneration(ctx context.Context, s *Set, request catalog.SealRequ
 	}
 	return proposeJSON[[]catalog.Handoff](ctx, s, catalog.OpSeal, request.Command)
 }
-
-// serveAcquire makes the check that the log entry itself makes only from format version 4.
-func serveAcquire(ctx context.Context, s *Set, command catalog.AcquireCommand) (struct{}, error) {
-	if s.wasOverridden() {
-		if err := s.group.ReadBarrier(ctx); err != nil {
-			return struct{}{}, err
-		}
-		if err := s.store.CheckAcquirable(command); err != nil {
-			return struct{}{}, err
-		}
-	}
-	return proposeJSON[struct{}](ctx, s, catalog.OpAcquire, command)
-}

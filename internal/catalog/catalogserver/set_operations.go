@@ -38,8 +38,6 @@ func getHandler(op catalog.Opcode) (handlerFunc, statemachine.OperationKind) {
 		return serveOpenExtent, statemachine.KindLeaderQuery
 	case catalog.OpSealInGeneration:
 		return newJSONHandler(serveSealInGeneration), statemachine.KindLeaderQuery
-	case catalog.OpAcquire:
-		return newJSONHandler(serveAcquire), statemachine.KindLeaderQuery
 	case catalog.OpHasLostEntries:
 		return newJSONHandler(serveHasLostEntries), statemachine.KindQuery
 	case catalog.OpImport:

@@ -55,19 +55,6 @@ func applyPurgeAbsent(a *applyContext, command catalog.PurgeAbsentCommand) (next
 	return next, nil
 }
 
-// CheckAcquirable returns ErrFenced if the locally applied state has outdated slots of command.
-func (s *Store) CheckAcquirable(command catalog.AcquireCommand) error {
-	for _, handoff := range command.Handoffs {
-		if err := catalog.ValidateSlotRange(handoff.Slots); err != nil {
-			return err
-		}
-		if err := s.state.Load().checkAcquirable(s.set, command.Epoch, handoff, s.counters.sumSlots); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // checkAcquirable refuses slots whose stored records would pass for the owner's although they are out of date. A set
 // that is no source of some slots has neither records nor the ownership of them, unless an override has brought them back.
 func (s *setState) checkAcquirable(
