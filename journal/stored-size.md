@@ -22,3 +22,10 @@ The *stored* size keeps its position in the encoding, so parsing, counters and t
 - A model's review found that a placeholder would copy a flag that was itself the damage, even at format version 4.
 - Each changed use was swapped for the other size, and the tests run. That showed that the test's body of 70 MiB was not moved in segments, and that nothing checked the usage of open
   uploads or a lifecycle filter. The swaps that still pass only affect a timeout, a progress figure, a message, an object's name, or whether a body is attached to a reply; the importer's sum has no transformed input yet.
+
+## A bit flip that no digest saw
+
+The test that flips every bit failed for the new record, in a part that had not changed. The mutable section was 32 bytes long, so one flip made its length 0.
+An empty section has no digest, and this one's bytes happened to parse as ranges. The record then counted as intact without its tags, its lock and its remote object.
+The old test record escaped only because its digest did not parse. `IsIntact` now adds up the ranges of a record without a mutable section, if they are long enough to hide one.
+A digest for empty sections would have cost 8 bytes in most records, and a new format.

@@ -3,6 +3,7 @@ package record
 import (
 	"bytes"
 	"cmp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -122,8 +123,13 @@ func TestParseIDRejectsMistypedID(t *testing.T) {
 }
 
 func TestEveryBitFlipBeforeTheLocationIsDetected(t *testing.T) {
-	transformed := Record{Immutable: newTransformedRecord().Immutable}
-	for _, original := range []Record{newFullRecord(), transformed} {
+	originals := []Record{newFullRecord(), newTransformedRecord()}
+	for nameLength := range 128 { // One flip makes a length of 32 or 64 zero, and the section may then parse as ranges.
+		originals = append(originals, Record{Immutable: Immutable{Size: 1}, Mutable: Mutable{
+			LegalHold: true, RetainUntil: int64(nameLength % 2), Remote: Remote{Object: strings.Repeat("o", nameLength/2)},
+		}})
+	}
+	for _, original := range originals {
 		data := original.Encode().WithoutLocation().Bytes()
 		for bit := range 8 * len(data) {
 			damaged := bytes.Clone(data)

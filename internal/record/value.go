@@ -13,6 +13,8 @@ const (
 	valueFormatVersion = 1
 	headerBytes        = 4
 	digestBytes        = 8
+	// minMutableSectionBytes is a digest and nine fields of one byte. Most locations are shorter.
+	minMutableSectionBytes = digestBytes + 9
 )
 
 // Header flags.
@@ -182,7 +184,21 @@ func (v Value) Revision() Sequence {
 
 // IsIntact reports whether both sections match the digests that they were written with.
 func (v Value) IsIntact() bool {
-	return !v.IsLive() || matchesDigest(v.data, v.getImmutableSection()) && matchesDigest(v.data, v.getMutableSection())
+	return !v.IsLive() || matchesDigest(v.data, v.getImmutableSection()) && matchesDigest(v.data, v.getMutableSection()) &&
+		!v.hasLostMutableSection()
+}
+
+// hasLostMutableSection detects a section whose length was damaged to zero. An empty section has no
+// digest, and the bytes of the lost one may parse as ranges, but their lengths do not add up to the size.
+func (v Value) hasLostMutableSection() bool {
+	if v.mutableStart != v.locationStart || len(v.data)-int(v.locationStart) < minMutableSectionBytes {
+		return false
+	}
+	remainingBytes := v.storedSize
+	for reader := codec.NewReader(v.data[v.locationStart:]); reader.Len() > 0; {
+		remainingBytes -= readRange(reader).Length
+	}
+	return remainingBytes != 0
 }
 
 // ComputeDigest hashes a record's identity and immutable part. Equivalent copies
