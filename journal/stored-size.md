@@ -29,3 +29,4 @@ The test that flips every bit failed for the new record, in a part that had not 
 An empty section has no digest, and this one's bytes happened to parse as ranges. The record then counted as intact without its tags, its lock and its remote object.
 The old test record escaped only because its digest did not parse. `IsIntact` now adds up the ranges of a record without a mutable section, if they are long enough to hide one.
 A digest for empty sections would have cost 8 bytes in most records, and a new format.
+If *every* replica has that flip, the placeholder still takes the empty section for intact and gets no retention. Changing that would change how old entries apply.
