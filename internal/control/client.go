@@ -10,6 +10,7 @@ import (
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/replica/recovery"
 	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/sdkattempt"
 	"github.com/poolstore/poolstore/internal/settings"
 )
 
@@ -47,6 +48,9 @@ func (a *Agent) changeBucket(
 	ctx context.Context, kind controlstate.OperationKind, name string, request controlstate.LeaderRequest,
 ) error {
 	request.Request = controlstate.Request{ID: controlstate.NewOperationID(), Kind: kind, Actor: getActor(ctx), Name: name}
+	if a.hasFormatVersion5() {
+		request.Attempt = sdkattempt.GetAttempt(ctx)
+	}
 	_, err := callLeader[controlstate.Operation](ctx, a, methodExecute, request)
 	if errors.Is(err, ErrOutcomeUnknown) {
 		return fmt.Errorf("%w: %w", ErrUnavailable, err) // S3 clients retry both alike
@@ -54,10 +58,31 @@ func (a *Agent) changeBucket(
 	return err
 }
 
+func (a *Agent) hasFormatVersion5() bool {
+	return a.hasJoined() && a.GetMap().GetFormatVersion() >= clustermap.FormatVersion5
+}
+
+// createOrDeleteBucket is changeBucket that starts again, with a new check of its client, if another change of the bucket came first.
+func (a *Agent) createOrDeleteBucket(
+	ctx context.Context, kind controlstate.OperationKind, name string, request controlstate.LeaderRequest,
+) error {
+	for {
+		if a.hasFormatVersion5() {
+			request.CheckedRevision = a.GetSettings().Revision
+		}
+		if err := a.changeBucket(ctx, kind, name, request); !errors.Is(err, settings.ErrBucketChanged) {
+			return err
+		}
+		if err := a.Sync(ctx); err != nil {
+			return err
+		}
+	}
+}
+
 // CreateBucket creates a bucket, assigning its ID and creation time. Like every
 // bucket change, it returns after every set has applied it, and acts for the key of WithActor.
 func (a *Agent) CreateBucket(ctx context.Context, bucket clustermap.Bucket) error {
-	return a.changeBucket(ctx, controlstate.KindBucketCreate, bucket.Name, controlstate.LeaderRequest{Bucket: &bucket})
+	return a.createOrDeleteBucket(ctx, controlstate.KindBucketCreate, bucket.Name, controlstate.LeaderRequest{Bucket: &bucket})
 }
 
 // UpdateBucket changes a bucket atomically. update receives a private copy, and
@@ -97,7 +122,7 @@ func cloneBucket(bucket *clustermap.Bucket) (*clustermap.Bucket, error) {
 
 // DeleteBucket deletes the bucket with the given name and id if it is empty.
 func (a *Agent) DeleteBucket(ctx context.Context, name string, id clustermap.BucketID) error {
-	return a.changeBucket(ctx, controlstate.KindBucketDelete, name, controlstate.LeaderRequest{ExpectedBucket: &clustermap.Bucket{ID: id}})
+	return a.createOrDeleteBucket(ctx, controlstate.KindBucketDelete, name, controlstate.LeaderRequest{ExpectedBucket: &clustermap.Bucket{ID: id}})
 }
 
 // PlanRun returns what a start request would move, without changing anything.

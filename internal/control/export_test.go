@@ -108,3 +108,6 @@ func (a *Agent) GetVoterSettings() *settings.Settings {
 func (a *Agent) CommitSettings(next *settings.Settings) error {
 	return a.voterHost.coordinator.Load().commitCommand(controlstate.Command{Settings: next})
 }
+
+// MethodExecute carries a command to the control leader.
+const MethodExecute = methodExecute

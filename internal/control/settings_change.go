@@ -91,6 +91,10 @@ func (c *settingsChanger) logSettingsChange(ctx context.Context, request control
 	}
 	operation.State = controlstate.OperationApplied
 	s := c.getState()
+	if request.Kind.IsBucketChange() && s.GetFormatVersion() >= clustermap.FormatVersion5 {
+		operation.BaseRevision, operation.Attempt = s.Settings.Revision, request.Attempt
+		checkErr = cmp.Or(s.CheckBucketChangeOrder(&request), checkErr)
+	}
 	switch {
 	case checkErr != nil:
 		return checkErr

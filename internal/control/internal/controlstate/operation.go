@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/sdkattempt"
 )
 
 // OperationKind names a command as an operator types it.
@@ -116,6 +117,10 @@ type LeaderRequest struct {
 	ExpectedBucket *clustermap.Bucket `json:"ExpectedBucket,omitempty"` // an update applies only to this value, a deletion to its ID
 	// ExpectedRevision is that of ExpectedBucket's entry, in an update. It is zero before format version 5.
 	ExpectedRevision uint64 `json:"ExpectedRevision,omitempty"`
+	// CheckedRevision, in the creation or deletion of a bucket, is a revision of the settings that the gateway held
+	// before it checked its client. It and Attempt are zero before format version 5.
+	CheckedRevision uint64             `json:"CheckedRevision,omitempty"`
+	Attempt         sdkattempt.Attempt `json:"Attempt,omitzero"`
 }
 
 // OperationState is the outcome of a command.
@@ -140,6 +145,9 @@ type Operation struct {
 	RunID   clustermap.RunID `json:"run_id,omitempty"`
 	// Digest identifies the command's arguments. It needs format version 4.
 	Digest string `json:"digest,omitempty"`
+	// BaseRevision is the revision of the settings that a bucket change has replaced. It and Attempt need format version 5.
+	BaseRevision uint64             `json:"base_revision,omitempty"`
+	Attempt      sdkattempt.Attempt `json:"attempt,omitzero"`
 }
 
 // The limits of an operation's texts, in bytes of JSON. They keep a full history within one reply of 8 MB.

@@ -33,8 +33,9 @@ type State struct {
 	Operations   []Operation         `json:"Operations"` // operator commands and automatic changes
 	// BucketOperations only deduplicates retries. It is separate so that S3
 	// traffic cannot push operator commands out of the history.
-	BucketOperations []Operation `json:"BucketOperations"`
-	Runs             []RunRecord `json:"Runs"`
+	BucketOperations []Operation   `json:"BucketOperations"`
+	BucketRetries    BucketRetries `json:"BucketRetries,omitzero"`
+	Runs             []RunRecord   `json:"Runs"`
 	// IncomingSettings has the pages that precede a Restoration.
 	IncomingSettings *settings.Settings `json:"IncomingSettings,omitempty"`
 	// AreHandoffsLost is set from a restoration until Handoffs is rebuilt from the sets.
@@ -222,6 +223,7 @@ func (s *State) recordOperation(operation Operation) {
 	list := &s.Operations
 	if operation.Kind.IsBucketChange() {
 		list = &s.BucketOperations
+		s.BucketRetries.recordAttempt(operation.Attempt)
 	}
 	others := slices.DeleteFunc(slices.Clone(*list), func(other Operation) bool { return other.ID == operation.ID })
 	*list = appendBounded(others, operation, maxOperations)

@@ -1,0 +1,65 @@
+package controlstate
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/poolstore/poolstore/internal/sdkattempt"
+	"github.com/poolstore/poolstore/internal/settings"
+)
+
+// A bucket change whose client has given up must not follow that client's later ones. As for the writes of a key, there are two rules:
+//
+//   - The gateway names a revision of the settings that it read before it checked its client. If the bucket has changed since,
+//     the change is refused, and the gateway checks its client again. An update has that in LeaderRequest.ExpectedRevision.
+//     A bucket that does not exist has no entry, so a creation or deletion is compared with State.BucketOperations.
+//   - An SDK's retry is stored, and its earlier attempts are refused.
+
+// BucketRetries holds the last maxOperations retries among the bucket changes. It needs format version 5.
+type BucketRetries struct {
+	Attempts []sdkattempt.Attempt `json:"attempts"`
+	// DroppedHorizon is the latest signing time of an attempt that an older retry can supersede, or zero.
+	DroppedHorizon int64 `json:"dropped_horizon,omitempty"`
+}
+
+func (r *BucketRetries) recordAttempt(attempt sdkattempt.Attempt) {
+	if !attempt.IsRetry() || slices.Contains(r.Attempts, attempt) {
+		return
+	}
+	if len(r.Attempts) == maxOperations {
+		r.DroppedHorizon = max(r.DroppedHorizon, r.Attempts[0].GetHorizon())
+	}
+	r.Attempts = appendBounded(r.Attempts, attempt, maxOperations)
+}
+
+func (r *BucketRetries) checkAttempt(attempt sdkattempt.Attempt) error {
+	if attempt.IsZero() {
+		return nil
+	}
+	if attempt.SigningTime <= r.DroppedHorizon {
+		return fmt.Errorf("%w, or may have been: over %d bucket changes were retried within 30 minutes of this one's signature or later",
+			sdkattempt.ErrSuperseded, maxOperations)
+	}
+	for _, retry := range r.Attempts {
+		if err := attempt.CheckAgainst(retry); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckBucketChangeOrder returns an error if request may have been abandoned before a change that is logged.
+func (s *State) CheckBucketChangeOrder(request *LeaderRequest) error {
+	return cmp.Or(s.BucketRetries.checkAttempt(request.Attempt), s.checkBucketUnchanged(request.Name, request.CheckedRevision))
+}
+
+func (s *State) checkBucketUnchanged(name string, checkedRevision uint64) error {
+	for index, operation := range s.BucketOperations {
+		followsDroppedOnes := index == 0 && len(s.BucketOperations) == maxOperations
+		if checkedRevision != 0 && operation.BaseRevision >= checkedRevision && (operation.Subject == name || followsDroppedOnes) {
+			return settings.ErrBucketChanged
+		}
+	}
+	return nil
+}

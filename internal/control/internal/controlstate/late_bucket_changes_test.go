@@ -1,0 +1,31 @@
+package controlstate
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/sdkattempt"
+	"github.com/poolstore/poolstore/internal/settings"
+)
+
+func TestLateBucketChangeIsRefusedAfterTheLaterOneHasLeftTheHistory(t *testing.T) {
+	newAttempt := func(call int, number uint16) sdkattempt.Attempt {
+		return sdkattempt.Attempt{Call: sdkattempt.CallID{byte(call), byte(call >> 8)}, Number: number, SigningTime: int64(call) * 3600}
+	}
+	s := &State{}
+	for call := 1; call <= maxOperations+1; call++ {
+		s.recordOperation(Operation{
+			ID: fmt.Sprint(call), Kind: KindBucketCreate, Subject: fmt.Sprint("bucket-", call), BaseRevision: uint64(call), Attempt: newAttempt(call, 2),
+		})
+	}
+	require.Len(t, s.BucketRetries.Attempts, maxOperations)
+	checkOrder := func(name string, checkedRevision uint64, attempt sdkattempt.Attempt) error {
+		return s.CheckBucketChangeOrder(&LeaderRequest{Request: Request{Name: name}, CheckedRevision: checkedRevision, Attempt: attempt})
+	}
+	require.ErrorIs(t, checkOrder("bucket-1", 1, sdkattempt.Attempt{}), settings.ErrBucketChanged)
+	require.ErrorIs(t, checkOrder("bucket-1", 0, newAttempt(1, 1)), sdkattempt.ErrSuperseded)
+	require.ErrorIs(t, checkOrder("bucket-5", 5, sdkattempt.Attempt{}), settings.ErrBucketChanged)
+	require.NoError(t, checkOrder("bucket-5", 6, newAttempt(5, 3)))
+}
