@@ -29,6 +29,7 @@ an Acquire, and after a term of another leader, even if the same node leads agai
 - **A gateway whose client has left sends nothing.** That costs the key's next write 250 ms, once.
 - **The relays' pause detection and the cancellation of abandoned relayed calls stay for format version 4,** at which a gateway cannot confirm. Deleting them would
   make the time before `cluster upgrade` less safe than the last release. Neither runs at version 5, and both can go with version 4.
+- **The three kinds of relay were not merged.** The last release speaks all five of their methods, so a single forwarder would be a fourth kind until format version 4 goes.
 
 ## Cost
 

@@ -47,6 +47,15 @@ Each SDK write needs a lookup when it is applied, and a versioned put needed non
 
 The table needs no scan at start-up: it starts at the stored horizon of the whole set, and so is without effect for the first 40 minutes.
 
+## Bucket changes
+
+The first attempt of a retried PutBucketVersioning could suspend versioning after its client had enabled it again, and a delayed CreateBucket could bring a deleted bucket back.
+These changes are rare, so the control leader simply refuses a stale one, and needs no queue. An update compares its bucket's revision. A deleted bucket has none,
+so a creation or deletion is compared with the history of bucket changes.
+
+Deriving the operation ID from the invocation ID would have needed no new state. But a client that uses an ID again would then get 200 for a change that was never made.
+The retries have a list of their own, bounded by count, because the control state is one document. In the history itself, 2,000 ordinary creations would push a retry out, and its horizon would then refuse everybody.
+
 ## Clocks
 
 The 24 hours go by the leader's clock. A leader that is a day ahead refuses its set's SDK writes, with both times in the message, and purges its retries.
@@ -60,6 +69,8 @@ With one node paused, on real processes:
 |---|---|---|---|
 | boto3, 8 keys, read timeout 3 s | nginx | 3 replaced | none; 4 were retried |
 | mc, 15 uploads that were interrupted at the paused node, each followed by another write | nginx | not run | **13 replaced**: all of 4 MiB and more |
+| the same | HAProxy | not run | none |
+| 10 uploads each of boto3 and mc and 5 of the aws CLI, during a decommission with another node killed | nginx | not run | 3 of mc's 4 interrupted ones; none of the others |
 | the same | HAProxy | not run | none |
 
 So the configuration for nginx is no longer shipped. Reads and other clients' writes still work behind it, but no test checks that any more.

@@ -34,10 +34,9 @@ type withholdingProxy struct {
 }
 
 func (p *withholdingProxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	isObjectWrite := request.Method != http.MethodGet && request.Method != http.MethodHead &&
-		(strings.Contains(strings.Trim(request.URL.Path, "/"), "/") || request.URL.Query().Has("delete"))
+	isWrite := request.Method != http.MethodGet && request.Method != http.MethodHead
 	description := request.Header.Get("Amz-Sdk-Request") + ";"
-	if !isObjectWrite || !strings.Contains(description, "attempt=1;") || strings.Contains(description, "max=1;") {
+	if !isWrite || !strings.Contains(description, "attempt=1;") || strings.Contains(description, "max=1;") {
 		p.upstream.ServeHTTP(writer, request)
 		return
 	}
@@ -124,8 +123,8 @@ func TestFirstAttemptsChangeNothingAfterTheirRetriesAndADecommission(t *testing.
 		expectedVersions, expectedMarkers := listBucketVersions(t, reader, tested.name)
 		for _, request := range proxies[index].withheld {
 			requestLine, _, _ := strings.Cut(string(request[:min(len(request), 200)]), "\r\n")
-			// A node looks for the upload of a part before it reads the body.
-			assert.Regexp(t, "amz-sdk-invocation-id|NoSuchUpload", deliverRequest(t, servers[1], request), requestLine)
+			// A gateway itself refuses a part of a finished upload, and the creation of a bucket that exists.
+			assert.Regexp(t, "amz-sdk-invocation-id|NoSuchUpload|BucketAlreadyOwnedByYou", deliverRequest(t, servers[1], request), requestLine)
 		}
 		versions, markers := listBucketVersions(t, reader, tested.name)
 		assert.Equal(t, expectedVersions, versions, tested.name)
