@@ -93,7 +93,7 @@ func (c *settingsChanger) logSettingsChange(ctx context.Context, request control
 	s := c.getState()
 	if request.Kind.IsBucketChange() && s.GetFormatVersion() >= clustermap.FormatVersion5 {
 		operation.BaseRevision, operation.Attempt = s.Settings.Revision, request.Attempt
-		checkErr = cmp.Or(s.CheckBucketChangeOrder(&request), checkErr)
+		checkErr = cmp.Or(s.CheckBucketChangeOrder(&request, operation.Time), checkErr)
 	}
 	switch {
 	case checkErr != nil:

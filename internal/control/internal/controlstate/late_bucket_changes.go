@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/poolstore/poolstore/internal/sdkattempt"
 	"github.com/poolstore/poolstore/internal/settings"
@@ -23,21 +24,30 @@ type BucketRetries struct {
 	DroppedHorizon int64 `json:"dropped_horizon,omitempty"`
 }
 
-func (r *BucketRetries) recordAttempt(attempt sdkattempt.Attempt) {
+// discardFutureHorizon returns zero for a horizon that only a wrong clock can have caused.
+// It would refuse every SDK's bucket changes until the true time reaches it.
+func discardFutureHorizon(horizon int64, now time.Time) int64 {
+	if horizon > now.Add(time.Hour).Unix() {
+		return 0
+	}
+	return horizon
+}
+
+func (r *BucketRetries) recordAttempt(attempt sdkattempt.Attempt, now time.Time) {
 	if !attempt.IsRetry() || slices.Contains(r.Attempts, attempt) {
 		return
 	}
 	if len(r.Attempts) == maxOperations {
-		r.DroppedHorizon = max(r.DroppedHorizon, r.Attempts[0].GetHorizon())
+		r.DroppedHorizon = max(discardFutureHorizon(r.DroppedHorizon, now), discardFutureHorizon(r.Attempts[0].GetHorizon(), now))
 	}
 	r.Attempts = appendBounded(r.Attempts, attempt, maxOperations)
 }
 
-func (r *BucketRetries) checkAttempt(attempt sdkattempt.Attempt) error {
+func (r *BucketRetries) checkAttempt(attempt sdkattempt.Attempt, now time.Time) error {
 	if attempt.IsZero() {
 		return nil
 	}
-	if attempt.SigningTime <= r.DroppedHorizon {
+	if attempt.SigningTime <= discardFutureHorizon(r.DroppedHorizon, now) {
 		return fmt.Errorf("%w, or may have been: over %d bucket changes were retried within 30 minutes of this one's signature or later",
 			sdkattempt.ErrSuperseded, maxOperations)
 	}
@@ -50,8 +60,8 @@ func (r *BucketRetries) checkAttempt(attempt sdkattempt.Attempt) error {
 }
 
 // CheckBucketChangeOrder returns an error if request may have been abandoned before a change that is logged.
-func (s *State) CheckBucketChangeOrder(request *LeaderRequest) error {
-	return cmp.Or(s.BucketRetries.checkAttempt(request.Attempt), s.checkBucketUnchanged(request.Name, request.CheckedRevision))
+func (s *State) CheckBucketChangeOrder(request *LeaderRequest, now time.Time) error {
+	return cmp.Or(s.BucketRetries.checkAttempt(request.Attempt, now), s.checkBucketUnchanged(request.Name, request.CheckedRevision))
 }
 
 func (s *State) checkBucketUnchanged(name string, checkedRevision uint64) error {

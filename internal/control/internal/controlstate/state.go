@@ -223,7 +223,7 @@ func (s *State) recordOperation(operation Operation) {
 	list := &s.Operations
 	if operation.Kind.IsBucketChange() {
 		list = &s.BucketOperations
-		s.BucketRetries.recordAttempt(operation.Attempt)
+		s.BucketRetries.recordAttempt(operation.Attempt, operation.Time)
 	}
 	others := slices.DeleteFunc(slices.Clone(*list), func(other Operation) bool { return other.ID == operation.ID })
 	*list = appendBounded(others, operation, maxOperations)
