@@ -13,7 +13,7 @@ type ExtentIDRange struct {
 }
 
 // KeptExtents names the shard files that may hold the bodies of log entries which a set has
-// lost. They are neither deleted nor truncated until an operator releases them.
+// lost. They are neither deleted nor truncated until an operator releases them, or those in Deferred until their time.
 type KeptExtents struct {
 	// Unknown has the IDs that the lost entries may have assigned.
 	Unknown []ExtentIDRange `json:"Unknown"`
@@ -21,11 +21,19 @@ type KeptExtents struct {
 	Unfinished []record.ExtentID `json:"Unfinished"`
 	// AreDrivesRestored keeps all pieces of Unfinished, for the original drives. It needs format version 4.
 	AreDrivesRestored bool `json:"AreDrivesRestored,omitempty"`
+	// RestoreTime is when AreDrivesRestored was last set, in Unix milliseconds. It and Deferred need format version 5.
+	RestoreTime int64         `json:"RestoreTime,omitempty"`
+	Deferred    DeletionQueue `json:"Deferred,omitempty"`
 }
 
+// IsEmpty reports whether a release would change nothing.
+func (k KeptExtents) IsEmpty() bool { return len(k.Unknown) == 0 && len(k.Deferred) == 0 }
+
 // IsUnknown reports whether id is in Unknown.
-func (k KeptExtents) IsUnknown(id record.ExtentID) bool {
-	return slices.ContainsFunc(k.Unknown, func(ids ExtentIDRange) bool { return ids.First <= id && id <= ids.Last })
+func (k KeptExtents) IsUnknown(id record.ExtentID) bool { return containsExtent(k.Unknown, id) }
+
+func containsExtent(ranges []ExtentIDRange, id record.ExtentID) bool {
+	return slices.ContainsFunc(ranges, func(ids ExtentIDRange) bool { return ids.First <= id && id <= ids.Last })
 }
 
 // IsUnfinished reports whether id is in Unfinished.
@@ -35,15 +43,18 @@ func (k KeptExtents) IsUnfinished(id record.ExtentID) bool {
 }
 
 // Contains reports whether the files of id are kept.
-func (k KeptExtents) Contains(id record.ExtentID) bool { return k.IsUnknown(id) || k.IsUnfinished(id) }
+func (k KeptExtents) Contains(id record.ExtentID) bool {
+	return k.IsUnknown(id) || k.IsUnfinished(id) || k.Deferred.Contains(id)
+}
 
 // KeepExtentsCommand adds to a set's KeptExtents, if it is for an override or the set has not assigned HighestStoredID.
 type KeepExtentsCommand struct {
 	// HighestStoredID is the highest ID under which a drive holds a shard or a piece.
 	HighestStoredID record.ExtentID `json:"HighestStoredID"`
 	IsOverride      bool            `json:"IsOverride"`
-	// AreDrivesRestored sets that field of KeptExtents.
-	AreDrivesRestored bool `json:"AreDrivesRestored,omitempty"`
+	// AreDrivesRestored and RestoreTime set those fields of KeptExtents.
+	AreDrivesRestored bool  `json:"AreDrivesRestored,omitempty"`
+	RestoreTime       int64 `json:"RestoreTime,omitempty"`
 }
 
 // SkipPositionsCommand advances a set's position past those of lost entries, whose version IDs clients may hold.

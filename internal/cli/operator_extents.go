@@ -19,6 +19,7 @@ func newReleaseExtentsCommand() *cobra.Command {
 
 After "cluster recover", or when the drives hold extents that the catalog has never opened, a set keeps
 the shard files that the lost writes may have used. No version of its present catalog needs them.
+It also ends the seven days for which a set keeps the uploads that a power loss has interrupted.
 A node also keeps its former replica of a set or of the control group if that may hold lost writes.
 One that is down during this command keeps it, and "poolstore status" shows it again.`
 	return addConfirmationFlag(command)

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/fault"
-	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
 
@@ -39,19 +38,27 @@ func TestSetWritesNoBodyToRestoredDrivesWhileTheControlGroupIsRolledBack(t *test
 	})
 }
 
-func TestKnownIssueUndetectedRestoreOfAllDrivesTakesTheStagedBodies(t *testing.T) {
+func TestBodiesStayOnTheDrivesThatRanLastAndStatusNamesThose(t *testing.T) {
 	nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
 		swapDrives := copyDrives(c)
-		require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, largePath, make([]byte, 50_000)).Code)
-		for range 2 {
-			swapDrives()
-			waitForJournalRelease(c)
-		}
-		var violation error
-		if code := c.GetGateway().SendS3Request(http.MethodGet, largePath, nil).Code; code != http.StatusOK {
-			violation = fmt.Errorf("an acknowledged version gets status %d on the original drives", code)
-		}
-		knownissue.ExpectFailure(t, "bug-bodies-written-to-restored-drives.md", violation)
+		c.Objects[largePath] = bytes.Repeat([]byte{1}, 50_000)
+		require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, largePath, c.Objects[largePath]).Code)
+		swapDrives() // The copies have the originals' last mark, so nothing reveals them.
+		waitForJournalRelease(c)
+		c.RequireObjectsReadable()
+
+		swapDrives()
+		startTime := time.Now().UTC().Format("2006-01-02T15:04")
+		waitForJournalRelease(c)
+		require.Equal(t, http.StatusInternalServerError, c.GetGateway().SendS3Request(http.MethodGet, largePath, nil).Code)
+		remedy := c.WaitForProblem(fault.ExtentsKept).Remedy
+		require.Contains(t, remedy, "Keep both")
+		require.Contains(t, remedy, "those that ran last, which were mounted at node-1:/d1, node-2:/d1, node-3:/d1 before the start at "+startTime)
+		require.NotContains(t, fmt.Sprint(c.GetStatus().ProblemDetails), "bring back the set's original drives")
+
+		swapDrives()
+		waitForJournalRelease(c)
+		c.RequireObjectsReadable()
 	})
 }
 

@@ -1,10 +1,12 @@
 package control_test
 
 import (
+	"bytes"
 	"net/http"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
@@ -90,6 +92,52 @@ func TestIdleGatewayWritesAfterAColdStartAlthoughTheLeaderPauses(t *testing.T) {
 				response := gateway.SendS3Request(http.MethodPut, largePath, nil)
 				require.Equal(t, http.StatusOK, response.Code, response.Body.String())
 			})
+		})
+	}
+}
+
+// exchangeCatalogs restarts all servers with the catalogs of sources, and returns disks with those that they had.
+func exchangeCatalogs(c *nodetest.Cluster, sources []*drivetest.FS) (previous []*drivetest.FS) {
+	c.CrashServers(c.Servers...)
+	for index, s := range c.Servers {
+		previous = append(previous, s.Drives[0].CrashClone(nil))
+		require.NoError(c.T, s.Drives[0].RemoveAll("catalog"))
+		sourceFS, directory := sources[index].GetPebbleFS("catalog")
+		targetFS, _ := s.Drives[0].GetPebbleFS("catalog")
+		_, err := vfs.Clone(sourceFS, targetFS, directory, directory, vfs.CloneSync)
+		require.NoError(c.T, err)
+	}
+	c.StartServers(c.Servers...)
+	return previous
+}
+
+func TestOriginalCatalogsBringBackTheWritesOfAnUnnoticedRollback(t *testing.T) {
+	for _, size := range []int{2000, 3 << 20} {
+		nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+			time.Sleep(time.Minute)
+			putVersion := func(body []byte) string {
+				response := c.Servers[0].SendS3Request(http.MethodPut, largePath, body)
+				require.Equal(t, http.StatusOK, response.Code)
+				return largePath + "?versionId=" + response.Header().Get("X-Amz-Version-Id")
+			}
+			putVersion(bytes.Repeat([]byte{1}, size)) // opens the extent
+			var copies []*drivetest.FS
+			for _, s := range c.Servers {
+				copies = append(copies, s.Drives[0].CrashClone(nil))
+			}
+			c.Objects[largePath] = bytes.Repeat([]byte{2}, size)
+			path := putVersion(c.Objects[largePath])
+
+			originals := exchangeCatalogs(c, copies)
+			time.Sleep(10 * time.Minute)
+			c.WaitUntilHealthy()
+			require.Equal(t, http.StatusNotFound, c.GetGateway().SendS3Request(http.MethodGet, path, nil).Code)
+
+			exchangeCatalogs(c, originals) // The marks have followed the copies.
+			time.Sleep(time.Minute)
+			require.NoError(t, c.GetGateway().RecoverGroup(1))
+			time.Sleep(5 * time.Minute)
+			c.RequireObjectsReadable()
 		})
 	}
 }

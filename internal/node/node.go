@@ -25,30 +25,31 @@ import (
 
 // Config configures a Node.
 type Config struct {
-	Name             string
-	Release          string // of this binary
-	Rack             string // may be empty
-	Network          rpc.Network
-	ListenAddress    string   // for node-to-node traffic
-	Address          string   // at which other nodes reach ListenAddress; defaults to the listener's
-	Endpoint         string   // the host:port on which the caller serves the node's HTTP handler
-	Join             []string // node-to-node addresses of other servers
-	Secret           string   // authorizes `cluster init`
-	Drives           []DriveConfig
-	CatalogFS        drive.FS // if not nil, an SSD that holds the catalogs and the staged bodies
-	CacheBytes       int64    // zero selects the default
-	LogBytes         int64    // of each catalog's Raft log; zero selects the default
-	S3Limits         s3api.Limits
-	AuditLog         audit.Config // without a Path there is none; the node sets Faults and Registerer
-	Region           string
-	Domains          []string
-	DayLength        time.Duration        // if not zero, replaces the day of lifecycle rules and restores, for tests
-	LateUploadWindow time.Duration        // as in lifecycle.Config
-	TierTransport    http.RoundTripper    // may be nil
-	ImportTransport  http.RoundTripper    // may be nil
-	Now              func() time.Time     // may be nil
-	Logger           *slog.Logger         // may be nil
-	Registry         *prometheus.Registry // may be nil
+	Name               string
+	Release            string // of this binary
+	Rack               string // may be empty
+	Network            rpc.Network
+	ListenAddress      string   // for node-to-node traffic
+	Address            string   // at which other nodes reach ListenAddress; defaults to the listener's
+	Endpoint           string   // the host:port on which the caller serves the node's HTTP handler
+	Join               []string // node-to-node addresses of other servers
+	Secret             string   // authorizes `cluster init`
+	Drives             []DriveConfig
+	CatalogFS          drive.FS // if not nil, an SSD that holds the catalogs and the staged bodies
+	CacheBytes         int64    // zero selects the default
+	LogBytes           int64    // of each catalog's Raft log; zero selects the default
+	S3Limits           s3api.Limits
+	AuditLog           audit.Config // without a Path there is none; the node sets Faults and Registerer
+	Region             string
+	Domains            []string
+	QuarantineDuration time.Duration        // if not zero, replaces catalogserver.DefaultQuarantineDuration, for tests
+	DayLength          time.Duration        // if not zero, replaces the day of lifecycle rules and restores, for tests
+	LateUploadWindow   time.Duration        // as in lifecycle.Config
+	TierTransport      http.RoundTripper    // may be nil
+	ImportTransport    http.RoundTripper    // may be nil
+	Now                func() time.Time     // may be nil
+	Logger             *slog.Logger         // may be nil
+	Registry           *prometheus.Registry // may be nil
 
 	// CatalogMountPoint is where the filesystem that holds CatalogFS is mounted. It may be empty.
 	CatalogMountPoint string

@@ -64,7 +64,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	s.Packer = extent.NewPacker(s.Extents)
 	s.CatalogServer = catalogserver.NewServer(catalogserver.ServerConfig{
 		Transport: transport, Host: s.Replicas, View: view, Client: s.Catalog.PeerClient, Packer: s.Packer, Bodies: s.Extents,
-		Drives: s.Extents, SyncView: view.SyncWithLeaderOrPeers,
+		Drives: s.Extents, SyncView: view.SyncWithLeaderOrPeers, QuarantineDuration: config.QuarantineDuration,
 		IsSlotUndecided: view.IsSlotUndecided, CacheBytes: config.CacheBytes, DriveCount: len(config.Drives),
 		Now: config.Now, Logger: logger, Registerer: registry,
 	})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/admission"
@@ -127,10 +128,27 @@ func (w *setWorker) reportKeptExtents() {
 		Remedy: fmt.Sprintf("Check the writes from before that recovery. Once you no longer need a newer copy of the catalog, "+
 			"`poolstore cluster release-extents %d` frees the space.", w.set.ID()),
 	}
-	if w.set.GetKeptExtents().AreDrivesRestored {
-		report.Cause = "the set has started on drives that are older than its catalog, so it keeps the bodies that were staged and does not compact"
-		report.Remedy = fmt.Sprintf("Stop the clients and put the original drives back, which lack the bodies written meanwhile. "+
-			"Once the set is repaired, or if they are gone, run `poolstore cluster release-extents %d`.", w.set.ID())
+	if kept := w.set.GetKeptExtents(); kept.AreDrivesRestored {
+		report.Cause = "the set has started on drives that are older than the ones it last ran on, so it keeps the bodies that were staged and does not compact"
+		report.Remedy = fmt.Sprintf("Keep both the present drives and %s: each group may hold bodies that the other lacks. "+
+			"If those that ran last are the original drives, or versions are unreadable now, stop the clients and put them back. "+
+			"Once the set is repaired, or if they are gone, run `poolstore cluster release-extents %d`.",
+			w.describeLastDrives(kept.RestoreTime), w.set.ID())
 	}
 	faults.SetReport(report)
+}
+
+// describeLastDrives names them by mount point and time, because a drive and its copy have the same identity.
+func (w *setWorker) describeLastDrives(restoreTime int64) string {
+	m, endTime := w.service.config.View.GetMap(), "that start"
+	if restoreTime != 0 {
+		endTime = "the start at " + time.UnixMilli(restoreTime).UTC().Format(time.RFC3339)
+	}
+	var mountPoints []string
+	for _, drive := range m.Drives {
+		if node := m.GetNode(drive.Node); drive.Set == w.set.ID() && node != nil {
+			mountPoints = append(mountPoints, node.Name+":"+drive.Path)
+		}
+	}
+	return fmt.Sprintf("those that ran last, which were mounted at %s before %s", strings.Join(mountPoints, ", "), endTime)
 }

@@ -108,8 +108,9 @@ func (w *setWorker) addToBatch(ctx context.Context, batch *repairBatch, attempt 
 		return err
 	}
 	task := extent.RepairTask{Extent: descriptor, Scope: attempt.scope}
-	task.KeepsExcess = w.set.GetKeptExtents().IsUnfinished(descriptor.ID)
-	task.KeepsTail = task.KeepsExcess && w.set.GetKeptExtents().AreDrivesRestored
+	kept := w.set.GetKeptExtents()
+	task.KeepsExcess = kept.IsUnfinished(descriptor.ID) || kept.Deferred.Contains(descriptor.ID)
+	task.KeepsTail = kept.IsUnfinished(descriptor.ID) && kept.AreDrivesRestored
 	batch.attempts, batch.tasks = append(batch.attempts, attempt), append(batch.tasks, task)
 	batch.shardBytes += descriptor.Layout.GetShardBytes(0, descriptor.Length)
 	return nil

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,6 +43,7 @@ type fixture struct {
 	restartRepair func()
 	source        *rand.ChaCha8
 	bodies        map[string][]byte
+	clockOffset   atomic.Int64 // of the repair services
 }
 
 func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
@@ -68,6 +70,7 @@ func runWithFixtureAtFormat(t *testing.T, version clustermap.FormatVersion, test
 func (f *fixture) newService(node *catalogtest.Node) *repair.Service {
 	return repair.NewService(
 		repair.Config{Transport: node.Transport, View: f.View, Catalog: node.Client.ExtentClient, Extents: node.Extents,
+			Now:    func() time.Time { return time.Now().Add(time.Duration(f.clockOffset.Load())) },
 			Logger: slog.New(slog.NewTextHandler(f.t.Output(), nil))},
 	)
 }

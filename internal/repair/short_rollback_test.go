@@ -13,7 +13,6 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/extent"
-	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -51,11 +50,79 @@ func TestRepairKeepsTheBodiesOfAShortRollback(t *testing.T) {
 		time.Sleep(settleTime)
 		require.Zero(t, f.awaitStatus().PendingExtents)
 
-		actual, violation := f.Gateway.Extents.ReadBody(t.Context(), testSet, lateLocation)
-		if violation == nil && !bytes.Equal(late, actual) {
-			violation = errors.New("the acknowledged body differs")
+		actual, err := f.Gateway.Extents.ReadBody(t.Context(), testSet, lateLocation)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(late, actual), "the acknowledged body differs")
+	})
+}
+
+// interruptUpload stores a body without a record in an extent of its own, and then cuts the power of all nodes.
+func (f *fixture) interruptUpload() (body []byte, location record.Location) {
+	f.awaitStatus()
+	body = f.generateData(300_000)
+	location, err := f.Nodes[1].Packer.Append(f.t.Context(), testSet, extent.Body{Data: body})
+	require.NoError(f.t, err)
+	f.stopRepair()
+	disks := map[clustermap.NodeID]*drivetest.FS{}
+	for id := clustermap.NodeID(1); id <= 3; id++ {
+		disks[id] = f.CrashNode(id)
+	}
+	for id, disk := range disks {
+		f.StartNode(id, disk)
+	}
+	time.Sleep(settleTime)
+	f.startRepair()
+	time.Sleep(5 * time.Minute)
+	return body, location
+}
+
+// countStoredBytes counts shard files and staged pieces.
+func (f *fixture) countStoredBytes() (total int64) {
+	for id := clustermap.NodeID(1); id <= 3; id++ {
+		total += f.Nodes[id].ExtentServer.GetStagedBytes()
+		for _, name := range f.Nodes[id].FS.ListFiles(shardsDirectory) {
+			file, err := f.Nodes[id].FS.Open(name, 0)
+			require.NoError(f.t, err)
+			size, err := file.Size()
+			require.NoError(f.t, errors.Join(err, file.Close()))
+			total += size
 		}
-		knownissue.ExpectFailure(t, "bug-short-rollback-destroys-bodies.md", violation)
+	}
+	return total
+}
+
+func TestQuarantineKeepsAnInterruptedUploadUntilItEnds(t *testing.T) {
+	setClock := func(f *fixture, offset time.Duration) {
+		f.clockOffset.Store(int64(offset))
+		time.Sleep(time.Minute)
+	}
+	for name, endQuarantine := range map[string]func(*fixture){
+		"after seven days": func(f *fixture) { setClock(f, 7*24*time.Hour) },
+		"by a release":     (*fixture).releaseKeptExtents,
+		"on a full drive":  func(f *fixture) { f.Nodes[2].FS.SetCapacity(1 << 20) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				body, _ := f.interruptUpload()
+				setClock(f, 7*24*time.Hour-time.Hour)
+				f.restartRepair()
+				time.Sleep(settleTime)
+				status := f.awaitStatus()
+				require.Zero(t, status.Extents.Count+status.PendingExtents)
+				require.False(t, status.HasKeptExtents, "no operator has to act")
+				require.Greater(t, f.countStoredBytes(), int64(len(body)))
+				endQuarantine(f)
+				time.Sleep(time.Minute)
+				require.Zero(t, f.countStoredBytes())
+			})
+		})
+	}
+}
+
+func TestFormatVersion4LogsNoQuarantine(t *testing.T) {
+	runWithFixtureAtFormat(t, clustermap.FormatVersion4, func(t *testing.T, f *fixture) {
+		f.interruptUpload()
+		require.Zero(t, f.WaitForLeader(testSet).Set.GetKeptExtents())
 	})
 }
 

@@ -72,7 +72,7 @@ func (w *setWorker) run(ctx context.Context) {
 	var loops sync.WaitGroup
 	for _, loop := range []func(context.Context){
 		w.runPolls, w.runCollections, w.runInventories, w.runQueuedRepairs, w.scrubber.run, w.runCompaction,
-		w.watchStaging, w.runTailProtections,
+		w.watchStaging, w.runTailProtections, w.runDeferredDeletions,
 	} {
 		loops.Go(func() { loop(ctx) })
 	}

@@ -146,20 +146,21 @@ func (c *cluster) start(servers ...*server) {
 		logger := c.logger.With("server", s.name)
 		var err error
 		p.Node, err = node.Start(node.Config{
-			Name:             s.name,
-			Network:          c.network.NewHost(s.getAddress()),
-			ListenAddress:    s.getAddress(),
-			Endpoint:         s.getEndpoint(),
-			Join:             []string{c.servers[0].getAddress(), c.servers[len(c.servers)-1].getAddress()},
-			Drives:           drives,
-			CatalogFS:        catalogFS,
-			Secret:           "simulation",
-			CacheBytes:       1 << 20,
-			LogBytes:         c.logBytes,
-			TierTransport:    p,
-			LateUploadWindow: 10 * time.Second,
-			Now:              s.readClock,
-			Logger:           logger,
+			Name:               s.name,
+			Network:            c.network.NewHost(s.getAddress()),
+			ListenAddress:      s.getAddress(),
+			Endpoint:           s.getEndpoint(),
+			Join:               []string{c.servers[0].getAddress(), c.servers[len(c.servers)-1].getAddress()},
+			Drives:             drives,
+			CatalogFS:          catalogFS,
+			Secret:             "simulation",
+			CacheBytes:         1 << 20,
+			LogBytes:           c.logBytes,
+			TierTransport:      p,
+			LateUploadWindow:   10 * time.Second,
+			QuarantineDuration: 30 * time.Second,
+			Now:                s.readClock,
+			Logger:             logger,
 		})
 		require.NoError(c.test, err, "start %s", s.name)
 		if c.usesRelays {

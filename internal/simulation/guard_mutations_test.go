@@ -207,6 +207,11 @@ func listGuardGroups() []guardGroup {
 			{"if !e.IsMembershipFixed {", "if false {"},
 		}},
 		{"replica/recovery", "replica ReturnsLate", [][2]string{{"term != 0 && term != entry.Term", "false && term != 0"}, {"!leader.IsOverridden", "false"}}},
+		{"repair", "ShortRollback|Quarantine", [][2]string{
+			{" || kept.Deferred.Contains(descriptor.ID)", ""},
+			{"w.hasFullDrive.Load() || summary.CatalogFull", "summary.CatalogFull"},
+		}},
+		{"catalog", "repair Quarantine", [][2]string{{" || k.Deferred.Contains(id)", ""}, {"deletion.NotBefore > time", "false"}}},
 		{"replica", "OtherHistory", [][2]string{{"slices.ContainsFunc(l.unappliedMarks, history.Contradicts)", "false"}}},
 		{"replica", "control ResumedCopy", [][2]string{{"set == nil || !recovery.IsMarkMissing(summary, mark)", "true"}}},
 		{"replica", "AboveEveryMark", [][2]string{

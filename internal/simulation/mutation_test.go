@@ -71,6 +71,8 @@ func listMutations() []mutation {
 		},
 		{"retained tails fill the journals", []edit{insertAtStart("extent/staging", "Journal", "Retain", "return")},
 			"an upload failed without parity"},
+		{"quarantine never ends", []edit{insertAtStart("repair", "setWorker", "endDeferrals", "return nil")},
+			`keeps the unreferenced file|keeps the staged segments`},
 		{"skipped verification", []edit{insertAtStart("extent", "Writer", "Verify", "return nil")}, unreadable},
 		{
 			"missing ownership fence",
@@ -135,7 +137,7 @@ func listSettingsMutations() []mutation {
 	return []mutation{
 		{"unchecked settings revision", []edit{
 			{"catalog/statemachine", `revision != guard\.SettingsRevision`, "false"},
-			insertAtStart("catalog/catalogserver", "Set", "checkDrivesNotRestored", "return nil"), // It also stops a stale leader.
+			{"catalog/catalogserver", `s\.server\.config\.SyncView != nil`, "false"}, // It also stops a stale leader.
 		}, `has expired although its rule was deleted`},
 		{"transition commits to an old URL", []edit{{"lifecycle", `!d\.isSameTier\(config\)`, "false"}}, unreadable},
 		{"stale gateway believes an old URL", []edit{insertAtStart("objects", "Service", "CheckSettingsRevision", "return nil")}, unreadable},

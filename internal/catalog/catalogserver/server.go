@@ -58,12 +58,13 @@ type ServerConfig struct {
 	SyncView func(context.Context) error
 	// IsSlotUndecided, if set, reports whether the node holds an undecided map, past its
 	// acknowledgement deadline, that takes slot from set. It must not block.
-	IsSlotUndecided func(set clustermap.SetID, slot clustermap.Slot) bool
-	CacheBytes      int64                 // cached blocks of all replicas; zero selects 192 MiB
-	DriveCount      int                   // the number of replicas that may be open
-	Now             func() time.Time      // may be nil
-	Logger          *slog.Logger          // may be nil
-	Registerer      prometheus.Registerer // may be nil
+	IsSlotUndecided    func(set clustermap.SetID, slot clustermap.Slot) bool
+	CacheBytes         int64                 // cached blocks of all replicas; zero selects 192 MiB
+	DriveCount         int                   // the number of replicas that may be open
+	QuarantineDuration time.Duration         // zero means DefaultQuarantineDuration
+	Now                func() time.Time      // may be nil
+	Logger             *slog.Logger          // may be nil
+	Registerer         prometheus.Registerer // may be nil
 }
 
 // Server hosts the catalog replicas of one node.

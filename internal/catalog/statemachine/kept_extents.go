@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -26,6 +27,33 @@ func applySkipUnconfirmedExtentIDs(a *applyContext, _ struct{}) ([]byte, error) 
 	return nil, nil
 }
 
+func getDeferralOperation(op catalog.Opcode) operation {
+	if op == catalog.OpQuarantineExtents {
+		return operation{command: newJSONCommand(applyQuarantineExtents), minFormat: clustermap.FormatVersion5}
+	}
+	return operation{command: newJSONCommand(applyEndDeferrals), minFormat: clustermap.FormatVersion5}
+}
+
+func applyQuarantineExtents(a *applyContext, command catalog.QuarantineCommand) (struct{}, error) {
+	deletion := catalog.DeferredDeletion{
+		NotBefore: command.NotBefore, Extents: slices.Sorted(slices.Values(a.listOpenExtents())),
+		Ranges: []catalog.ExtentIDRange{{First: a.nextExtent, Last: a.nextExtent + unconfirmedExtentIDs - 1}},
+	}
+	a.nextExtent += unconfirmedExtentIDs
+	a.updateState(func(state *setState) {
+		state.KeptExtents.Deferred, state.QuarantineIndex = state.KeptExtents.Deferred.Push(deletion), a.entryIndex
+	})
+	return struct{}{}, nil
+}
+
+func applyEndDeferrals(a *applyContext, dueTime int64) (struct{}, error) {
+	a.updateState(func(state *setState) { _, state.KeptExtents.Deferred = state.KeptExtents.Deferred.SplitAt(dueTime) })
+	return struct{}{}, nil
+}
+
+// HasQuarantinedAfter reports whether an entry after index has quarantined extents.
+func (s *Store) HasQuarantinedAfter(index uint64) bool { return s.state.Load().QuarantineIndex > index }
+
 // applyKeepExtents is also used at format version 2, although the previous release knows neither its opcode nor
 // setState.KeptExtents. A replica of that release stops at both, so it can never lead and delete the kept files.
 func applyKeepExtents(a *applyContext, command catalog.KeepExtentsCommand) (struct{}, error) {
@@ -39,6 +67,7 @@ func applyKeepExtents(a *applyContext, command catalog.KeepExtentsCommand) (stru
 	a.updateState(func(state *setState) {
 		kept := &state.KeptExtents
 		kept.AreDrivesRestored = kept.AreDrivesRestored || command.AreDrivesRestored
+		kept.RestoreTime = cmp.Or(command.RestoreTime, kept.RestoreTime)
 		kept.Unknown, kept.Unfinished = append(slices.Clip(kept.Unknown), unknown), slices.Compact(unfinished)
 	})
 	return struct{}{}, nil

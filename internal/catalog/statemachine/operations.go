@@ -57,6 +57,8 @@ func buildOperation(op catalog.Opcode) operation {
 		return getRetryOperation(op)
 	case op == catalog.OpApplySettingsDelta:
 		return operation{command: newEntryHandler(decodeSettingsDelta, applySettingsDelta), minFormat: clustermap.FormatVersion5}
+	case op == catalog.OpQuarantineExtents || op == catalog.OpEndDeferrals:
+		return getDeferralOperation(op)
 	case op >= catalog.OpcodeBaseImport:
 		return getImportOperation(op)
 	case op >= catalog.OpcodeBaseReports:

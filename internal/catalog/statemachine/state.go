@@ -15,6 +15,8 @@ type setState struct {
 
 	KeptExtents  catalog.KeptExtents `json:"KeptExtents,omitzero"`
 	ReleaseIndex uint64              `json:"ReleaseIndex,omitempty"` // of the last release of KeptExtents, from format version 4
+	// QuarantineIndex is that of the last catalog.OpQuarantineExtents.
+	QuarantineIndex uint64 `json:"QuarantineIndex,omitempty"`
 
 	PositionSkips clustermap.PositionSkips `json:"PositionSkips,omitempty"`
 

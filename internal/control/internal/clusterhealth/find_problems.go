@@ -168,7 +168,7 @@ func (s *Snapshot) findSetProblems(set *SetHealth) (findings []finding) {
 	if count := set.Check.shards.UnrecoverableExtentCount; count > 0 && set.getState() != Unavailable {
 		addFinding(findingClass{kind: ProblemExtentsLost, data: DataLost,
 			title: "sets of " + set.Pool.Name + " with extents that lack more shards than the parity covers",
-			remedy: "bring back the set's original drives if there is any way to; " +
+			remedy: "bring back the drives that the set last ran on if there is any way to, and keep the present ones too; " +
 				"`poolstore scrub status` names the extents"},
 			fmt.Sprintf("%s in set %d", phrase.FormatCount(count, "extent"), set.ID))
 	}
