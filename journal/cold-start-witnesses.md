@@ -31,6 +31,10 @@ Seven detectors in five packages looked for a rollback. A set that started cold 
 
 `recovery.Decide` returns serve, wait or stop before a replica sends a Raft message. "Confirmed" then needs no state: every recovered voter is confirmed, so all gates went.
 
+Two checks need a catalog that has applied its whole log, so they cannot precede the election: the drives' highest extent ID, and the map and settings against the node's. They are a second pure function, `DecideTerm`, which a leader calls before it writes to a drive.
+
+On nine processes with ext4 power losses in mid-move, on a loaded machine, a listing succeeded 0.74 to 0.82 s after all nodes were started (four runs).
+
 **When is the control group's mark current?**
 
 | Option | Verdict |

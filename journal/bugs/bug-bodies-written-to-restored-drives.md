@@ -31,3 +31,5 @@ Keeping the extents as an override does was not enough: that keeps only the piec
 
 **Tests.** `TestSetWritesNoBodyToRestoredDrivesWhileTheControlGroupIsRolledBack`, `TestOriginalDrivesRegainTheStagedBodiesAfterTheSetHasRunFromOlderCopies`, `TestColdStartWithOneRestoredDriveKeepsNoExtents`.
 `TestKnownIssueUndetectedRestoreOfAllDrivesTakesTheStagedBodies` is expected to fail.
+
+**Since then,** `status` [names the drives that ran last](../deferred-deletions.md), and `TestBodiesStayOnTheDrivesThatRanLastAndStatusNamesThose` has replaced the expected failure.

@@ -1,6 +1,6 @@
 # A rollback of every voter by under 10 s destroys the newer bodies
 
-**Found by** a model [reviewing commit marks](../override-gaps.md). **Open.**
+**Found by** a model [reviewing commit marks](../override-gaps.md).
 
 **How it shows.** After a crash, every SSD of a set goes back by less than the marks' lag, in which no extent was opened. The set starts without a warning, and repair cuts off the lost writes' bodies.
 Their version IDs [are no longer reused](bug-short-rollback-reuses-version-ids.md). The original SSDs no longer help.
@@ -18,3 +18,5 @@ With `catalog-dir`, the journals go back with the catalogs. A write whose body w
 The cluster is byte for byte one that crashed before the write, so only the last option can notice the loss.
 
 **Expected failure:** `TestRepairKeepsTheBodiesOfAShortRollback`.
+
+**Since then,** the bodies are [kept for seven days](../deferred-deletions.md), and that test passes. The loss itself is outside the fault model.
