@@ -13,7 +13,7 @@ The entries form one queue in `KeptExtents`, so every path that already spared k
 | Question | Choice | Why not the other |
 |---|---|---|
 | Clock | the leader's wall clock | Counting the leader's running time survives a wrong clock, but logs an entry an hour for a week. A clock that is days behind at the cold start shortens the week. |
-| A full set | all deferrals end when a drive or the catalog is full, or staging is blocked for a minute with all members online | The bytes are a precaution against a fault outside the model. They must not cause one inside it. Blocked staging alone is no signal: a power loss with full journals blocks it for about 10 s. |
+| A full set | all deferrals end when a drive or the catalog is full, or staging is blocked for a minute (ten with a member offline) | The bytes are a precaution against a fault outside the model. They must not cause one inside it. Blocked staging alone is no signal: a power loss with full journals blocks it for about 10 s. |
 | A loop of cold starts | beyond 64 entries, the two oldest merge with the later time | Dropping the oldest would end a deferral early. |
 | Status | no problem is reported | Every power loss would leave an advice for a week, with nothing to do. |
 | Intents of transitions | not kept | They expire by themselves, and an entry names only extents. |
@@ -32,4 +32,5 @@ It now names the mount points and the time until which the other drives ran, and
 ## Tests
 
 `TestRepairKeepsTheBodiesOfAShortRollback` was an expected failure. `TestOriginalCatalogsBringBackTheWritesOfAnUnnoticedRollback` takes the whole way back, `TestQuarantineKeepsAnInterruptedUploadUntilItEnds` covers the three ends,
-and `TestBodiesStayOnTheDrivesThatRanLastAndStatusNamesThose` the swapped drives. The simulation runs with a quarantine of 30 s, and its check for leaks catches one that never ends.
+and `TestBodiesStayOnTheDrivesThatRanLastAndStatusNamesThose` the swapped drives. About half of the simulation's seeds have a quarantine of 30 s, and their check for leaks catches one that never ends.
+A model's review pointed out that production spends a week in quarantine after each power loss, so the others keep it through all faults and the decommission, and release it before that check.

@@ -8,8 +8,12 @@ import (
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
-// maxBlockedStaging exceeds the time for which a power loss with full journals blocks uploads.
-const maxBlockedStaging = time.Minute
+const (
+	// maxBlockedStaging exceeds the time for which a power loss with full journals blocks uploads.
+	maxBlockedStaging = time.Minute
+	// maxDegradedBlockedStaging applies while a member is offline, which is then the likelier cause.
+	maxDegradedBlockedStaging = 10 * time.Minute
+)
 
 // runDeferredDeletions ends the deferrals that are due. They are a precaution, so all end once the set needs their space.
 func (w *setWorker) runDeferredDeletions(ctx context.Context) {
@@ -19,10 +23,14 @@ func (w *setWorker) runDeferredDeletions(ctx context.Context) {
 			continue
 		}
 		summary, dueTime := w.set.GetSummary(), w.service.config.Now().UnixMilli()
-		if !summary.IsStagingBlocked || w.getOfflineMembers() != 0 {
+		if !summary.IsStagingBlocked {
 			stagingTime = time.Now()
 		}
-		if w.hasFullDrive.Load() || summary.CatalogFull || time.Since(stagingTime) >= maxBlockedStaging {
+		stagingTimeout := maxBlockedStaging
+		if w.getOfflineMembers() != 0 {
+			stagingTimeout = maxDegradedBlockedStaging
+		}
+		if w.hasFullDrive.Load() || summary.CatalogFull || time.Since(stagingTime) >= stagingTimeout {
 			w.logger.Warn("ending the quarantine of extents early, because the set needs the space")
 			dueTime = math.MaxInt64
 		}

@@ -48,6 +48,7 @@ type cluster struct {
 	setSizes           map[string]int // by pool
 	syncDelay          time.Duration  // without a fault
 	logBytes           int64
+	quarantineDuration time.Duration // zero is the default, which outlasts the seed
 	lastFlipTime       time.Time
 	lastCollectionTime time.Time
 	outageCount        int64
@@ -65,6 +66,9 @@ func newCluster(ctx context.Context, t *testing.T, seed uint64, logger *slog.Log
 	c.logBytes = 128 << 10 << (2 * c.random.IntN(4)) // short logs make replicas flush and need snapshots
 	if c.syncDelay = normalSyncDelay; seed%7 < 2 {   // with disks faster than the network, log entries confirm reads
 		c.syncDelay = normalLinkDelay / 10
+	}
+	if seed%13 < 6 {
+		c.quarantineDuration = 30 * time.Second
 	}
 	c.usesRelays = seed%5 < 2
 	if seed%4 == 0 {
@@ -158,7 +162,7 @@ func (c *cluster) start(servers ...*server) {
 			LogBytes:           c.logBytes,
 			TierTransport:      p,
 			LateUploadWindow:   10 * time.Second,
-			QuarantineDuration: 30 * time.Second,
+			QuarantineDuration: c.quarantineDuration,
 			Now:                s.readClock,
 			Logger:             logger,
 		})

@@ -138,6 +138,23 @@ func (c *cluster) checkStorage() (total clustermap.Tally, err error) {
 	return total, nil
 }
 
+// releaseKeptExtents ends the quarantines of cold starts. No fault of the model may have kept anything else.
+func (c *cluster) releaseKeptExtents() {
+	service := c.findNewestNode(0).GetServices().Repair
+	for _, id := range c.getMap().ListLiveSets() {
+		c.waitUntil("the quarantine is released", func() error {
+			status, err := service.GetStatus(c.ctx, id)
+			if err == nil && status.HasKeptExtents {
+				err = fmt.Errorf("set %d keeps extents as after a loss of log entries", id)
+			}
+			if err != nil {
+				return err
+			}
+			return service.ReleaseKeptExtentsForKey(c.ctx, id, accessKey)
+		})
+	}
+}
+
 // closeStagedExtents saves the minutes for which the extents of a node with an SSD stay open after their last append.
 func (c *cluster) closeStagedExtents(id clustermap.SetID) {
 	for _, s := range c.servers {
