@@ -4,125 +4,305 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
-
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/tier"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
-// executor runs the actions of one pass concurrently.
-type executor struct {
-	ctx     context.Context
-	tiers   *tier.Registry
-	actions *prometheus.CounterVec
-	weights *semaphore.Weighted
-	group   errgroup.Group
+// errQueueFull means that maxQueuedJobs jobs of the submitted job's size class are waiting.
+var errQueueFull = errors.New("the executor's queue is full")
 
-	mutex        sync.Mutex
-	tierFailures map[string]int
-	postponed    []job
-}
-
-// job is one action. tier and bodyBytes are zero if it involves no tier or no body.
+// job is one action on one record.
 type job struct {
-	name, key, tier string
-	bodyBytes       int64
-	uploads         *uploadLimiter // nil unless the job uploads its body
-	run             func(context.Context) error
+	name      string
+	target    catalog.Target
+	sequence  record.Sequence // of the version, upload or task
+	bodyBytes int64           // zero if the job transfers no body
+	run       func(context.Context) error
 }
 
-func (s *Service) newExecutor(ctx context.Context) *executor {
-	return &executor{
-		ctx: ctx, tiers: s.config.Tiers, actions: s.actions,
-		weights: semaphore.NewWeighted(maxTotalWeight), tierFailures: map[string]int{},
-	}
+// executorConfig configures an executor.
+type executorConfig struct {
+	set  clustermap.SetID
+	work string // names the jobs in the cluster's status
+	tier string // empty if the jobs contact no tier
+	// maxJobWeight caps the weight of one job.
+	maxJobWeight int64
+	// maxRetryDelay caps the backoff of a job, and that of the executor after maxTierFailures.
+	maxRetryDelay time.Duration
+	// permanentRetryDelay, unless zero, replaces a job's backoff after an error that tier.IsPermanent accepts.
+	permanentRetryDelay time.Duration
+	uploads             *uploadLimiter // nil unless the jobs upload their bodies
+	// requestRetry, if not nil, asks the producer to submit its jobs again at retryTime. It must not block.
+	requestRetry func(retryTime time.Time)
 }
 
-func computeWeight(bodyBytes int64) int64 { return min(1+bodyBytes>>20, maxActionWeight) }
+// executor runs one kind of a set's jobs for one tier, for as long as the node leads the set. Its producer
+// submits every due job in each pass. The executor ignores one that is running or in its backoff, so no
+// pass has to wait for the jobs of an earlier one. Executors share nothing, so none delays another.
+//
+// An executor only schedules. Each job checks at the key's owner that it is still due.
+type executor struct {
+	executorConfig
+	service *Service
+	wakeups chan struct{} // for dispatchJobs
 
-// startJob reports whether the job is accepted. It leaves an upload that has timed out before to waitForJobs:
-// if that one always hangs, it would otherwise make each pass skip the tier at the same key.
-func (e *executor) startJob(j job) bool {
-	if j.uploads == nil || !j.uploads.hasTimedOut(j.key) {
-		return e.admitJob(j)
-	}
-	e.mutex.Lock()
-	isPostponed := len(e.postponed) < maxPostponedUploads
-	if isPostponed {
-		e.postponed = append(e.postponed, j)
-	}
-	e.mutex.Unlock()
-	return isPostponed || e.admitJob(j)
+	mutex    sync.Mutex
+	jobs     map[jobID]*submittedJob // those that wait or run
+	queue    jobQueue
+	failures jobFailures
+	changed  chan struct{} // if not nil, it is closed when a job starts or ends
+
+	// After maxTierFailures consecutive failures, no job starts before resumeTime or a change of the settings.
+	consecutiveFailures int
+	pauseDelays         wait.Backoff
+	resumeTime          time.Time
+	pauseRevision       uint64
 }
 
-// admitJob blocks until the job can start, and reports whether it has.
-func (e *executor) admitJob(j job) bool {
-	weight := computeWeight(j.bodyBytes)
-	if e.isTierDown(j.tier) || j.uploads.acquireWeight(e.ctx, weight) != nil {
-		return false
-	}
-	if e.weights.Acquire(e.ctx, weight) != nil {
-		j.uploads.releaseWeight(weight)
-		return false
-	}
-	e.group.Go(func() error {
-		defer e.weights.Release(weight)
-		defer j.uploads.releaseWeight(weight)
-		startTime := time.Now()
-		err, result := e.runJob(j), "done"
-		if isObsolete(err) {
-			err, result = nil, "obsolete"
-		} else if err != nil {
-			err, result = fmt.Errorf("%s %q: %w", j.name, j.key, err), "failed"
-		}
-		e.actions.WithLabelValues(j.name, result).Inc()
-		failureCount, isSlow := 1, time.Since(startTime) >= uploadBaseTimeout
-		if j.uploads != nil {
-			j.uploads.setTimedOut(j.key, isSlow && err != nil)
-		}
-		if j.uploads != nil && isSlow {
-			failureCount = j.uploads.getReductionFactor() // so that fewer concurrent uploads do not prolong the pass
-		}
-		e.mutex.Lock()
-		defer e.mutex.Unlock()
-		if e.tierFailures[j.tier] += failureCount; err == nil {
-			e.tierFailures[j.tier] = 0
-		}
-		return err
-	})
-	return true
+// submittedJob is a job that waits or runs.
+type submittedJob struct {
+	job
+	id        jobID
+	weight    int64
+	class     jobClass
+	index     uint64 // in the order of submission
+	isRunning bool
+	// isSuperseded means that a later pass has submitted the job while it ran, perhaps on newer facts.
+	isSuperseded bool
 }
 
-// runJob fails at once if the job's tier does not answer, so that the job does not delay those of other tiers.
-func (e *executor) runJob(j job) error {
-	if j.tier != "" {
-		client, err := e.tiers.GetClient(j.tier)
-		if err == nil && client.IsUnresponsive() {
-			return fmt.Errorf("tier %s does not respond", j.tier)
-		}
+// startExecutor returns an executor that runs in workers until ctx ends.
+func (s *Service) startExecutor(ctx context.Context, workers *sync.WaitGroup, config executorConfig) *executor {
+	e := &executor{
+		executorConfig: config, service: s, wakeups: make(chan struct{}, 1), jobs: map[jobID]*submittedJob{},
+		failures:    jobFailures{byID: map[jobID]jobFailure{}, reporter: s.newFailureReporter(config.set, config.work)},
+		pauseDelays: wait.Backoff{Min: minRetryDelay, Max: config.maxRetryDelay},
 	}
-	return j.run(e.ctx)
+	workers.Go(func() { e.dispatchJobs(ctx) })
+	return e
 }
 
-func (e *executor) isTierDown(name string) bool {
+// submitJob returns errQueueFull instead of waiting.
+func (e *executor) submitJob(j job) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return name != "" && e.tierFailures[name] >= maxTierFailures
+	return e.enqueueJob(j)
 }
 
-// waitForJobs runs the postponed uploads, in random order so that each gets a turn, and returns the first failure.
-func (e *executor) waitForJobs() error {
-	for _, index := range rand.Perm(len(e.postponed)) {
-		e.admitJob(e.postponed[index])
+// submitJobWhenFree waits while the queue is full. It fails only if ctx ends.
+func (e *executor) submitJobWhenFree(ctx context.Context, j job) error {
+	return e.waitUntil(ctx, func() bool { return e.enqueueJob(j) == nil })
+}
+
+// waitUntilIdle returns nil once no job waits or runs.
+func (e *executor) waitUntilIdle(ctx context.Context) error {
+	return e.waitUntil(ctx, func() bool { return len(e.jobs) == 0 })
+}
+
+// waitUntil calls isDone with the mutex held.
+func (e *executor) waitUntil(ctx context.Context, isDone func() bool) error {
+	for ctx.Err() == nil {
+		e.mutex.Lock()
+		if isDone() {
+			e.mutex.Unlock()
+			return nil
+		}
+		if e.changed == nil {
+			e.changed = make(chan struct{})
+		}
+		changed := e.changed
+		e.mutex.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
 	}
-	return errors.Join(e.group.Wait(), e.ctx.Err())
+	return ctx.Err()
+}
+
+// hasJob reports whether j waits or runs.
+func (e *executor) hasJob(j *job) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.jobs[j.computeID()] != nil
+}
+
+// finishPass forgets the failures of the jobs that a complete pass, begun at startTime, has not found due.
+func (e *executor) finishPass(startTime time.Time) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.failures.removeMatching(func(id jobID, failure jobFailure) bool {
+		return failure.lastSeenTime.Before(startTime) && e.jobs[id] == nil
+	})
+}
+
+// enqueueJob needs the mutex.
+func (e *executor) enqueueJob(j job) error {
+	id := j.computeID()
+	if submitted := e.jobs[id]; submitted != nil {
+		if submitted.isSuperseded = submitted.isRunning; !submitted.isRunning {
+			submitted.run = j.run
+		}
+		return nil
+	}
+	failure, class := e.failures.markSeen(id), classifySize(j.bodyBytes)
+	if failure.hasTimedOut {
+		class = classTimedOut
+	}
+	switch {
+	case time.Now().Before(failure.retryTime) && failure.revision == e.getSettingsRevision():
+		e.scheduleRetry(failure.retryTime)
+	case !e.queue.isFull(class):
+		e.jobs[id] = &submittedJob{job: j, id: id, weight: min(computeWeight(j.bodyBytes), e.maxJobWeight), class: class}
+		e.queue.pushJob(e.jobs[id])
+		sendSignal(e.wakeups)
+	case class == classTimedOut: // must not block the producer of other jobs
+		e.scheduleRetry(time.Now().Add(e.maxRetryDelay))
+	default:
+		return errQueueFull
+	}
+	return nil
+}
+
+func (e *executor) getSettingsRevision() uint64 { return e.service.config.View.GetSettings().Revision }
+
+// scheduleRetry needs the mutex.
+func (e *executor) scheduleRetry(retryTime time.Time) {
+	if e.requestRetry != nil {
+		e.requestRetry(getLaterTime(retryTime, e.resumeTime))
+	}
+}
+
+func getLaterTime(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+// notifyWaiters needs the mutex.
+func (e *executor) notifyWaiters() {
+	if e.changed != nil {
+		close(e.changed)
+		e.changed = nil
+	}
+}
+
+// dispatchJobs returns after ctx and all running jobs have ended.
+func (e *executor) dispatchJobs(ctx context.Context) {
+	var running sync.WaitGroup
+	for ctx.Err() == nil {
+		var resumed <-chan time.Time
+		settingsChanged := e.service.config.View.Changed()
+		if pause := e.startJobs(ctx, &running); pause > 0 {
+			resumed = time.After(pause)
+		} else {
+			settingsChanged = nil
+		}
+		select {
+		case <-e.wakeups:
+		case <-resumed:
+		case <-settingsChanged:
+		case <-ctx.Done():
+		}
+	}
+	running.Wait()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.failures.reporter.recordResult(nil)
+}
+
+// startJobs starts the jobs that fit, or returns the remaining duration of the pause.
+func (e *executor) startJobs(ctx context.Context, running *sync.WaitGroup) time.Duration {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	revision := e.getSettingsRevision()
+	if pause := time.Until(e.resumeTime); pause > 0 && revision == e.pauseRevision {
+		return pause
+	}
+	e.resumeTime = time.Time{}
+	for {
+		j := e.queue.popJob(e.uploads.getMaxWeight())
+		if j == nil {
+			return 0
+		}
+		j.isRunning = true
+		e.uploads.addWeight(j.weight)
+		e.notifyWaiters()
+		running.Go(func() {
+			startTime := time.Now()
+			err := e.runJob(ctx, j)
+			e.finishJob(ctx, j, revision, time.Since(startTime), err)
+		})
+	}
+}
+
+// runJob fails at once if the tier does not answer, so that it logs no intent and holds no body in vain.
+func (e *executor) runJob(ctx context.Context, j *submittedJob) error {
+	if e.tier != "" {
+		client, err := e.service.config.Tiers.GetClient(e.tier)
+		if err == nil && client.IsUnresponsive() {
+			return fmt.Errorf("tier %s does not respond", e.tier)
+		}
+	}
+	return j.run(ctx)
+}
+
+// finishJob takes the result of a job that has started with the given revision of the settings.
+func (e *executor) finishJob(ctx context.Context, j *submittedJob, revision uint64, duration time.Duration, err error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	delete(e.jobs, j.id)
+	e.queue.releaseWeight(j)
+	e.uploads.addWeight(-j.weight)
+	e.notifyWaiters()
+	sendSignal(e.wakeups)
+	result := "failed"
+	switch {
+	case err == nil:
+		result, e.consecutiveFailures = "done", 0
+		e.pauseDelays.Reset()
+		e.failures.recordSuccess(j.id)
+	case isObsolete(err):
+		result = "obsolete"
+		e.failures.recordSuccess(j.id)
+		if j.isSuperseded {
+			e.scheduleRetry(time.Now())
+		}
+	case ctx.Err() == nil:
+		e.recordFailure(j, revision, duration, fmt.Errorf("%s %q: %w", j.name, j.target.Key, err))
+	}
+	e.service.actions.WithLabelValues(j.name, result).Inc()
+}
+
+// recordFailure needs the mutex.
+func (e *executor) recordFailure(j *submittedJob, revision uint64, duration time.Duration, err error) {
+	if len(e.failures.byID) == 0 {
+		e.service.config.Logger.Warn("lifecycle action failed; it is retried", "set", e.set, "error", err)
+	}
+	isPermanent := e.permanentRetryDelay != 0 && tier.IsPermanent(err)
+	failure := jobFailure{
+		delay:    wait.DoubleDelay(e.failures.byID[j.id].delay, minRetryDelay, e.maxRetryDelay),
+		revision: revision, hasTimedOut: e.uploads != nil && duration >= uploadBaseTimeout,
+	}
+	if failure.retryTime = time.Now().Add(failure.delay); isPermanent {
+		failure.retryTime = time.Now().Add(e.permanentRetryDelay)
+	}
+	e.failures.recordFailure(j.id, failure, err)
+	if e.consecutiveFailures++; e.tier != "" && e.consecutiveFailures >= maxTierFailures && e.resumeTime.IsZero() {
+		e.consecutiveFailures, e.resumeTime, e.pauseRevision = 0, time.Now().Add(e.pauseDelays.NextDelay()), revision
+		if isPermanent && e.uploads != nil { // Each upload has a new object name, so the tier denies them all.
+			e.resumeTime = failure.retryTime
+		}
+	}
+	e.scheduleRetry(failure.retryTime)
 }
 
 // isObsolete reports whether an action was refused because its key has changed since the scan.

@@ -48,9 +48,9 @@ func TestTierWhoseUploadsHangIsSkippedAsSoonAtALowConcurrency(t *testing.T) {
 
 func TestOneHungUploadKeepsTheConcurrencyOfAnIdleSet(t *testing.T) {
 	limiter := newUploadLimiter()
-	require.NoError(t, limiter.acquireWeight(t.Context(), 1))
+	limiter.addWeight(1)
 	limiter.recordUpload(1000, time.Now().Add(-uploadBaseTimeout), uploadBaseTimeout, context.DeadlineExceeded)
-	require.Equal(t, 4, limiter.getReductionFactor())
+	require.EqualValues(t, maxTotalWeight/4, limiter.getMaxWeight())
 }
 
 // checkTransitionsBesideHungUploads fails unless 600 small versions are tiered within deadline,

@@ -146,16 +146,24 @@ func TestUndeleteAndOverwriteRestartTheNoncurrentDays(t *testing.T) {
 					markers[key] = c.deleteVersion(key, record.Sequence{})
 				}
 				time.Sleep((days + 1) * testDayLength)
-				// The scan reads a key, and then waits to start its action until an upload ends.
+				// The scan reads a key. Its transition then waits until an upload ends, and its expiration for newer settings.
 				uploads := make(chan struct{})
 				c.beforeRequest.Store(new(func(request *http.Request) {
 					if request.Method == http.MethodPut {
-						<-uploads
+						select {
+						case <-uploads:
+						case <-t.Context().Done():
+						}
 					}
 				}))
 				c.putRules(rule, newTransitionRule("blocker-", testTier))
+				if rule.NoncurrentExpiration != nil {
+					c.freezeSettings()
+					c.putTier("UNUSED", newHost)
+				}
+				startTime := time.Now()
 				c.startLifecycle()
-				time.Sleep(5 * time.Second)
+				time.Sleep(time.Second)
 				var edited []string
 				for key, marker := range markers {
 					if c.deleteVersion(key, marker); len(c.listHistory(key)) == 1 {
@@ -163,7 +171,9 @@ func TestUndeleteAndOverwriteRestartTheNoncurrentDays(t *testing.T) {
 						edited = append(edited, key)
 					}
 				}
-				require.NotEmpty(t, edited)
+				require.Len(t, edited, keyCount)
+				require.Less(t, time.Since(startTime), settingsTimeout, "the expirations have stopped waiting")
+				c.unfreezeSettings()
 				countUntouched := func() (count int) {
 					for _, key := range edited {
 						if history := c.listHistory(key); len(history) == 2 && !history[1].IsTiered() {
@@ -195,7 +205,7 @@ func TestOneScanExpiresALongHistory(t *testing.T) {
 				c.putRules(clustermap.LifecycleRule{Enabled: true, NoncurrentExpiration: &clustermap.LifecycleAction{NewerNoncurrentVersions: 2}})
 				leader := c.WaitForLeader(1)
 				service := New(Config{View: c.view, Objects: c.newObjectService(leader)})
-				_, err := service.scanSet(t.Context(), leader.Set, []*policy{service.newPolicy(&c.bucket)})
+				_, err := service.startScanner(t.Context(), leader.Set).scanSet(t.Context(), []*policy{service.newPolicy(&c.bucket)})
 				require.NoError(t, err)
 				require.Len(t, c.listHistory("key"), 3)
 			})

@@ -26,8 +26,8 @@ type historyScan struct {
 	// isPartial means that other sets may hold records of the key. One set's part can make a
 	// marker look alone and an old version current, so an action that is due only sets needsMerge.
 	isPartial, needsMerge bool
-	// countingJobs is nil except during the scan of a merged history.
-	countingJobs serialQueue
+	// countingWrites is nil except during the scan of a merged history.
+	countingWrites serialQueue
 }
 
 func (h *historyScan) visitRecord(stored storedRecord) error {
@@ -120,8 +120,8 @@ func (h *historyScan) finishKey() error {
 	if h.isPartial, h.needsMerge = false, false; !needsMerge {
 		return nil
 	}
-	h.countingJobs = newSerialQueue()
-	defer func() { h.countingJobs = nil }()
+	h.countingWrites = newSerialQueue()
+	defer func() { h.countingWrites = nil }()
 	if err := h.scanMergedHistory(); err != nil {
 		return h.skipUnreadableKey(h.skipCorruptKey(err))
 	}
@@ -181,27 +181,25 @@ func (h *historyScan) applyRules(version *versionState) {
 	if version.newerCount > 0 || conditions.IfOnlyVersion {
 		selector.Sequence = version.sequence
 	}
+	// The writes that count the newer versions of one moving key run one at a time. For each of them, the
+	// owner reads from the sources, and keeps in memory, every deleted version among the counted ones.
+	var writes serialQueue
+	if conditions.MinNewerCount > 1 {
+		writes = h.countingWrites
+	}
+	service := h.Service // a queued job must not retain the scan
 	if due.kind != actionTransition {
 		ruleID := h.policy.findExpirationRule(version, due.kind)
-		h.startAction(conditions, job{name: "expire", key: target.Key, run: func(ctx context.Context) error {
+		h.submitExpiration(job{name: "expire", target: target, sequence: version.sequence, run: func(ctx context.Context) error {
 			request := catalog.DeleteRequest{Target: target, Version: selector, Conditions: conditions}
-			return h.expireVersion(ctx, decided, ruleID, &request)
+			return writes.runCall(func() error { return service.expireVersion(ctx, decided, ruleID, &request) })
 		}})
 	} else if !version.isBodyElsewhere {
 		intent := catalog.Task{Target: target, Version: version.sequence, Remote: record.Remote{Tier: due.tier}}
 		uploads := h.getUploadLimiter(h.set.ID(), due.tier)
 		run := func(ctx context.Context) error {
-			return h.transitionVersion(ctx, decided, uploads, &catalog.Transition{Intent: intent, Selector: selector, Conditions: conditions})
+			return service.transitionVersion(ctx, decided, uploads, writes, &catalog.Transition{Intent: intent, Selector: selector, Conditions: conditions})
 		}
-		h.startAction(conditions, job{name: "transition", key: target.Key, tier: due.tier, bodyBytes: version.size, uploads: uploads, run: run})
+		h.submitTransition(due.tier, job{name: "transition", target: target, sequence: version.sequence, bodyBytes: version.size, run: run})
 	}
-}
-
-// startAction serializes the jobs that count the newer versions of one moving key. For each of them, the owner
-// reads from the sources, and keeps in memory, every deleted version among the counted ones.
-func (h *historyScan) startAction(conditions catalog.Conditions, j job) {
-	if h.countingJobs != nil && conditions.MinNewerCount > 1 {
-		j.run = h.countingJobs.serializeCalls(j.run)
-	}
-	h.startJob(j)
 }

@@ -1,13 +1,13 @@
 package lifecycle
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
-	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
 )
@@ -15,23 +15,50 @@ import (
 // setScan is one pass over the records of one set.
 type setScan struct {
 	*Service
-	*executor
 	recordScanner
+	ctx     context.Context
+	scanner *setScanner
+	// backlog is nil in a regular scan. A backlog scan submits only the transitions of this executor, and waits for its queue.
+	backlog       *executor
 	skippedKeyErr error // of the last key whose merged history could not be read
 }
 
-// scanSet applies policies and aborts expired uploads. It returns the duration of its reads.
-func (s *Service) scanSet(ctx context.Context, set *catalogserver.Set, policies []*policy) (time.Duration, error) {
-	scan := setScan{Service: s, executor: s.newExecutor(ctx), recordScanner: recordScanner{set: set}}
-	var err error
-	// In a fixed order, versions that always fail could hide the others behind maxTierFailures.
+func (s *setScanner) newScan(ctx context.Context, backlog *executor) *setScan {
+	return &setScan{Service: s.Service, recordScanner: recordScanner{set: s.set}, ctx: ctx, scanner: s, backlog: backlog}
+}
+
+// scanSet applies policies and aborts expired uploads. It waits for
+// all its jobs except the transitions, and returns the duration of its reads.
+func (s *setScanner) scanSet(ctx context.Context, policies []*policy) (time.Duration, error) {
+	duration, err := s.newScan(ctx, nil).scanPartitions(policies)
+	s.startBacklogScans()
+	return duration, errors.Join(err, s.expirations.waitUntilIdle(ctx))
+}
+
+func (s *setScan) scanPartitions(policies []*policy) (duration time.Duration, err error) {
+	// In a fixed order, versions that always fail could fill a queue before the others in every scan.
 	for _, partition := range rand.Perm(record.PartitionCount) {
-		if err = scan.scanPartition(record.Partition(partition), policies); err != nil {
+		if err = cmp.Or(s.scanPartition(record.Partition(partition), policies), s.ctx.Err()); err != nil {
 			break
 		}
 	}
-	s.scannedRecords.Add(float64(scan.recordCount))
-	return scan.duration, errors.Join(err, scan.skippedKeyErr, scan.waitForJobs())
+	s.scannedRecords.Add(float64(s.recordCount))
+	return s.duration, errors.Join(err, s.skippedKeyErr)
+}
+
+// submitExpiration takes a job that contacts no tier.
+func (s *setScan) submitExpiration(j job) {
+	if s.backlog == nil {
+		_ = s.scanner.expirations.submitJobWhenFree(s.ctx, j) // scanPartitions returns the error of ctx
+	}
+}
+
+func (s *setScan) submitTransition(tierName string, j job) {
+	if s.backlog == nil {
+		s.scanner.submitTransition(s.ctx, tierName, j)
+	} else if s.backlog.tier == tierName {
+		_ = s.backlog.submitJobWhenFree(s.ctx, j) // scanPartitions returns the error of ctx
+	}
 }
 
 func (s *setScan) scanPartition(partition record.Partition, policies []*policy) error {
@@ -73,7 +100,7 @@ func (s *setScan) visitUpload(upload storedRecord) error {
 		}
 	}
 	if ruleBucket != nil || !s.set.HasBucket(target.Bucket) {
-		s.startJob(job{name: "abort_upload", key: target.Key, run: func(ctx context.Context) error {
+		s.submitExpiration(job{name: "abort_upload", target: target, sequence: upload.key.Sequence(), run: func(ctx context.Context) error {
 			return s.abortUpload(ctx, ruleBucket, ruleID, target, upload.key.Sequence())
 		}})
 	}

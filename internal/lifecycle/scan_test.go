@@ -32,11 +32,11 @@ func TestScanDuringARunReadsNoUnchangedKeyFromItsOwner(t *testing.T) {
 		}
 		source := cluster.WaitForLeader(1)
 		service := New(Config{View: cluster.View, Objects: objects.New(objects.Config{View: cluster.View, Catalog: source.Client.ObjectClient})})
-		_, err := service.scanSet(t.Context(), source.Set, []*policy{service.newPolicy(&bucket)})
+		_, err := service.startScanner(t.Context(), source.Set).scanSet(t.Context(), []*policy{service.newPolicy(&bucket)})
 		require.NoError(t, err)
 
 		cluster.View.Publish(mapWithoutRun, cluster.View.GetSettings())
-		_, err = service.scanSet(t.Context(), source.Set, []*policy{service.newPolicy(&bucket)})
+		_, err = service.startScanner(t.Context(), source.Set).scanSet(t.Context(), []*policy{service.newPolicy(&bucket)})
 		require.ErrorIs(t, err, catalog.ErrUnavailable)
 	})
 }

@@ -54,39 +54,52 @@ func listScanInputs(set *catalogserver.Set, buckets []*clustermap.Bucket) (map[c
 	return inputs, nil
 }
 
-// scanDueBuckets scans those of buckets that have changed or reached their due time, and updates the schedule.
-func (s *Service) scanDueBuckets(
-	ctx context.Context, set *catalogserver.Set, buckets []*clustermap.Bucket,
-) (time.Duration, error) {
-	stored := scanSchedule{}
-	if err := loadProperty(set, scheduleProperty, &stored); err != nil {
-		return 0, err
+// dueBuckets holds a policy for each bucket that needs a scan, and the facts that have selected them.
+type dueBuckets struct {
+	policies []*policy
+	stored   scanSchedule
+	inputs   map[clustermap.BucketID]scanInputs
+}
+
+// findDueBuckets selects those of buckets that have changed or reached their due time.
+func (s *Service) findDueBuckets(set *catalogserver.Set, buckets []*clustermap.Bucket) (due dueBuckets, err error) {
+	due.stored = scanSchedule{}
+	if err := loadProperty(set, scheduleProperty, &due.stored); err != nil {
+		return due, err
 	}
-	inputs, err := listScanInputs(set, buckets)
+	if due.inputs, err = listScanInputs(set, buckets); err != nil {
+		return due, err
+	}
+	for _, bucket := range buckets {
+		entry, isScheduled := due.stored[bucket.ID]
+		if !isScheduled || entry.scanInputs != due.inputs[bucket.ID] || s.config.Now().Unix() >= entry.DueTime {
+			due.policies = append(due.policies, s.newPolicy(bucket))
+		}
+	}
+	return due, nil
+}
+
+// scanDueBuckets scans those of buckets that need it, and updates the schedule. A bucket
+// in which an action is due gets no entry, so the schedule does not depend on that action's result.
+func (s *setScanner) scanDueBuckets(ctx context.Context, buckets []*clustermap.Bucket) (time.Duration, error) {
+	due, err := s.findDueBuckets(s.set, buckets)
 	if err != nil {
 		return 0, err
 	}
-	var policies []*policy
-	for _, bucket := range buckets {
-		entry, isScheduled := stored[bucket.ID]
-		if !isScheduled || entry.scanInputs != inputs[bucket.ID] || s.config.Now().Unix() >= entry.DueTime {
-			policies = append(policies, s.newPolicy(bucket))
-		}
-	}
-	duration, err := s.scanSet(ctx, set, policies)
+	duration, err := s.scanSet(ctx, due.policies)
 	if err != nil {
 		return duration, err
 	}
-	updated := maps.Clone(stored)
-	maps.DeleteFunc(updated, func(id clustermap.BucketID, _ scheduleEntry) bool { return !set.HasBucket(id) })
-	for _, scanned := range policies {
+	updated := maps.Clone(due.stored)
+	maps.DeleteFunc(updated, func(id clustermap.BucketID, _ scheduleEntry) bool { return !s.set.HasBucket(id) })
+	for _, scanned := range due.policies {
 		delete(updated, scanned.bucket.ID)
-		if bucketInputs, isStored := inputs[scanned.bucket.ID]; isStored && scanned.nextDueTime.After(s.config.Now()) {
+		if bucketInputs, isStored := due.inputs[scanned.bucket.ID]; isStored && scanned.nextDueTime.After(s.config.Now()) {
 			updated[scanned.bucket.ID] = scheduleEntry{bucketInputs, scanned.nextDueTime.Unix()}
 		}
 	}
-	if maps.Equal(stored, updated) {
+	if maps.Equal(due.stored, updated) {
 		return duration, nil
 	}
-	return duration, s.storeProperty(ctx, set.ID(), scheduleProperty, updated)
+	return duration, s.storeProperty(ctx, s.set.ID(), scheduleProperty, updated)
 }

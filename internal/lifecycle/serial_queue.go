@@ -1,33 +1,40 @@
 package lifecycle
 
 import (
-	"context"
 	"errors"
+	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 )
 
-// serialQueue runs one call at a time. While none runs, it holds nil, or the error with which all further calls fail.
-type serialQueue chan error
+// serialQueue runs one call at a time. While none runs, it holds the last call that found a set unavailable.
+// A nil serialQueue runs every call at once.
+type serialQueue chan failedCall
+
+type failedCall struct {
+	err     error
+	endTime time.Time
+}
 
 func newSerialQueue() serialQueue {
 	queue := make(serialQueue, 1)
-	queue <- nil
+	queue <- failedCall{}
 	return queue
 }
 
-// serializeCalls wraps run. Once a call has found a set unavailable, the others fail without waiting for that timeout.
-func (q serialQueue) serializeCalls(run func(context.Context) error) func(context.Context) error {
-	return func(ctx context.Context) error {
-		setErr := <-q
-		defer func() { q <- setErr }()
-		if setErr != nil {
-			return setErr
-		}
-		err := run(ctx)
-		if errors.Is(err, catalog.ErrUnavailable) || errors.Is(err, catalog.ErrOutcomeUnknown) {
-			setErr = err
-		}
-		return err
+// runCall runs call. For minRetryDelay after a call has found a set unavailable, the others fail without waiting for that timeout.
+func (q serialQueue) runCall(call func() error) error {
+	if q == nil {
+		return call()
 	}
+	failed := <-q
+	defer func() { q <- failed }()
+	if time.Since(failed.endTime) < minRetryDelay {
+		return failed.err
+	}
+	err := call()
+	if errors.Is(err, catalog.ErrUnavailable) || errors.Is(err, catalog.ErrOutcomeUnknown) {
+		failed = failedCall{err, time.Now()}
+	}
+	return err
 }

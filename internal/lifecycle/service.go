@@ -4,9 +4,13 @@
 // Each set's leader finds work among the records that the set stores, owned or
 // sealed. What it reads may be stale, its settings too, so every action is a conditional
 // write at the key's owner, and two sets that act on one key do no harm.
+//
+// Scans of the rules and polls of the queued tasks only find jobs. Executors run them: one for
+// each tier's transitions, restores and remote deletes, and two for the jobs that contact no tier.
 package lifecycle
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"reflect"
@@ -79,24 +83,26 @@ func (s *Service) RunSet(ctx context.Context, set *catalogserver.Set) {
 	var workers sync.WaitGroup
 	workers.Go(func() { s.runTasks(ctx, set) })
 	workers.Go(func() { s.runRemoteScrubs(ctx, set) })
-	s.runScans(ctx, set)
+	scanner := s.startScanner(ctx, set)
+	scanner.runScans(ctx)
+	scanner.workers.Wait()
 	workers.Wait()
+}
+
+func (s *Service) getScanInterval() time.Duration {
+	return cmp.Or(s.config.DayLength/scansPerDay, time.Hour)
 }
 
 // runScans scans all buckets at the start of a term, periodically, on an operator's
 // request and after a failure. It scans one bucket when its rules change.
-func (s *Service) runScans(ctx context.Context, set *catalogserver.Set) {
-	interval := time.Hour
-	if s.config.DayLength != 0 {
-		interval = s.config.DayLength / scansPerDay
-	}
-	timer := time.NewTimer(interval)
-	defer timer.Stop()
-	failures := s.newFailureReporter(set.ID(), "lifecycle actions")
+func (s *setScanner) runScans(ctx context.Context) {
+	interval, set := s.getScanInterval(), s.set
+	failures := s.newFailureReporter(set.ID(), "lifecycle scans")
 	defer failures.recordResult(nil)
 	var scanned *settings.Settings // nil if all buckets need a scan
 	// A record that moves during a scan can be missed by both sets, so the owner scans again afterwards.
 	overlapsMove, backoff := false, newRescanBackoff(interval)
+	periodicTime, earliestRetryTime := time.Now().Add(interval), time.Time{}
 	for {
 		settingsChanged, stateChanged := s.config.View.Changed(), set.StateChanged()
 		if overlapsMove && !set.HasSources() {
@@ -105,19 +111,23 @@ func (s *Service) runScans(ctx context.Context, set *catalogserver.Set) {
 		// A node can learn settings before its set applies them, and the set's copy decides.
 		settings := s.config.View.GetSettings()
 		if (scanned == nil || settings.Revision != scanned.Revision) && set.GetSummary().SettingsRevision >= settings.Revision {
-			buckets, isPeriodic, startTime := selectBuckets(settings, scanned), scanned == nil, s.config.Now()
+			buckets, isPeriodic, startTime, passStartTime := selectBuckets(settings, scanned), scanned == nil, s.config.Now(), time.Now()
 			scanned, overlapsMove = settings, overlapsMove || len(buckets) > 0 && set.HasSources()
-			duration, err := s.scanDueBuckets(ctx, set, buckets)
+			duration, err := s.scanDueBuckets(ctx, buckets)
 			failures.recordResult(err)
 			retryDelay := backoff.recordScan(duration, err)
+			if isPeriodic {
+				earliestRetryTime = time.Now().Add(backoff.getMinDelay())
+			}
 			if err == nil {
 				s.scans.Inc()
 				if isPeriodic {
-					timer.Reset(s.computePeriodicDelay(interval, startTime, duration))
+					s.finishPass(passStartTime)
+					periodicTime = time.Now().Add(s.computePeriodicDelay(interval, startTime, duration))
 				}
 			} else if ctx.Err() == nil {
 				s.config.Logger.Warn("lifecycle scan failed", "set", set.ID(), "retry_in", retryDelay, "error", err)
-				timer.Reset(retryDelay)
+				periodicTime = time.Now().Add(retryDelay)
 			}
 		}
 		select {
@@ -125,9 +135,10 @@ func (s *Service) runScans(ctx context.Context, set *catalogserver.Set) {
 			return
 		case <-settingsChanged:
 		case <-stateChanged:
-		case <-timer.C:
-			scanned = nil
-			timer.Reset(interval)
+		case <-s.retryRequested:
+		case <-time.After(time.Until(s.selectScanTime(periodicTime, earliestRetryTime))):
+			s.clearRetry()
+			scanned, periodicTime = nil, time.Now().Add(interval)
 		}
 	}
 }
@@ -157,14 +168,16 @@ func newRescanBackoff(interval time.Duration) rescanBackoff {
 // recordScan returns the delay before the rescan, or zero if the scan has succeeded.
 func (b *rescanBackoff) recordScan(duration time.Duration, err error) time.Duration {
 	b.longestScan = max(b.longestScan, duration)
-	switch {
-	case err == nil:
+	if err == nil {
 		b.delays.Reset()
 		return 0
-	case tier.IsPermanent(err):
-		return b.interval
 	}
 	return min(max(b.delays.NextDelay(), rescanIdleRatio*b.longestScan), b.interval)
+}
+
+// getMinDelay returns the least time between a scan of all buckets and the next one that retries an action.
+func (b *rescanBackoff) getMinDelay() time.Duration {
+	return min(max(minRetryDelay, rescanIdleRatio*b.longestScan), b.interval)
 }
 
 // selectBuckets returns the buckets that need a scan, given the settings of the last one, or nil.

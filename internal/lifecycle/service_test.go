@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/poolstore/poolstore/internal/tier"
 )
 
 func TestRescanDelayIsProportionalToScanDuration(t *testing.T) {
@@ -18,10 +16,11 @@ func TestRescanDelayIsProportionalToScanDuration(t *testing.T) {
 	require.Zero(t, backoff.recordScan(time.Millisecond, nil))
 	require.InDelta(t, 0.75*minRetryDelay.Seconds(), backoff.recordScan(time.Millisecond, failure).Seconds(),
 		0.25*minRetryDelay.Seconds())
-	require.Equal(t, time.Hour, backoff.recordScan(time.Millisecond, tier.ErrAccessDenied))
+	require.Equal(t, minRetryDelay, backoff.getMinDelay())
 
 	require.Zero(t, backoff.recordScan(2*time.Minute, nil))
 	require.Equal(t, 20*time.Minute, backoff.recordScan(time.Second, failure), "a short scan fails after a long one")
+	require.Equal(t, 20*time.Minute, backoff.getMinDelay())
 	require.Equal(t, time.Hour, backoff.recordScan(30*time.Minute, failure))
 }
 

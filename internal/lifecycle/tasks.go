@@ -1,13 +1,10 @@
 package lifecycle
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"reflect"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -21,29 +18,22 @@ import (
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
-// taskRunner performs the queued tasks of one set that contact one tier. A pass waits for all its jobs,
-// so each tier has a runner of its own, and a slow one delays no other.
+// taskGroup names the queued tasks that share an executor. The zero value stands
+// for the tasks that contact no tier, or one that the node's settings lack.
+type taskGroup struct {
+	tier string
+	kind record.Kind // KindPendingDelete or KindRestore
+}
+
+// taskRunner polls one set's queued tasks of one group. It waits only while its own executor's queue is full.
 type taskRunner struct {
 	*Service
-	set *catalogserver.Set
-	// tier is empty for the runner of the tasks that contact no tier, or one that the node's settings lack.
-	tier string
-	// resumeIndexes holds, by tier, the index of the first due task that the previous pass skipped after
-	// maxTierFailures. The next pass starts there, so tasks that always fail cannot starve those behind them.
-	resumeIndexes map[string]int
-	denials       denials
+	set   *catalogserver.Set
+	group taskGroup
+	jobs  *executor
 	// Before leaseArrivalTime, a read's lease may not have reached this replica as the new leader, or as the owner in epoch.
 	leaseArrivalTime time.Time
 	epoch            clustermap.Epoch
-}
-
-// denials holds the remote deletes that their tier has denied, until the settings change or deniedRetryDelay has passed.
-type denials struct {
-	mutex      sync.Mutex
-	objects    map[string]bool
-	lastErr    error
-	revision   uint64
-	expiryTime time.Time
 }
 
 // hasTier reports whether the named tier is configured or, if name is empty, any.
@@ -67,18 +57,21 @@ func (s *Service) waitForTier(ctx context.Context, name string) error {
 	return ctx.Err()
 }
 
-// runTasks starts a taskRunner for each tier, as the settings name it.
+// runTasks starts a taskRunner for each group, as the settings name its tier.
 func (s *Service) runTasks(ctx context.Context, set *catalogserver.Set) {
 	var runners sync.WaitGroup
 	defer runners.Wait()
-	for isStarted := map[string]bool{}; ctx.Err() == nil; {
-		changed := s.config.View.Changed()
-		for _, name := range append(slices.Sorted(maps.Keys(maps.Collect(s.config.View.GetSettings().ListTiers()))), "") {
-			if !isStarted[name] {
-				isStarted[name] = true
+	for isStarted := map[taskGroup]bool{}; ctx.Err() == nil; {
+		changed, groups := s.config.View.Changed(), []taskGroup{{}}
+		for name := range s.config.View.GetSettings().ListTiers() {
+			groups = append(groups, taskGroup{name, record.KindPendingDelete}, taskGroup{name, record.KindRestore})
+		}
+		for _, group := range groups {
+			if !isStarted[group] {
+				isStarted[group] = true
 				runners.Go(func() {
-					for s.waitForTier(ctx, name) == nil {
-						s.pollTasks(ctx, set, name)
+					for s.waitForTier(ctx, group.tier) == nil {
+						s.pollTasks(ctx, set, group)
 					}
 				})
 			}
@@ -90,65 +83,53 @@ func (s *Service) runTasks(ctx context.Context, set *catalogserver.Set) {
 	}
 }
 
-// pollTasks performs the set's due tasks for tierName, which is as in taskRunner, while hasTier is true.
-func (s *Service) pollTasks(ctx context.Context, set *catalogserver.Set, tierName string) {
-	runner := taskRunner{Service: s, set: set, tier: tierName, resumeIndexes: map[string]int{}}
-	runner.leaseArrivalTime = time.Now().Add(catalog.ReadLeaseInterval + catalogserver.DropGracePeriod)
-	backoff := wait.Backoff{Min: minRetryDelay, Max: maxTaskRetryDelay}
-	failures := s.newFailureReporter(set.ID(), strings.TrimSpace(tierName+" tiering tasks"))
+func (g taskGroup) newExecutorConfig(set clustermap.SetID) executorConfig {
+	config := executorConfig{set: set, work: "tiering tasks", tier: g.tier, maxJobWeight: maxRestoreWeight, maxRetryDelay: maxTaskRetryDelay}
+	if g.kind == record.KindPendingDelete {
+		config.work, config.permanentRetryDelay = g.tier+" remote deletes", deniedRetryDelay
+	} else if g.kind == record.KindRestore {
+		config.work = g.tier + " restores"
+	}
+	return config
+}
+
+// pollTasks performs the set's due tasks of group while hasTier is true.
+func (s *Service) pollTasks(ctx context.Context, set *catalogserver.Set, group taskGroup) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	config := group.newExecutorConfig(set.ID())
+	runner := taskRunner{
+		Service: s, set: set, group: group, jobs: s.startExecutor(ctx, &workers, config),
+		leaseArrivalTime: time.Now().Add(catalog.ReadLeaseInterval + catalogserver.DropGracePeriod),
+	}
+	failures := s.newFailureReporter(set.ID(), "polls for "+config.work)
 	defer failures.recordResult(nil)
-	for hasFailed := false; s.hasTier(tierName); {
-		runner.denials.clearIfStale(s.config.View.GetSettings().Revision)
-		readDuration, err := runner.performDueTasks(ctx)
-		failures.recordResult(cmp.Or(err, runner.denials.lastErr))
-		delay := max(minTaskPollInterval, taskPollIdleRatio*readDuration)
-		if err != nil && !hasFailed && ctx.Err() == nil {
-			s.config.Logger.Warn("tiering task failed; it stays queued", "set", set.ID(), "error", err)
+	for hasFailed := false; s.hasTier(group.tier); {
+		startTime := time.Now()
+		readDuration, err := runner.submitDueTasks(ctx)
+		failures.recordResult(err)
+		if err == nil {
+			runner.jobs.finishPass(startTime)
+		} else if !hasFailed && ctx.Err() == nil {
+			s.config.Logger.Warn("reading the tiering tasks failed", "set", set.ID(), "error", err)
 		}
 		hasFailed = err != nil
-		if hasFailed {
-			delay = max(delay, backoff.NextDelay())
-		} else {
-			backoff.Reset()
-		}
-		if wait.Sleep(ctx, delay) != nil {
+		if wait.Sleep(ctx, min(max(minTaskPollInterval, taskPollIdleRatio*readDuration), maxRetryDelay)) != nil {
 			return
 		}
 	}
 }
 
-// clearIfStale must not run during a pass.
-func (d *denials) clearIfStale(revision uint64) {
-	if revision != d.revision || time.Now().After(d.expiryTime) {
-		d.objects, d.lastErr = map[string]bool{}, nil
-		d.revision, d.expiryTime = revision, time.Now().Add(deniedRetryDelay)
-	}
-}
-
-func (d *denials) addDenial(object string, err error) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if len(d.objects) < maxDeniedTasks {
-		d.objects[object], d.lastErr = true, err
-	}
-}
-
-func (d *denials) isDenied(task *catalog.Task) bool {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return task.Kind == record.KindPendingDelete && d.objects[task.Remote.Object]
-}
-
-// performDueTasks makes one pass.
-func (s *taskRunner) performDueTasks(ctx context.Context) (readDuration time.Duration, err error) {
-	startIndexes, taskCounts := maps.Clone(s.resumeIndexes), map[string]int{}
-	clear(s.resumeIndexes)
-	jobs, keepsIntents := s.newExecutor(ctx), false
-	for resume := []byte{}; resume != nil && err == nil && ctx.Err() == nil; {
+// submitDueTasks makes one pass.
+func (s *taskRunner) submitDueTasks(ctx context.Context) (readDuration time.Duration, err error) {
+	keepsIntents := false
+	for resume := []byte{}; resume != nil && err == nil; {
 		var due []*catalog.Task
 		now, startTime := s.config.Now().UnixNano(), time.Now()
 		resume, err = s.set.ScanTasks(resume, func(task *catalog.Task) bool {
-			if (task.Kind == record.KindPendingDelete || task.DueTime <= now) && s.isOwnTask(task) && !s.denials.isDenied(task) {
+			if (task.Kind == record.KindPendingDelete || task.DueTime <= now) && s.selectGroup(task) == s.group {
 				due = append(due, task)
 			}
 			return len(due) < chunkRecords
@@ -166,14 +147,32 @@ func (s *taskRunner) performDueTasks(ctx context.Context) (readDuration time.Dur
 				continue
 			}
 			j := s.newTaskJob(task)
-			index := taskCounts[j.tier]
-			taskCounts[j.tier]++
-			if index >= startIndexes[j.tier] && !jobs.startJob(j) && s.resumeIndexes[j.tier] == 0 {
-				s.resumeIndexes[j.tier] = index
+			if s.group.kind == record.KindRestore && !s.jobs.hasJob(&j) {
+				j.bodyBytes = s.estimateBodyBytes(task)
+			}
+			if err := s.jobs.submitJobWhenFree(ctx, j); err != nil {
+				return readDuration, err
 			}
 		}
 	}
-	return min(readDuration, maxRetryDelay/taskPollIdleRatio), errors.Join(err, jobs.waitForJobs())
+	return readDuration, err
+}
+
+// estimateBodyBytes returns the size of the version that task restores, if this set stores that version's record.
+func (s *taskRunner) estimateBodyBytes(task *catalog.Task) int64 {
+	bodyBytes := int64(assumedRestoreBytes)
+	version := record.Identity{
+		Slot: s.config.View.GetMap().HashSlot(task.Bucket, task.Key), Kind: record.KindVersion,
+		Bucket: task.Bucket, Key: task.Key, Sequence: task.Version,
+	}
+	// The estimate only schedules the job, which reports any error when it reads the version.
+	_ = s.set.ScanPrefix(version.AppendKey(nil), nil, func(_ record.Key, value record.Value, _ bool) bool {
+		if value.IsLive() && !value.IsPlaceholder() {
+			bodyBytes = value.PlainSize()
+		}
+		return false
+	})
+	return bodyBytes
 }
 
 func isIntent(task *catalog.Task) bool { return task.Kind == record.KindIntent }
@@ -196,23 +195,22 @@ func (s *Service) endExpiredIntent(ctx context.Context, intent *catalog.Task) er
 	return s.config.Objects.FinishTask(ctx, intent)
 }
 
-func (s *taskRunner) isOwnTask(task *catalog.Task) bool {
-	if task.Kind == record.KindIntent || task.IsRestoreExpiry() || !s.hasTier(task.Remote.Tier) {
-		return s.tier == ""
+func (s *Service) selectGroup(task *catalog.Task) taskGroup {
+	if task.Kind == record.KindIntent || task.IsRestoreExpiry() || task.Remote.Tier == "" || !s.hasTier(task.Remote.Tier) {
+		return taskGroup{}
 	}
-	return s.tier == task.Remote.Tier
+	return taskGroup{task.Remote.Tier, task.Kind}
 }
 
-func (s *taskRunner) newTaskJob(task *catalog.Task) job {
-	j, perform := job{name: "expire_restored_copy", key: task.Key}, s.config.Objects.FinishTask
+func (s *Service) newTaskJob(task *catalog.Task) job {
+	j, perform := job{name: "expire_restored_copy", target: task.Target, sequence: task.Sequence}, s.config.Objects.FinishTask
 	switch {
 	case task.Kind == record.KindIntent:
 		j.name, perform = "abandon_transition", s.endExpiredIntent
 	case task.Kind == record.KindPendingDelete:
-		j.name, j.tier, perform = "delete_remote", task.Remote.Tier, s.deleteRemoteObject
+		j.name, perform = "delete_remote", s.deleteRemoteObject
 	case task.DueTime == 0:
-		const assumedBodyBytes = 8 << 20
-		j.name, j.tier, j.bodyBytes, perform = "restore", task.Remote.Tier, assumedBodyBytes, s.restoreVersion
+		j.name, perform = "restore", s.restoreVersion
 	}
 	j.run = func(ctx context.Context) error {
 		if isPending, err := s.config.Objects.IsTaskPending(ctx, task); !isPending {
@@ -225,13 +223,10 @@ func (s *taskRunner) newTaskJob(task *catalog.Task) job {
 
 // deleteRemoteObject takes a task that a linearizable read has confirmed. The entry that queued it has
 // removed the only pointer to the object, or has ended its intent, and object names are never reused.
-func (s *taskRunner) deleteRemoteObject(ctx context.Context, task *catalog.Task) error {
+func (s *Service) deleteRemoteObject(ctx context.Context, task *catalog.Task) error {
 	client, err := s.config.Tiers.GetClient(task.Remote.Tier)
 	if err == nil {
 		err = client.Delete(ctx, task.Remote.Object)
-	}
-	if errors.Is(err, tier.ErrAccessDenied) {
-		s.denials.addDenial(task.Remote.Object, err)
 	}
 	if err != nil {
 		return err

@@ -27,7 +27,13 @@ func (s *Service) abandonUpload(ctx context.Context, intent *catalog.Task) error
 
 // transitionVersion logs an intent, uploads and verifies the body, and commits the remote pointer.
 // Only that commit gives up the local body, after the tier has confirmed its copy.
-func (s *Service) transitionVersion(ctx context.Context, d decision, uploads *uploadLimiter, transition *catalog.Transition) error {
+func (s *Service) transitionVersion(
+	ctx context.Context, d decision, uploads *uploadLimiter, writes serialQueue, transition *catalog.Transition,
+) error {
+	// The rules may have changed, and the tier may have been removed, while the job was queued.
+	if err := d.checkSettings(s.config.View.GetSettings()); err != nil {
+		return err
+	}
 	intent, service := &transition.Intent, s.config.Objects
 	client, err := s.config.Tiers.GetClient(intent.Remote.Tier)
 	if err != nil {
@@ -37,16 +43,20 @@ func (s *Service) transitionVersion(ctx context.Context, d decision, uploads *up
 	if err != nil {
 		return err
 	}
-	startTime, timeout := time.Now(), uploads.getTimeout(version.GetStoredSize())
-	uploadCtx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
 	intent.Remote.Object = client.NewObjectName(s.config.View.GetMap().ClusterID, version.GetStoredSize())
-	intent.DueTime = s.config.Now().Add(timeout + intentGracePeriod).UnixNano()
 	d.tier, d.isSameTier = intent.Remote.Tier, client.HasLocation
-	err = s.writeGuarded(ctx, d, func(guard catalog.Guard) error { return service.BeginTransition(ctx, transition, guard) })
+	var startTime time.Time
+	var timeout time.Duration
+	err = writes.runCall(func() error {
+		startTime, timeout = time.Now(), uploads.getTimeout(version.GetStoredSize())
+		intent.DueTime = s.config.Now().Add(timeout + intentGracePeriod).UnixNano()
+		return s.writeGuarded(ctx, d, func(guard catalog.Guard) error { return service.BeginTransition(ctx, transition, guard) })
+	})
 	if err != nil {
 		return err
 	}
+	uploadCtx, cancel := context.WithDeadline(ctx, startTime.Add(timeout))
+	defer cancel()
 	err = client.Upload(uploadCtx, intent.Remote.Object, tier.Source{
 		Size: version.GetStoredSize(), CRC: version.BodyCRC,
 		Open: func(offset, length int64) (io.ReadCloser, error) {
@@ -57,7 +67,9 @@ func (s *Service) transitionVersion(ctx context.Context, d decision, uploads *up
 	if err != nil {
 		return errors.Join(err, s.abandonUpload(ctx, intent))
 	}
-	err = s.writeGuarded(ctx, d, func(guard catalog.Guard) error { return service.CommitTransition(ctx, transition, guard) })
+	err = writes.runCall(func() error {
+		return s.writeGuarded(ctx, d, func(guard catalog.Guard) error { return service.CommitTransition(ctx, transition, guard) })
+	})
 	if err == nil {
 		return nil
 	}

@@ -25,14 +25,20 @@ const (
 
 // Actions.
 const (
-	// An action weighs 1, plus 1 for each MiB that it transfers, up to maxActionWeight. A pass
-	// thus runs 64 small actions or 4 large ones, with at most 64 MiB of buffers.
+	// An action weighs 1, plus 1 for each MiB that it transfers, up to maxActionWeight. An executor
+	// thus runs 64 small actions or 4 large ones, with 64 MiB of buffers.
 	maxTotalWeight  = 64
 	maxActionWeight = 16
-	// maxTierFailures consecutive failures make a pass skip a tier's other actions.
+	// maxRestoreWeight lets 7 large restores run. They have no deadline that a shared link could make them miss.
+	maxRestoreWeight = 9
+	// classWeightDivisor guarantees each size class one large action. The other four classes can so double the buffers.
+	classWeightDivisor = maxTotalWeight / maxActionWeight
+	// maxQueuedJobs, for each class of an executor, takes about 1 MiB.
+	maxQueuedJobs = 1024
+	// maxFailedJobs bounds the memory of an executor's backoffs to about 15 MiB. Further jobs are retried without one.
+	maxFailedJobs = 100_000
+	// maxTierFailures consecutive failures pause an executor, so that a tier that is down costs few attempts.
 	maxTierFailures = 16
-	// maxPostponedUploads bounds the memory for uploads that have timed out to about 1 MiB for a set and a tier.
-	maxPostponedUploads = 1024
 	// settingsTimeout is how long a refused action waits for the node to receive its owner's settings,
 	// which the control leader sends to both at once.
 	settingsTimeout = 5 * time.Second
@@ -53,14 +59,14 @@ const (
 const (
 	// minTaskPollInterval is the delay before a restore begins.
 	minTaskPollInterval = time.Second
-	// With many restored copies, polls are spaced so that those for one tier use 1% of a core.
+	// With many restored copies, polls are spaced so that those for one executor use 1% of a core.
 	taskPollIdleRatio = 100
 	// maxTaskRetryDelay bounds how long restores wait after their tier has returned.
 	maxTaskRetryDelay = 8 * time.Second
+	// assumedRestoreBytes is the size with which a restore is scheduled while its version is on another set.
+	assumedRestoreBytes = 256 << 20
 	// A denied remote delete is kept, because dropping it would leak the object, and is repeated this rarely.
 	deniedRetryDelay = 24 * time.Hour
-	// maxDeniedTasks bounds the memory of those to about 10 MiB for a set and a tier.
-	maxDeniedTasks = 100_000
 )
 
 // The scrub of remote objects.

@@ -1,7 +1,6 @@
 package lifecycle
 
 import (
-	"context"
 	"math/bits"
 	"slices"
 	"sync"
@@ -15,7 +14,6 @@ import (
 // if a single one is still too slow, raises the timeout of the next.
 type uploadLimiter struct {
 	mutex         sync.Mutex
-	released      chan struct{} // closed and replaced when activeWeight falls
 	activeWeight  int64
 	maxWeight     int64
 	timeoutFactor time.Duration
@@ -24,7 +22,6 @@ type uploadLimiter struct {
 	failedSize    int64     // of the upload that caused it
 	// fastStartTimes has the start of the latest fast upload, by bits.Len64 of its size.
 	fastStartTimes [64]time.Time
-	timedOutKeys   map[string]bool // the object keys whose last upload failed slowly
 }
 
 type uploadLimiterKey struct {
@@ -39,65 +36,27 @@ func (s *Service) getUploadLimiter(set clustermap.SetID, tierName string) *uploa
 }
 
 func newUploadLimiter() *uploadLimiter {
-	return &uploadLimiter{released: make(chan struct{}), maxWeight: maxTotalWeight, timeoutFactor: 1, timedOutKeys: map[string]bool{}}
+	return &uploadLimiter{maxWeight: maxTotalWeight, timeoutFactor: 1}
 }
 
-// acquireWeight waits until weight fits below maxWeight, or no upload is active. A nil limiter admits everything.
-func (l *uploadLimiter) acquireWeight(ctx context.Context, weight int64) error {
+// getMaxWeight returns the limit for the weight of the running jobs. A nil limiter never lowers it.
+func (l *uploadLimiter) getMaxWeight() int64 {
 	if l == nil {
-		return nil
+		return maxTotalWeight
 	}
-	for {
-		l.mutex.Lock()
-		if l.activeWeight == 0 || l.activeWeight+weight <= l.maxWeight {
-			l.activeWeight += weight
-			l.mutex.Unlock()
-			return nil
-		}
-		released := l.released
-		l.mutex.Unlock()
-		select {
-		case <-released:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.maxWeight
 }
 
-func (l *uploadLimiter) releaseWeight(weight int64) {
+// addWeight records the start of an upload or, with a negative weight, its end.
+func (l *uploadLimiter) addWeight(weight int64) {
 	if l == nil {
 		return
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.activeWeight -= weight
-	close(l.released)
-	l.released = make(chan struct{})
-}
-
-func (l *uploadLimiter) hasTimedOut(key string) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.timedOutKeys[key]
-}
-
-func (l *uploadLimiter) setTimedOut(key string, hasTimedOut bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if delete(l.timedOutKeys, key); !hasTimedOut {
-		return
-	}
-	if len(l.timedOutKeys) >= maxPostponedUploads { // some may belong to deleted versions
-		clear(l.timedOutKeys)
-	}
-	l.timedOutKeys[key] = true
-}
-
-// getReductionFactor returns the factor by which the concurrency is below its maximum.
-func (l *uploadLimiter) getReductionFactor() int {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return int(maxTotalWeight / l.maxWeight)
+	l.activeWeight += weight
 }
 
 // getTimeout returns the timeout for the upload and the read-back of size bytes.

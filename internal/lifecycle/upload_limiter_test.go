@@ -64,8 +64,8 @@ func TestUploadLimitsRecover(t *testing.T) {
 		limiter := newUploadLimiter()
 		initialTimeout := limiter.getTimeout(size)
 		runUpload := func(duration time.Duration, err error) {
-			require.NoError(t, limiter.acquireWeight(t.Context(), computeWeight(size)))
-			defer limiter.releaseWeight(computeWeight(size))
+			limiter.addWeight(computeWeight(size))
+			defer limiter.addWeight(-computeWeight(size))
 			startTime, timeout := time.Now(), limiter.getTimeout(size)
 			time.Sleep(duration)
 			limiter.recordUpload(size, startTime, timeout, err)

@@ -1,15 +1,12 @@
 # A long restore or transition delays the next pass of its set
 
-**Found by** a model testing tiering with S3 clients. **Open.** It only delays work.
+**Found by** a model testing tiering with S3 clients. It only delayed work.
 
 With a tier that sent 1 MB/s on each connection, a restore of 1 kB and a remote delete took 45 s and 44 s behind a restore of 45 MB, and 0.5 s without it.
 
-**Cause.** `performDueTasks` ends with `waitForJobs`, so a set polls no task of a tier while one job of that tier runs, although the executor has room.
-`scanSet` does the same, so a long transition delays the set's next scan.
+**Cause.** Each poll of the tasks and each scan ended by waiting for its jobs. The end of a pass was also what kept a task from running twice,
+reset a tier's failure count, and set the backoff and the failure in `status`.
 
-**Considered, not built.** Passes could overlap, with a set of running jobs and one limit for their buffers. But the end of a pass is also what keeps a task from
-running twice at once, resets a tier's failure count, clears the denied deletes, and sets the backoff and the failure in `status`. Rescanning within one pass
-would postpone all of those for as long as any job runs. Neither is a small change to code that deletes remote objects.
+**Fix.** [Standing executors](../tier-executors.md) keep that state for each job, so a pass waits for none.
 
-**Tests.** `TestKnownIssueLongRestoreDelaysLaterTasks` and `TestKnownIssueLongTransitionDelaysLaterScans` in `internal/lifecycle` are expected to fail.
-Both require the delayed work to finish after the long job.
+**Tests.** `TestLongRestoreDelaysNoLaterTask`, `TestLongTransitionDelaysNoLaterScan` and the others in `internal/lifecycle/long_jobs_test.go`.

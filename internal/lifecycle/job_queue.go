@@ -1,0 +1,76 @@
+package lifecycle
+
+import "math/bits"
+
+// jobClass groups the jobs of a similar duration. The classes below classTimedOut
+// hold the bodies below 1 MiB, 16 MiB, 256 MiB and 4 GiB, and all larger ones.
+type jobClass int
+
+const (
+	// classTimedOut holds the uploads whose last attempt failed slowly. They may hang again, so they start last.
+	classTimedOut jobClass = 5
+	classCount             = classTimedOut + 1
+)
+
+func classifySize(bodyBytes int64) jobClass {
+	return min(jobClass(bits.Len64(uint64(bodyBytes>>20))+3)/4, classTimedOut-1)
+}
+
+func computeWeight(bodyBytes int64) int64 { return min(1+bodyBytes>>20, maxActionWeight) }
+
+// jobQueue decides which job starts next. Jobs start in the order of their submission while their total weight is
+// within a limit. Beyond that, each size class may use 1/classWeightDivisor of the limit, so that large bodies,
+// which can take hours, never hold all the weight that a smaller one needs.
+type jobQueue struct {
+	waiting      [classCount][]*submittedJob
+	classWeights [classCount]int64 // of the running jobs
+	totalWeight  int64
+	nextIndex    uint64
+}
+
+func (q *jobQueue) isFull(class jobClass) bool { return len(q.waiting[class]) >= maxQueuedJobs }
+
+func (q *jobQueue) pushJob(j *submittedJob) {
+	j.index = q.nextIndex
+	q.nextIndex++
+	q.waiting[j.class] = append(q.waiting[j.class], j)
+}
+
+// popJob returns nil if no job may start. Otherwise the caller must call releaseWeight when the job ends.
+func (q *jobQueue) popJob(maxWeight int64) *submittedJob {
+	j := q.selectJob(maxWeight)
+	if j != nil {
+		q.waiting[j.class][0] = nil
+		q.waiting[j.class] = q.waiting[j.class][1:]
+		q.classWeights[j.class] += j.weight
+		q.totalWeight += j.weight
+	}
+	return j
+}
+
+func (q *jobQueue) selectJob(maxWeight int64) *submittedJob {
+	var oldest *submittedJob
+	for class, jobs := range q.waiting[:classTimedOut] {
+		if len(jobs) == 0 {
+			continue
+		}
+		if q.classWeights[class]+jobs[0].weight <= maxWeight/classWeightDivisor {
+			return jobs[0]
+		}
+		if oldest == nil || jobs[0].index < oldest.index {
+			oldest = jobs[0]
+		}
+	}
+	if jobs := q.waiting[classTimedOut]; oldest == nil && len(jobs) > 0 {
+		oldest = jobs[0]
+	}
+	if oldest != nil && (q.totalWeight == 0 || q.totalWeight+oldest.weight <= maxWeight) {
+		return oldest
+	}
+	return nil
+}
+
+func (q *jobQueue) releaseWeight(j *submittedJob) {
+	q.classWeights[j.class] -= j.weight
+	q.totalWeight -= j.weight
+}
