@@ -18,6 +18,8 @@ import (
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
+var errCommitsMayBeLost = errors.New("a set is unavailable or has lost log entries, so the intent is kept")
+
 // taskGroup names the queued tasks that share an executor. The zero value stands
 // for the tasks that contact no tier, or one that the node's settings lack.
 type taskGroup struct {
@@ -85,9 +87,10 @@ func (s *Service) runTasks(ctx context.Context, set *catalogserver.Set) {
 
 func (g taskGroup) newExecutorConfig(set clustermap.SetID) executorConfig {
 	config := executorConfig{set: set, work: "tiering tasks", tier: g.tier, maxJobWeight: maxRestoreWeight, maxRetryDelay: maxTaskRetryDelay}
-	if g.kind == record.KindPendingDelete {
+	switch g.kind {
+	case record.KindPendingDelete:
 		config.work, config.permanentRetryDelay = g.tier+" remote deletes", deniedRetryDelay
-	} else if g.kind == record.KindRestore {
+	case record.KindRestore:
 		config.work = g.tier + " restores"
 	}
 	return config
@@ -189,6 +192,9 @@ func (s *Service) mayHaveLostCommits(ctx context.Context) bool {
 // endExpiredIntent abandons an intent. It survives that only if its version names its remote object, as when
 // the walk of an overridden source has delivered it after the commit.
 func (s *Service) endExpiredIntent(ctx context.Context, intent *catalog.Task) error {
+	if s.mayHaveLostCommits(ctx) { // the job may have been queued since before an override
+		return errCommitsMayBeLost
+	}
 	if err := s.abandonUpload(ctx, intent); err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/objects"
+	"github.com/poolstore/poolstore/internal/record"
 )
 
 func TestSilentTierDelaysNoTaskOfAnother(t *testing.T) {
@@ -138,4 +139,23 @@ func TestRestoreDaysCountFromTheCopy(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestQueuedIntentIsKeptWhileAnotherSetMayHaveLostItsCommit(t *testing.T) {
+	runAtEachFormat(t, func(t *testing.T, c *testCluster) {
+		c.putRules(newTransitionRule("", testTier))
+		transition := catalog.Transition{Intent: catalog.Task{
+			Target: c.getTarget("key"), Version: c.putObject("key"), Remote: record.Remote{Tier: testTier, Object: "object"},
+		}}
+		require.NoError(t, c.gateway.BeginTransition(t.Context(), &transition, catalog.Guard{SettingsRevision: c.View.GetSettings().Revision}))
+		service := New(Config{View: c.view, Objects: c.gateway, Reports: c.Gateway.Client.ReportClient, Tiers: c.tiers})
+		queued := service.newTaskJob(&transition.Intent)
+		for _, member := range c.View.GetMap().GetSet(2).Members {
+			c.CrashNode(member.Node)
+		}
+		require.ErrorIs(t, queued.run(t.Context()), errCommitsMayBeLost)
+		isPending, err := c.gateway.IsTaskPending(t.Context(), &transition.Intent)
+		require.NoError(t, err)
+		require.True(t, isPending)
+	})
 }
