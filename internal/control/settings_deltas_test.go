@@ -65,6 +65,7 @@ func countClusterBytes(c *nodetest.Cluster) (sentBytes, writtenBytes int64) {
 }
 
 // The bytes are those of all three nodes: the request, both logs, the publications, and each node's and voter's files.
+// It compares medians, because a log begins a segment at any change. TestRewritesAtMostDoubleTheBytesOfChanges covers the rare rewrites.
 func TestChangeSendsAndWritesTheSameBytesWithTenThousandBuckets(t *testing.T) {
 	const changeCount, bucketBytes = 20, 2000
 	measureChange := func(bucketCount int) (sentBytes, writtenBytes int64) {
@@ -83,12 +84,16 @@ func TestChangeSendsAndWritesTheSameBytesWithTenThousandBuckets(t *testing.T) {
 			changeBucket(0)
 			requireSameSettings(c)
 			time.Sleep(time.Minute) // The staged objects reach their extents.
-			sentBefore, writtenBefore := countClusterBytes(c)
+			var sentCounts, writtenCounts []int64
 			for index := range changeCount {
+				sentBefore, writtenBefore := countClusterBytes(c)
 				changeBucket(1 + index)
+				sent, written := countClusterBytes(c)
+				sentCounts, writtenCounts = append(sentCounts, sent-sentBefore), append(writtenCounts, written-writtenBefore)
 			}
-			sentBytes, writtenBytes = countClusterBytes(c)
-			sentBytes, writtenBytes = (sentBytes-sentBefore)/changeCount, (writtenBytes-writtenBefore)/changeCount
+			slices.Sort(sentCounts)
+			slices.Sort(writtenCounts)
+			sentBytes, writtenBytes = sentCounts[changeCount/2], writtenCounts[changeCount/2]
 			t.Logf("%d buckets in %d bytes: a change sends %d bytes and writes %d", bucketCount, c.GetAgent().GetSettings().CountBytes(),
 				sentBytes, writtenBytes)
 		})
