@@ -14,6 +14,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/replica"
 	"github.com/poolstore/poolstore/internal/settings"
 )
 
@@ -149,11 +150,7 @@ func (f *settingsFile) appendSettings(filesystem drive.FS, directory string, cur
 	defer func() { err = errors.Join(err, file.Close()) }()
 	next := *f
 	for delta := range current.ListDeltas(settings.Position{Version: f.Version}) {
-		encoded := delta.Encode()
-		record := make([]byte, alignRecord(len(encoded)))
-		binary.LittleEndian.PutUint32(record, uint32(len(encoded)))
-		binary.LittleEndian.PutUint64(record[4:], xxh3.Hash(encoded))
-		copy(record[recordHeaderBytes:], encoded)
+		record := encodeRecord(delta)
 		if _, err := file.WriteAt(record, next.Length); err != nil {
 			return nil, err
 		}
@@ -168,6 +165,31 @@ func alignRecord(deltaBytes int) int64 {
 	return (int64(deltaBytes) + recordHeaderBytes + drive.BlockSize - 1) / drive.BlockSize * drive.BlockSize
 }
 
+func encodeRecord(delta *settings.Delta) []byte {
+	encoded := delta.Encode()
+	record := make([]byte, alignRecord(len(encoded)))
+	binary.LittleEndian.PutUint32(record, uint32(len(encoded)))
+	binary.LittleEndian.PutUint64(record[4:], xxh3.Hash(encoded))
+	copy(record[recordHeaderBytes:], encoded)
+	return record
+}
+
+// readRecord returns the delta of the next record. An incomplete record is drive.ErrCorrupt.
+func readRecord(reader io.Reader) ([]byte, error) {
+	header := make([]byte, recordHeaderBytes)
+	_, err := io.ReadFull(reader, header)
+	deltaBytes := min(int(binary.LittleEndian.Uint32(header)), replica.MaxProposalBytes) // Every delta fits into a log entry.
+	rest := make([]byte, alignRecord(deltaBytes)-recordHeaderBytes)
+	if err == nil {
+		_, err = io.ReadFull(reader, rest)
+	}
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) ||
+		err == nil && xxh3.Hash(rest[:deltaBytes]) != binary.LittleEndian.Uint64(header[4:]) {
+		return nil, drive.ErrCorrupt
+	}
+	return rest[:deltaBytes], err
+}
+
 // readRecords visits the deltas of the records that begin in [offset, end), and returns the offset after the last.
 func (f *settingsFile) readRecords(
 	filesystem drive.FS, directory string, offset, end int64, visit func(delta []byte) error,
@@ -177,17 +199,10 @@ func (f *settingsFile) readRecords(
 		return 0, err
 	}
 	defer func() { _ = file.Close() }()
-	for header := make([]byte, recordHeaderBytes); offset < min(end, f.Length); {
-		reader := io.NewSectionReader(file, offset, f.Length-offset)
-		if _, err := io.ReadFull(reader, header); err != nil {
-			return 0, err
-		}
-		encoded := make([]byte, min(int64(binary.LittleEndian.Uint32(header)), reader.Size()-recordHeaderBytes))
-		if _, err := io.ReadFull(reader, encoded); err != nil {
-			return 0, err
-		}
-		if xxh3.Hash(encoded) != binary.LittleEndian.Uint64(header[4:]) {
-			return 0, fmt.Errorf("%s at offset %d: %w", f.getName(directory), offset, drive.ErrCorrupt)
+	for offset < min(end, f.Length) {
+		encoded, err := readRecord(io.NewSectionReader(file, offset, f.Length-offset))
+		if err != nil {
+			return 0, fmt.Errorf("%s at offset %d: %w", f.getName(directory), offset, err)
 		}
 		if err := visit(encoded); err != nil {
 			return 0, err

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"os"
 	"syscall"
@@ -137,4 +138,50 @@ func TestVoterStopsAtADeltaOfOtherSettings(t *testing.T) {
 	_, isApplied, err := applyEntry(&controlstate.State{Coordinator: "successor", Settings: logged}, entry)
 	require.NoError(t, err, "the entry of a deposed coordinator has no effect")
 	require.False(t, isApplied)
+}
+
+// largestWrite records the size of the largest write.
+type largestWrite struct {
+	bytes.Buffer
+	byteCount int
+}
+
+func (w *largestWrite) Write(data []byte) (int, error) {
+	w.byteCount = max(w.byteCount, len(data))
+	return w.Buffer.Write(data)
+}
+
+// The receiver of a snapshot waits only 20 s for each chunk, which the encoding of the largest settings would exceed.
+func TestSnapshotStreamsTheSettingsInPages(t *testing.T) {
+	const bucketBytes = 3 << 20
+	var current *settings.Settings
+	for id := range clustermap.BucketID(3) {
+		current = putLargeBucket(current, clustermap.FormatVersion5, 1+id, bucketBytes)
+	}
+	incoming, err := new(settings.Settings).ApplyDelta(current.BuildDelta())
+	require.NoError(t, err)
+	var stream largestWrite
+	byteCount, err := (&checkpoint{AppliedIndex: 7, State: &controlstate.State{Settings: current, IncomingSettings: incoming}}).WriteTo(&stream)
+	require.NoError(t, err)
+	require.EqualValues(t, stream.Len(), byteCount)
+	require.Less(t, stream.byteCount, bucketBytes+2*drive.BlockSize)
+
+	filesystem, intact := drivetest.NewFS(), stream.Bytes()
+	machine, err := openStateMachine(filesystem)
+	require.NoError(t, err)
+	flipped := bytes.Clone(intact)
+	flipped[bucketBytes/2]++
+	lastPageBytes := len(encodeRecord(incoming.BuildDelta()))
+	for _, damaged := range [][]byte{flipped, intact[:len(intact)-lastPageBytes], intact[:len(intact)-1], append(bytes.Clone(intact), 0)} {
+		require.Error(t, machine.Restore(bytes.NewReader(damaged)))
+		require.Zero(t, machine.GetAppliedIndex())
+	}
+	require.NoError(t, machine.Restore(bytes.NewReader(intact)))
+	reopened, err := openStateMachine(filesystem)
+	require.NoError(t, err)
+	for _, restored := range []*stateMachine{machine, reopened} {
+		require.EqualValues(t, 7, restored.GetAppliedIndex())
+		require.Equal(t, settingstest.Describe(current), settingstest.Describe(restored.getState().Settings))
+		require.Equal(t, settingstest.Describe(incoming), settingstest.Describe(restored.getState().IncomingSettings))
+	}
 }

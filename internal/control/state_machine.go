@@ -1,6 +1,7 @@
 package control
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"io"
@@ -24,20 +25,9 @@ type checkpoint struct {
 	State        *controlstate.State `json:"State"`
 	// In the state file, SettingsFile replaces State.Settings that have a digest. It needs format version 5.
 	SettingsFile *settingsFile `json:"SettingsFile,omitempty"`
+	// In a snapshot, Streamed has the positions of the settings that follow as records. It needs format version 5.
+	Streamed streamedSettings `json:"Streamed,omitzero"`
 }
-
-// WriteTo implements replica.Snapshot.
-func (c *checkpoint) WriteTo(writer io.Writer) (int64, error) {
-	encoded, err := encodeDocument(c)
-	if err != nil {
-		return 0, err
-	}
-	byteCount, err := writer.Write(encoded)
-	return int64(byteCount), err
-}
-
-// Close implements replica.Snapshot.
-func (*checkpoint) Close() error { return nil }
 
 // stateMachine keeps the whole state in memory and flushes it as one file beside that of the settings.
 type stateMachine struct {
@@ -123,7 +113,7 @@ func (m *stateMachine) writeCheckpoint(c *checkpoint, committed *settingsFile) e
 		if next != nil {
 			state.Settings = nil
 		}
-		return writeDocumentFile(m.fs, voterStateFile, &checkpoint{c.AppliedIndex, &state, next})
+		return writeDocumentFile(m.fs, voterStateFile, &checkpoint{AppliedIndex: c.AppliedIndex, State: &state, SettingsFile: next})
 	})
 }
 
@@ -132,12 +122,8 @@ func (m *stateMachine) OpenSnapshot() (replica.Snapshot, error) { return m.curre
 
 // Restore implements replica.StateMachine.
 func (m *stateMachine) Restore(stream io.Reader) error {
-	encoded, err := io.ReadAll(stream)
+	restored, err := readSnapshot(bufio.NewReader(stream))
 	if err != nil {
-		return err
-	}
-	restored := &checkpoint{}
-	if err := decodeDocument(encoded, restored); err != nil {
 		return fmt.Errorf("decode control snapshot: %w", err)
 	}
 	if err := checkFormatSupported(restored.State.Map); err != nil {

@@ -74,9 +74,13 @@ func Describe(s *settings.Settings) string {
 	if s == nil {
 		return "none"
 	}
-	encoded, err := json.Marshal(s)
-	if err != nil {
+	hash := xxh3.New()
+	if s.HasDigest() {
+		for delta := range s.ListDeltas(settings.Position{}) {
+			_, _ = hash.Write(delta.Encode()) // It never fails.
+		}
+	} else if err := json.NewEncoder(hash).Encode(s); err != nil {
 		panic(err)
 	}
-	return fmt.Sprintf("revision %d, digest %x, content %x", s.Revision, s.Digest, xxh3.Hash(encoded))
+	return fmt.Sprintf("revision %d, digest %x, content %x", s.Revision, s.Digest, hash.Sum64())
 }
