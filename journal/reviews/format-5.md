@@ -137,6 +137,12 @@ Read after they were merged.
 **Found:** no such record. If every copy has that damage, the placeholder gets no retention and takes the section's bytes for ranges.
 **Verdict:** approved, with that remark.
 
+### An abandoned bucket change does not follow a later one
+
+**Examined:** updates without effect, the revisions of a freeze, resends, termination, format version 4.
+**Found:** one retry signed with a clock far ahead, once dropped from the list, refused every SDK's bucket changes until that time. A later request that is refused fences nothing.
+**Verdict:** approved after a bound for the first, and a statement of the second.
+
 ## Changed fault tests
 
 | Test | Change | As strict? |
