@@ -168,7 +168,7 @@ Read after they were merged.
 | The import of an always hidden key | passes with a manifest; other imports from MinIO pass `--accept-unlisted-keys` | Stricter; the others are as strict. |
 | The tests behind nginx | run behind HAProxy; an abandoned PUT must never arrive complete | Stricter for HAProxy. nginx is no longer tested. |
 | The known issue of a majority that diverged alike | became a regular test | Stricter. |
-| Other tests of diverged replicas | replaced; a diverged replica with the only complete log now means 503 | **No** at first: the refusals of `node check` and of a disputed set's snapshot lost their assertions. The review asked for both back. |
+| Other tests of diverged replicas | replaced; a diverged replica with the only complete log now means 503 | **No** at first: the refusals of `node check` and of a disputed set's snapshot lost their assertions. Both were restored. |
 | `TestOverrideInMidMoveRepeatsTheReleases` | checks all 60 versions and the missing count | Stricter. |
 | The independent import check | uses manifests; expects parts numbered from 1; its writer continues after MinIO refuses an expired retention | Yes, except that it **no longer** demands the source's gaps in part numbers. |
 | The known issue of a short rollback | became a regular test | Stricter. |
