@@ -143,6 +143,12 @@ Read after they were merged.
 **Found:** one retry signed with a clock far ahead, once dropped from the list, refused every SDK's bucket changes until that time. A later request that is refused fences nothing.
 **Verdict:** approved after a bound for the first, and a statement of the second.
 
+### Lifecycle jobs run in standing executors
+
+**Examined:** jobs that start long after their checks: read leases, lost commits, handoffs, changed rules; duplicates; starvation.
+**Found:** the check for lost commits ran only when an intent's job was queued. Under a reduced upload limit, a large body can wait for the whole backlog of small ones.
+**Verdict:** approved after a second check in the job.
+
 ## Changed fault tests
 
 | Test | Change | As strict? |
@@ -175,3 +181,4 @@ Read after they were merged.
 | The known issue of an undetected restore of all drives | expects 500 on the original drives, the advice of `status`, and the body on the drives that ran last | **No.** The limit remains, and the guarantees must state it. |
 | `TestStopHaltsSetsThatAreCutOffAfterAcknowledgingIt` | waits for the first moved version, which took 3.3 to 5.3 s, instead of sleeping for 5 s | Yes. |
 | `TestNoSetDivertsWhileAnOverrideNeedsTheUpgrade` | deleted with its state | Yes. Only version 3 reached it. |
+| `TestUndeleteAndOverwriteRestartTheNoncurrentDays` | delays expirations by stale settings; all 200 keys must be edited | Stricter, provided that the scan reads the keys first. The review asked for proof of that. |
