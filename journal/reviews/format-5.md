@@ -149,6 +149,12 @@ Read after they were merged.
 **Found:** the check for lost commits ran only when an intent's job was queued. Under a reduced upload limit, a large body can wait for the whole backlog of small ones.
 **Verdict:** approved after a second check in the job.
 
+### A control snapshot streams its settings
+
+**Examined:** snapshots from and to f5cd6ea, truncated and damaged streams, the bound of a record's size.
+**Found:** nothing.
+**Verdict:** approved.
+
 ## Changed fault tests
 
 | Test | Change | As strict? |
