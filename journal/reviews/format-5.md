@@ -155,6 +155,12 @@ Read after they were merged.
 **Found:** nothing.
 **Verdict:** approved.
 
+### The last control branches of versions 2 and 3 are deleted
+
+**Examined:** each against what f5cd6ea sends and serves at version 4; method numbers.
+**Found:** nothing.
+**Verdict:** approved.
+
 ## Changed fault tests
 
 | Test | Change | As strict? |
@@ -188,3 +194,4 @@ Read after they were merged.
 | `TestStopHaltsSetsThatAreCutOffAfterAcknowledgingIt` | waits for the first moved version, which took 3.3 to 5.3 s, instead of sleeping for 5 s | Yes. |
 | `TestNoSetDivertsWhileAnOverrideNeedsTheUpgrade` | deleted with its state | Yes. Only version 3 reached it. |
 | `TestUndeleteAndOverwriteRestartTheNoncurrentDays` | delays expirations by stale settings; all 200 keys must be edited | Stricter, provided that the scan reads the keys first. The review asked for proof of that. |
+| `TestLeaderIgnoresAnAddressThatWasCheckedAgainstAnOutdatedMap` | deleted | Yes. Its sender can no longer connect. |
