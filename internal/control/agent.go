@@ -149,7 +149,6 @@ func (a *Agent) registerHandlers() {
 	handleOnLeader(a, methodListOperations, (*coordinator).handleListOperations)
 	handleOnLeader(a, methodGetCurrentMark, (*coordinator).handleGetCurrentMark)
 	handleOnLeader(a, methodGetWitnessedMark, (*coordinator).handleGetWitnessedMark)
-	handleOnLeader(a, methodGetWitnessedCommit, (*coordinator).handleGetWitnessedCommit)
 	handleOnLeader(a, methodConfirmChanges, (*coordinator).handleConfirmChanges)
 	handleOnLeader(a, methodDivertFullSets, (*coordinator).handleDivertFullSets)
 }

@@ -50,7 +50,7 @@ const (
 	methodGetStatus
 	methodListRuns
 	methodListOperations
-	methodGetWitnessedCommit
+	_ // a method of format version 2
 	methodDivertFullSets
 	methodGetWitnessedMark
 	methodPlanPool

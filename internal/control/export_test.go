@@ -28,15 +28,6 @@ func (a *Agent) DivertFullSetsInTerm(ctx context.Context) error {
 	return err
 }
 
-// ClaimAddressWithoutIncarnation sends the fetch of a process at address that holds the previous map, as before format version 4.
-func (a *Agent) ClaimAddressWithoutIncarnation(ctx context.Context, address string) error {
-	request := syncRequest{Node: a.GetNodeID(), Held: a.view.Load().stamp, Location: a.refresher.getLocation()}
-	request.Held.MapEpoch--
-	request.Location.Address = address
-	_, err := queryLeader[*publication](ctx, a, methodSync, request)
-	return err
-}
-
 // SetStoredFormatVersion rewrites the map on the drive of a stopped node as if an earlier release had stored it.
 func SetStoredFormatVersion(filesystem drive.FS, version clustermap.FormatVersion) error {
 	stored, m := &publication{}, &clustermap.Map{}

@@ -82,14 +82,3 @@ func TestMemberIgnoresEvictedNodeAtItsJoinAddress(t *testing.T) {
 		require.Equal(t, expected, members[0].GetAgent().GetMap().Epoch)
 	})
 }
-
-func TestLeaderIgnoresAnAddressThatWasCheckedAgainstAnOutdatedMap(t *testing.T) {
-	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
-		c.WaitUntilHealthy()
-		for range 100 {
-			require.NoError(t, c.Servers[2].GetAgent().ClaimAddressWithoutIncarnation(t.Context(), "clone:9001"))
-			time.Sleep(100 * time.Millisecond)
-			require.Equal(t, c.Servers[2].Address, c.GetStatus().Nodes[2].Address)
-		}
-	})
-}

@@ -98,11 +98,6 @@ func (c *coordinator) handleGetWitnessedMark(_ context.Context, set clustermap.S
 	return c.getState().GetWitnessedMark(set), nil
 }
 
-// handleGetWitnessedCommit serves the nodes that are at format version 2.
-func (c *coordinator) handleGetWitnessedCommit(_ context.Context, set clustermap.SetID) (uint64, error) {
-	return c.getState().WitnessedCommits[set], nil
-}
-
 func (c *coordinator) handleRegisterWaiting(_ context.Context, address string) (bool, error) {
 	c.agent.enrollment.waiting.addAddress(address)
 	return true, nil

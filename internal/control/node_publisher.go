@@ -94,9 +94,7 @@ func (p *nodePublisher) handleSync(ctx context.Context, request syncRequest) (*p
 		return nil, fmt.Errorf("%w: node %d was removed from the cluster", ErrUnavailable, request.Node)
 	}
 	reply := p.buildPublication(view, node.ID, request.Held)
-	// A sender that states no incarnation must first look for a duplicate at the address in the current map.
-	isUnchecked := request.Incarnation == "" && request.Location.Address != "" && request.Held.MapEpoch < view.stamp.MapEpoch
-	if reply.IsDuplicate = p.isDuplicate(ctx, view.active.value, node, request); !reply.IsDuplicate && !isUnchecked {
+	if reply.IsDuplicate = p.isDuplicate(ctx, view.active.value, node, request); !reply.IsDuplicate {
 		p.monitor.recordLocation(node.ID, request.Location)
 	}
 	return reply, nil

@@ -2,7 +2,6 @@ package control
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -36,9 +35,6 @@ type changeQuery struct {
 // An empty subject selects those of every key or tier.
 func (a *Agent) ConfirmChanges(ctx context.Context, kind controlstate.OperationKind, subject string) error {
 	_, err := queryLeader[struct{}](ctx, a, methodConfirmChanges, changeQuery{kind, subject})
-	if errors.Is(err, rpc.ErrUnknownMethod) { // a leader of the previous release does not track this
-		return nil
-	}
 	return err
 }
 

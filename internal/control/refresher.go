@@ -23,7 +23,7 @@ type syncRequest struct {
 	Node     clustermap.NodeID          `json:"Node"`
 	Location clusterhealth.NodeLocation `json:"Location"`
 	Held     controlstate.Stamp         `json:"Held"`
-	// Incarnation is that of the sender's NodeReport. Releases before format version 4 omit it.
+	// Incarnation is that of the sender's NodeReport.
 	Incarnation string `json:"Incarnation,omitempty"`
 }
 
@@ -151,10 +151,7 @@ func (r *refresher) getLocation() clusterhealth.NodeLocation {
 
 func (r *refresher) fetchView() error {
 	view := r.agent.view.Load()
-	request := syncRequest{Node: r.agent.GetNodeID()}
-	if view.active.value.GetFormatVersion() >= clustermap.FormatVersion4 { // an earlier release refuses the unknown field
-		request.Incarnation = r.agent.reporter.incarnation
-	}
+	request := syncRequest{Node: r.agent.GetNodeID(), Incarnation: r.agent.reporter.incarnation}
 	if err := r.agent.addressChange.checkAddress(view.active.value, request.Node); err != nil {
 		return err
 	}

@@ -123,11 +123,9 @@ func (c *settingsChanger) commitDecision(entry controlstate.Command, err error) 
 const relocationAdvice = "none of them was found at the new URL, so copy its objects there first, and run the command again"
 
 // needsUnusedTier reports whether request gives a tier a URL at which the gateway has found none of its objects.
-// Before format version 4, a gateway may not say whether it has.
 func needsUnusedTier(s *controlstate.State, request *controlstate.LeaderRequest) bool {
 	old := s.Settings.GetTier(clustermap.NormalizeTierName(request.Tier.Name))
-	return request.Kind == controlstate.KindTierAdd && !request.Force && old != nil && old.Endpoint != request.Tier.Endpoint &&
-		s.GetFormatVersion() >= clustermap.FormatVersion4
+	return request.Kind == controlstate.KindTierAdd && !request.Force && old != nil && old.Endpoint != request.Tier.Endpoint
 }
 
 // relocateUnusedTier suspends the transitions to a tier, so that none can

@@ -166,12 +166,12 @@ func (s *Set) ReleaseKeptExtents(ctx context.Context) error {
 	return err
 }
 
-// ReleaseKeptExtentsForKey is ReleaseKeptExtents unless accessKey is revoked. From format version 4, the log entry checks that.
+// ReleaseKeptExtentsForKey is ReleaseKeptExtents unless accessKey is revoked. The log entry checks that.
 func (s *Set) ReleaseKeptExtentsForKey(ctx context.Context, accessKey string) error {
 	if !s.HasAccessKey(accessKey) {
 		return catalog.ErrAccessKeyRevoked
 	}
-	if s.GetKeptExtents().IsEmpty() || s.store.GetFormatVersion() < clustermap.FormatVersion4 {
+	if s.GetKeptExtents().IsEmpty() {
 		return s.ReleaseKeptExtents(ctx)
 	}
 	_, err := proposeJSON[struct{}](ctx, s, catalog.OpReleaseKeptExtentsForKey, accessKey)

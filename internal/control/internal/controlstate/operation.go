@@ -143,7 +143,7 @@ type Operation struct {
 	State   OperationState   `json:"outcome"`
 	Message string           `json:"message,omitempty"` // the reason for a refusal, or a note
 	RunID   clustermap.RunID `json:"run_id,omitempty"`
-	// Digest identifies the command's arguments. It needs format version 4.
+	// Digest identifies the command's arguments.
 	Digest string `json:"digest,omitempty"`
 	// BaseRevision is the revision of the settings that a bucket change has replaced. It and Attempt need format version 5.
 	BaseRevision uint64             `json:"base_revision,omitempty"`
