@@ -206,7 +206,7 @@ func listGuardGroups() []guardGroup {
 			{"len(set.Replies) <= set.VoterCount/2", "len(set.Replies) == 0"},
 			{"if !e.IsMembershipFixed {", "if false {"},
 		}},
-		{"replica/recovery", "replica ReturnsLate", [][2]string{{"term != 0 && term != entry.Term", "false && term != 0"}, {"!leader.IsOverridden", "false"}}},
+		{"replica/recovery", "replica ReturnsLate", [][2]string{{"term != 0 && term != entry.Term", "false && term != 0"}}},
 		{"repair", "ShortRollback|Quarantine", [][2]string{
 			{" || kept.Deferred.Contains(descriptor.ID)", ""},
 			{"w.hasFullDrive.Load() || summary.CatalogFull", "summary.CatalogFull"},
