@@ -34,7 +34,7 @@ Seven detectors in five packages looked for a rollback. A set that started cold 
 Two checks need a catalog that has applied its whole log, so they cannot precede the election: the drives' highest extent ID, and the map and settings against the node's. They are a second pure function, `DecideTerm`, which a leader calls before it writes to a drive.
 
 Nine processes in three pools lost power in mid-move, with ext4 shut down under them. The first listing then succeeded after 0.57 to 0.98 s with f5cd6ea (12 starts),
-and after 0.55 to 0.91 s with this change (8 starts). The releases ran alternately on a heavily loaded machine. Eight earlier starts with this change took 0.74 to 1.40 s.
+and after 0.55 to 0.94 s with this change (12 starts). The releases ran alternately on a heavily loaded machine. Eight earlier starts with this change took 0.74 to 1.40 s.
 
 **When is the control group's mark current?**
 
