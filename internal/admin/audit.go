@@ -21,6 +21,7 @@ type auditedArguments struct {
 	Replacement      string   `json:"replacement,omitempty"`
 	Set              *uint32  `json:"set,omitempty"`
 	Fence            []string `json:"fence,omitempty"`
+	Keep             string   `json:"keep,omitempty"`
 	IsPoweredOff     bool     `json:"powered_off,omitempty"`
 	IsDryRun         bool     `json:"dry_run,omitempty"`
 	Force            bool     `json:"force,omitempty"`

@@ -19,9 +19,10 @@ type KeptExtents struct {
 	Unknown []ExtentIDRange `json:"Unknown"`
 	// Unfinished has the extents that were open, to which the lost entries may have added bodies. It is sorted.
 	Unfinished []record.ExtentID `json:"Unfinished"`
-	// AreDrivesRestored keeps all pieces of Unfinished, for the original drives. It needs format version 4.
-	AreDrivesRestored bool `json:"AreDrivesRestored,omitempty"`
-	// RestoreTime is when AreDrivesRestored was last set, in Unix milliseconds. It and Deferred need format version 5.
+	// KeepsAllBodies stops compaction and the dropping of extents, and keeps all pieces of Unfinished:
+	// for the originals of restored drives, or for diverged catalogs.
+	KeepsAllBodies bool `json:"AreDrivesRestored,omitempty"`
+	// RestoreTime is when the set last started on restored drives, in Unix milliseconds. It and Deferred need format version 5.
 	RestoreTime int64         `json:"RestoreTime,omitempty"`
 	Deferred    DeletionQueue `json:"Deferred,omitempty"`
 }
@@ -52,9 +53,9 @@ type KeepExtentsCommand struct {
 	// HighestStoredID is the highest ID under which a drive holds a shard or a piece.
 	HighestStoredID record.ExtentID `json:"HighestStoredID"`
 	IsOverride      bool            `json:"IsOverride"`
-	// AreDrivesRestored and RestoreTime set those fields of KeptExtents.
-	AreDrivesRestored bool  `json:"AreDrivesRestored,omitempty"`
-	RestoreTime       int64 `json:"RestoreTime,omitempty"`
+	// KeepsAllBodies and RestoreTime set those fields of KeptExtents.
+	KeepsAllBodies bool  `json:"AreDrivesRestored,omitempty"`
+	RestoreTime    int64 `json:"RestoreTime,omitempty"`
 }
 
 // SkipPositionsCommand advances a set's position past those of lost entries, whose version IDs clients may hold.

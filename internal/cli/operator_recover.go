@@ -66,6 +66,7 @@ func parseGroup(text string) (clustermap.SetID, error) {
 
 func newClusterRecoverCommand() *cobra.Command {
 	var fencedNodes []string
+	var keptNode string
 	command := newLastResortCommand("recover control|SET", "Restart a group without voters that will never return",
 		func(s lastResortSession) error {
 			set, err := parseGroup(s.getArgument(0))
@@ -73,6 +74,9 @@ func newClusterRecoverCommand() *cobra.Command {
 				return err
 			}
 			warning := "Writes that only lost or fenced voters hold will be lost."
+			if keptNode != "" {
+				warning = "Versions that only the other replicas hold will disappear from the set. Their catalogs are kept."
+			}
 			if set == 0 && s.options.IsPoweredOff {
 				warning += " Every admin key will be revoked."
 			}
@@ -80,7 +84,7 @@ func newClusterRecoverCommand() *cobra.Command {
 				return err
 			}
 			plan, err := s.client.ForceRecovery(s.ctx, s.clusterSecret,
-				control.RecoveryRequest{Set: set, Fence: splitNames(fencedNodes), LastResortOptions: s.options})
+				control.RecoveryRequest{Set: set, Fence: splitNames(fencedNodes), Keep: strings.TrimSpace(keptNode), LastResortOptions: s.options})
 			if err != nil {
 				return err
 			}
@@ -95,9 +99,13 @@ secret. The override is logged and appears in the history.
 It is refused while the group has a leader, while a replica is intact but cannot run, as on a full
 filesystem, while a node of the group is absent that --fence does not name, and while any node reaches
 a fenced one. A majority of the cluster's nodes must answer, unless you add --powered-off. For the control
-group, that flag also revokes every admin key; "poolstore cluster create-key" then makes a new one.`
+group, that flag also revokes every admin key; "poolstore cluster create-key" then makes a new one.
+
+--keep is for a set that answers 503 because its catalog replicas have diverged, or cannot all be
+compared. It continues from the catalog on that node, and keeps the others under another name.`
 	command.Flags().StringSliceVar(&fencedNodes, "fence", nil,
 		"`nodes` whose absent voters can never return; keep them off until the group has recovered")
+	command.Flags().StringVar(&keptNode, "keep", "", "`node` whose catalog a diverged set continues from")
 	return command
 }
 

@@ -25,6 +25,7 @@ type recoveryGroup struct {
 	name    string
 	members []clustermap.Member
 	fenced  []clustermap.NodeID // those that the operator has named
+	chosen  clustermap.NodeID   // the node of --keep, or zero
 	// answers has the members that have answered, with nil for one that has no replica.
 	answers map[clustermap.NodeID]*replica.Status
 }
@@ -43,6 +44,16 @@ func findRecoveryGroup(m *clustermap.Map, request RecoveryRequest) (recoveryGrou
 		}
 		group.fenced = append(group.fenced, node.ID)
 	}
+	if request.Keep == "" {
+		return group, nil
+	}
+	chosen, err := m.FindNode(request.Keep)
+	if err != nil {
+		return recoveryGroup{}, err
+	}
+	if group.chosen = chosen.ID; request.Set == 0 || !slices.Contains(clusterhealth.ListMemberNodes(group.members), chosen.ID) {
+		return recoveryGroup{}, fmt.Errorf("--keep %s is invalid: that node holds no catalog of %s", request.Keep, group.name)
+	}
 	return group, nil
 }
 
@@ -51,6 +62,8 @@ type RecoveryRequest struct {
 	Set clustermap.SetID `json:"set"` // zero for the control group
 	// Fence must name every member of the group whose node or drive does not answer, unless it is evicted.
 	Fence []string `json:"fence,omitempty"`
+	// Keep names the node whose catalog a set continues from, if its replicas differ or cannot all be compared.
+	Keep string `json:"keep,omitempty"`
 	LastResortOptions
 }
 
@@ -103,8 +116,16 @@ func (r *groupRecoverer) planRecovery(ctx context.Context, group *recoveryGroup,
 	if err != nil {
 		return plan, err
 	}
-	if err := r.agent.services.Replicas.CheckRecovery(ctx, replica.GroupID(group.id),
-		clusterhealth.ListMemberNodes(group.members), group.listLostNodes(m)...); err != nil {
+	host, id, nodes := r.agent.services.Replicas, replica.GroupID(group.id), clusterhealth.ListMemberNodes(group.members)
+	if group.chosen != 0 {
+		survivors, err = []clustermap.NodeID{group.chosen}, host.CheckChoice(ctx, id, nodes, group.chosen, group.listLostNodes(m))
+	} else {
+		err = host.CheckRecovery(ctx, id, nodes, group.listLostNodes(m)...)
+	}
+	if errors.Is(err, replica.ErrHasLeader) && group.id != 0 { // although it has answered no request
+		err = fmt.Errorf("%w, unless `poolstore status` advises --keep", err)
+	}
+	if err != nil {
 		return plan, group.explainRefusal(m, err)
 	}
 	plan.Survivors = getNodeNames(m, survivors)
@@ -129,8 +150,14 @@ func (r *groupRecoverer) overrideGroup(group recoveryGroup) error {
 	if group.id == 0 {
 		r.prepareControlRecovery(r.ctx)
 	}
-	if err := r.agent.services.Replicas.ForceRecovery(r.ctx, replica.GroupID(group.id),
-		clusterhealth.ListMemberNodes(group.members), group.listLostNodes(m)...); err != nil {
+	host, id, nodes := r.agent.services.Replicas, replica.GroupID(group.id), clusterhealth.ListMemberNodes(group.members)
+	var err error
+	if group.chosen != 0 {
+		err = host.ForceChoice(r.ctx, id, nodes, group.chosen, group.listLostNodes(m))
+	} else {
+		err = host.ForceRecovery(r.ctx, id, nodes, group.listLostNodes(m)...)
+	}
+	if err != nil {
 		return fmt.Errorf("%w: the replicas of %s changed during the override: %s; check `poolstore status`",
 			ErrOutcomeUnknown, group.name, err.Error())
 	}
@@ -176,6 +203,8 @@ func (g recoveryGroup) explainRefusal(m *clustermap.Map, err error) error {
 		err = fmt.Errorf("the replicas on %s are absent and may hold acknowledged writes; bring them back or, "+
 			"only if they can never return, give those writes up with --fence %s",
 			phrase.FormatList(names), strings.Join(names, ","))
+	case errors.Is(err, replica.ErrChoiceBehind):
+		err = fmt.Errorf("cannot keep %s: %w", m.GetNode(g.chosen).Name, err)
 	case !errors.Is(err, replica.ErrHasLeader):
 		return err
 	}

@@ -19,16 +19,29 @@ const (
 // Every voter that has observed it reports it, because the replica's own node may run an earlier release.
 const KindCatalogDiverged Kind = "catalog_diverged"
 
+// KindCatalogUncompared means that a set from before format version 4 waits to compare all its voters. The subject is the set.
+const KindCatalogUncompared Kind = "catalog_uncompared"
+
+// NewCatalogUncomparedReport returns the report of a set's leader, which waits for the replicas on the nodes names.
+func NewCatalogUncomparedReport(set uint32, names []string) Report {
+	list := strings.Join(names, ",")
+	return Report{
+		Kind: KindCatalogUncompared, Subject: fmt.Sprint("set ", set), Set: set,
+		Cause: "its catalogs may have diverged under an earlier release, so it serves nothing until it has compared those on " + list,
+		Remedy: fmt.Sprintf("start those nodes. If they are gone, run `poolstore cluster recover %d --keep NODE --fence %s` "+
+			"with a voter that runs", set, list),
+	}
+}
+
 const divergedSubjectPrefix = "set %d on "
 
 // NewCatalogDivergedReport returns the report about the replica of set on the node name.
 func NewCatalogDivergedReport(set uint32, name string) Report {
 	return Report{
 		Kind: KindCatalogDiverged, Subject: fmt.Sprintf(divergedSubjectPrefix, set) + name, Set: set,
-		Cause: "such a replica has applied more commands than another from the same log, and their versions differ; " +
-			"the set frees no space meanwhile",
-		Remedy: "restart no other node of the set. A diverged replica that has led may hold the only record of acknowledged writes, " +
-			"so follow \"A diverged catalog replica\" in docs/failure-handling.md to replace it",
+		Cause: "such a replica has applied more commands than another from the same log, and their versions differ",
+		Remedy: fmt.Sprintf("if the set answers 503, choose a catalog with `poolstore cluster recover %d --keep NODE`, "+
+			"as \"A diverged catalog replica\" in docs/failure-handling.md explains", set),
 	}
 }
 

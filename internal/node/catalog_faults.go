@@ -47,6 +47,15 @@ func (d *localDrive) reportCatalogSpace(set clustermap.SetID, level reserve.Leve
 
 // reportDivergedVoters must be repeated every replicaReportInterval, because its reports expire.
 func (n *Node) reportDivergedVoters(set *catalogserver.Set) {
+	var uncompared []string
+	for _, id := range set.ListUncomparedVoters() {
+		if voter := n.agent.GetMap().GetNode(id); voter != nil {
+			uncompared = append(uncompared, voter.Name)
+		}
+	}
+	if len(uncompared) > 0 && set.Group().IsLeader() {
+		n.faults.SetReportFor(3*replicaReportInterval, fault.NewCatalogUncomparedReport(uint32(set.ID()), uncompared))
+	}
 	for _, id := range set.ListDivergedVoters() {
 		if voter := n.agent.GetMap().GetNode(id); voter != nil {
 			n.faults.SetReportFor(3*replicaReportInterval, fault.NewCatalogDivergedReport(uint32(set.ID()), voter.Name))

@@ -80,7 +80,7 @@ func (d *localDrive) superviseReplica(ctx context.Context, opened *drive.Drive, 
 			err = d.keepReplica(assigned.Set, location)
 		}
 		if errors.Is(err, errObsoleteReplica) {
-			d.deleteReplica(ctx, assigned.Set, location, 0)
+			d.deleteReplica(ctx, d.node.getReplicaStorage(assigned.Set, location), 0)
 			continue
 		}
 		if err == nil { // it was kept, or the watchdog has closed it and its device responds again
@@ -92,15 +92,17 @@ func (d *localDrive) superviseReplica(ctx context.Context, opened *drive.Drive, 
 			return
 		}
 		d.reportStoppedReplica(assigned.Set, err)
-		if errors.Is(err, drive.ErrCorrupt) || pebble.IsCorruptionError(err) {
+		storage := d.node.getReplicaStorage(assigned.Set, location)
+		if storage.HasDiverged = errors.Is(err, catalogserver.ErrDiverged); storage.HasDiverged ||
+			errors.Is(err, drive.ErrCorrupt) || pebble.IsCorruptionError(err) {
 			host.MarkCorrupt(group)
 			// If the set cannot remove it, it runs again: the damage may be in a part that recovery does not read.
-			d.deleteReplica(ctx, assigned.Set, location, corruptRemovalTimeout)
+			d.deleteReplica(ctx, storage, corruptRemovalTimeout)
 		} else {
 			host.MarkStopped(group, location.filesystem, catalogserver.GetLogDirectory(location.directory))
 			if d.node.hasVoteMoved(assigned.Set) {
-				d.deleteReplica(ctx, assigned.Set, location, 0)
-			} else if err := d.node.getReplicaStorage(assigned.Set, location).DeleteRemoved(ctx); err != nil {
+				d.deleteReplica(ctx, storage, 0)
+			} else if err := storage.DeleteRemoved(ctx); err != nil {
 				d.logger.Warn("keeping the files of a removed catalog replica", "set", assigned.Set, "reason", err)
 			}
 		}
@@ -233,17 +235,15 @@ func (n *Node) getReplicaStorage(set clustermap.SetID, location catalogLocation)
 
 // deleteReplica deletes the stopped replica if, within timeout, replica.Storage finds the
 // proof that the set has removed its vote. The replica then reopens empty.
-func (d *localDrive) deleteReplica(
-	ctx context.Context, set clustermap.SetID, location catalogLocation, timeout time.Duration,
-) {
+func (d *localDrive) deleteReplica(ctx context.Context, storage replica.Storage, timeout time.Duration) {
 	for deadline := time.Now().Add(timeout); ; {
-		err := d.node.getReplicaStorage(set, location).Delete(ctx)
+		err := storage.Delete(ctx)
 		if err == nil {
-			d.logger.Warn("deleted a catalog replica whose vote the set has removed", "set", set)
+			d.logger.Warn("deleted a catalog replica whose vote the set has removed", "set", storage.Group)
 			return
 		}
 		if !time.Now().Before(deadline) || wait.Sleep(ctx, minReopenDelay) != nil {
-			d.logger.Warn("keeping the files of a stopped catalog replica", "set", set, "reason", err)
+			d.logger.Warn("keeping the files of a stopped catalog replica", "set", storage.Group, "reason", err)
 			return
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,21 +15,17 @@ import (
 
 	"github.com/poolstore/poolstore/internal/admin"
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/fault"
-	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
+	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
 
 func getReplica(s *nodetest.Server) *catalogserver.Set {
 	return s.GetServices().CatalogServer.GetSet(1)
-}
-
-func emptyCatalog(t *testing.T, c *nodetest.Cluster, s *nodetest.Server) {
-	c.CrashServers(s)
-	directory, _, _ := strings.Cut(nodetest.ListCatalogFiles(s, "/db/")[0], "/")
-	require.NoError(t, s.SSD.RemoveAll(directory))
-	c.StartServers(s)
 }
 
 // crashWithRepeatedEntries leaves servers stopped with catalogs that apply some entries twice, as those of the release with format
@@ -76,25 +73,50 @@ func requireCorrectAnswers(t *testing.T, c *nodetest.Cluster, duration time.Dura
 	c.RequireObjectsReadable()
 }
 
-func TestDivergedReplicaIsReportedAndAnswersNothingUntilItIsReplaced(t *testing.T) {
+// crashAsEarlierRelease leaves all servers stopped with catalogs of version. Those of diverged have applied more commands.
+func crashAsEarlierRelease(c *nodetest.Cluster, version clustermap.FormatVersion, diverged ...*nodetest.Server) {
+	time.Sleep(time.Second)
+	for _, s := range c.ListCatalogVoters() {
+		var extraCount uint64
+		if slices.Contains(diverged, s) {
+			extraCount = 7
+		}
+		require.NoError(c.T, getReplica(s).GetTestHooks().FlushAsEarlierRelease(version, extraCount))
+	}
+	c.CrashServers(c.Servers...)
+}
+
+// requireSetUnavailable reads, lists and writes through each running server.
+func requireSetUnavailable(c *nodetest.Cluster) {
+	for _, s := range c.Servers {
+		for _, line := range []string{"GET /archive/key-0", "GET /archive?versions", "PUT /archive/refused"} {
+			if method, target, _ := strings.Cut(line, " "); s.Node != nil {
+				require.Equal(c.T, http.StatusServiceUnavailable, s.SendS3Request(method, target, nil).Code, "%s through %s", line, s.Name)
+			}
+		}
+	}
+}
+
+func keepCatalog(c *nodetest.Cluster, kept *nodetest.Server, fencedNodes ...string) error {
+	_, err := c.GetAgent().ForceRecovery(c.T.Context(), control.RecoveryRequest{Set: 1, Keep: kept.Name, Fence: fencedNodes})
+	return err
+}
+
+// listKeepers returns the servers that have a kept catalog.
+func listKeepers(c *nodetest.Cluster) []*nodetest.Server {
+	return slices.DeleteFunc(slices.Clone(c.Servers), func(s *nodetest.Server) bool { return len(nodetest.ListCatalogFiles(s, ".kept-")) == 0 })
+}
+
+func TestReplicaThatDiffersFromAQuorumAnswersNothingAndIsReplaced(t *testing.T) {
 	for rank := range 3 {
 		t.Run(fmt.Sprint("voter ", rank), func(t *testing.T) {
 			nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
-				checkNode := func(s *nodetest.Server) string {
-					return c.GetGateway().SendS3Request(http.MethodPost, admin.PathPrefix+"v1/check-nodes", []byte(`{"nodes":["`+s.Name+`"]}`)).Body.String()
-				}
 				voters := c.ListCatalogVoters()
-				diverged, intact := voters[rank], voters[(rank+1)%3]
-				crashWithRepeatedEntries(t, c, diverged)
-				c.StartServers(diverged)
+				crashWithRepeatedEntries(t, c, voters[rank])
+				c.StartServers(voters[rank])
 				requireCorrectAnswers(t, c, 20*time.Second)
-				require.Equal(t, []string{diverged.Name}, c.WaitForProblem(fault.KindCatalogDiverged).Nodes)
-				require.NotEqual(t, control.Healthy, c.GetStatus().Health)
-				require.Contains(t, checkNode(intact), "diverged")
-				require.Contains(t, checkNode(diverged), `"safe":true`)
-
-				emptyCatalog(t, c, diverged)
 				c.WaitUntilHealthy()
+				require.Equal(t, []string{voters[rank].Name}, c.WaitForProblem(fault.ReplicaKept).Nodes)
 				c.WaitUntil("the preferred voter leads", getReplica(voters[0]).Group().IsLeader)
 				requireCorrectAnswers(t, c, time.Second)
 			})
@@ -102,22 +124,22 @@ func TestDivergedReplicaIsReportedAndAnswersNothingUntilItIsReplaced(t *testing.
 	}
 }
 
-func TestDivergedReplicaPassesOnTheOnlyCompleteLog(t *testing.T) {
+func TestDivergedReplicaThatWinsAColdStartAnswersNothing(t *testing.T) {
 	nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
-		voters := c.ListCatalogVoters()
-		leader, lagging, diverged := voters[0], voters[1], voters[2]
+		diverged := c.ListCatalogVoters()[0]
 		crashWithRepeatedEntries(t, c, diverged)
-		c.StartServers(diverged)
-		c.WaitForProblem(fault.KindCatalogDiverged)
-		c.Partition([]string{lagging.Address}, []string{leader.Address, diverged.Address})
-		c.PutObjects(5, 0)
-		time.Sleep(30 * time.Second) // The connections time out, with the entries that they have buffered.
-		c.CrashServers(leader)
-		c.Heal()
-		requireCorrectAnswers(t, c, 5*time.Second)
-		require.True(t, getReplica(lagging).Group().IsLeader())
+		c.CrashServers(c.Servers...)
+		for _, s := range c.Servers { // The others are too slow to win, and to be compared at once.
+			if s != diverged {
+				s.SSD.SetFaultHook(func(drivetest.Operation, string) error { time.Sleep(5 * time.Millisecond); return nil })
+			}
+		}
+		c.StartServers(c.Servers...)
+		for deadline := time.Now().Add(20 * time.Second); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+			require.NoError(t, findWrongAnswer(c))
+		}
 		c.CrashServers(diverged)
-		require.Regexp(t, `became leader.* group=1`, diverged.Log.String())
+		require.Regexp(t, `(?s)became leader[^\n]* group=1.*became leader[^\n]* group=1`, diverged.Log.String())
 	})
 }
 
@@ -128,7 +150,6 @@ func TestDivergedReplicaServesNoSealedRecords(t *testing.T) {
 				diverged := c.ListCatalogVoters()[rank]
 				crashWithRepeatedEntries(t, c, diverged)
 				c.StartServers(diverged)
-				c.WaitForProblem(fault.KindCatalogDiverged)
 				c.SetThrottle(1)
 				c.RequireApplied(control.Request{Kind: control.KindDecommissionStart, Name: "pool-1"})
 				requireCorrectAnswers(t, c, 2*time.Second)
@@ -140,32 +161,173 @@ func TestDivergedReplicaServesNoSealedRecords(t *testing.T) {
 	}
 }
 
-func TestSetDropsNoExtentWhileItsVotersDiffer(t *testing.T) {
+func TestDivergedSetOfAnEarlierReleaseServesNothingUntilACatalogIsChosen(t *testing.T) {
+	for _, divergedCount := range []int{1, 2} {
+		for _, version := range []clustermap.FormatVersion{3, 4} {
+			t.Run(fmt.Sprintf("%d voters at format %d", divergedCount, version), func(t *testing.T) {
+				nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+					voters := c.ListCatalogVoters()
+					require.ErrorContains(t, keepCatalog(c, voters[2]), "nothing to recover")
+					crashAsEarlierRelease(c, version, voters[:divergedCount]...)
+					c.StartServers(c.Servers...)
+					requireSetUnavailable(c)
+					require.Len(t, c.WaitForProblem(fault.KindCatalogDiverged).Nodes, divergedCount)
+					require.Contains(t, fmt.Sprint(c.GetStatus().ProblemDetails), "its catalog replicas differ")
+					require.ErrorContains(t, c.GetGateway().RecoverGroup(1), "--keep")
+					require.Contains(t, c.GetGateway().SendS3Request(http.MethodPost, admin.PathPrefix+"v1/check-nodes",
+						[]byte(`{"nodes":["`+voters[2].Name+`"]}`)).Body.String(), `"safe":false`)
+					require.Empty(t, listKeepers(c))
+
+					require.NoError(t, keepCatalog(c, voters[2]))
+					c.WaitUntilHealthy()
+					require.ElementsMatch(t, voters[:2], listKeepers(c))
+					requireCorrectAnswers(t, c, 10*time.Second)
+				})
+			})
+		}
+	}
+}
+
+// These are the steps of docs/failure-handling.md.
+func TestOperatorSwitchesToAnotherDivergedCatalogAndBack(t *testing.T) {
 	nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
-		diverged := c.ListCatalogVoters()[1]
-		crashWithRepeatedEntries(t, c, diverged)
-		c.StartServers(diverged)
-		c.WaitUntil("the leader has compared it", func() bool { return len(getReplica(c.ListCatalogVoters()[0]).ListDivergedVoters()) > 0 })
+		chosen, diverged := c.Servers[0], c.Servers[1]
+		directories := map[*nodetest.Server]string{}
+		for _, s := range c.Servers {
+			directories[s], _, _ = strings.Cut(nodetest.ListCatalogFiles(s, "/db/")[0], "/")
+		}
+		crashAsEarlierRelease(c, 4, diverged)
+		c.StartServers(c.Servers...)
+		c.WaitForProblem(fault.KindCatalogDiverged)
+		require.NoError(t, keepCatalog(c, chosen))
+		c.WaitUntilHealthy()
+		switchCatalog := func(source *nodetest.Server, directory, savedName string) {
+			c.CrashServers(c.Servers...)
+			for _, s := range c.Servers {
+				require.NoError(t, s.SSD.Rename(directories[s], savedName))
+			}
+			require.NoError(t, source.SSD.Rename(directory, directories[source]))
+			c.StartServers(c.Servers...)
+			time.Sleep(30 * time.Second)
+			require.NoError(t, keepCatalog(c, source))
+			c.WaitUntilHealthy()
+			time.Sleep(10 * time.Minute)
+			c.RequireObjectsReadable()
+		}
+		kept, _, _ := strings.Cut(nodetest.ListCatalogFiles(diverged, ".kept-")[0], "/")
+		body := make([]byte, 3<<20)
+		require.Equal(t, http.StatusOK, chosen.SendS3Request(http.MethodPut, "/archive/later", body).Code)
+		switchCatalog(diverged, kept, "first")
+		require.Equal(t, http.StatusNotFound, chosen.SendS3Request(http.MethodGet, "/archive/later", nil).Code)
+		c.Objects["/archive/later"] = body
+		switchCatalog(chosen, "first", "second")
+	})
+}
+
+func TestSetFromFormat3WaitsForEveryVoter(t *testing.T) {
+	for name, endWait := range map[string]func(c *nodetest.Cluster, voters []*nodetest.Server){
+		"it returns": func(c *nodetest.Cluster, voters []*nodetest.Server) { c.StartServers(voters[4]) },
+		"it is fenced": func(c *nodetest.Cluster, voters []*nodetest.Server) {
+			require.ErrorContains(c.T, keepCatalog(c, voters[1]), "--fence "+voters[4].Name)
+			require.NoError(c.T, keepCatalog(c, voters[1], voters[4].Name))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.RunWithSSDs(t, []int{5}, func(t *testing.T, c *nodetest.Cluster) {
+				voters := c.ListCatalogVoters()
+				crashAsEarlierRelease(c, 3)
+				c.StartServers(voters[:4]...)
+				require.Contains(t, c.WaitForProblem(fault.KindCatalogUncompared).Remedy, "--fence "+voters[4].Name)
+				requireSetUnavailable(c)
+				endWait(c, voters)
+				c.WaitUntil("the set takes writes", func() bool {
+					return c.GetGateway().SendS3Request(http.MethodPut, "/archive/written", nil).Code == http.StatusOK
+				})
+				c.RequireObjectsReadable()
+			})
+		})
+	}
+}
+
+// The set has a member without a vote. The only intact voter stays down for longer than a vote does, and then reports damage.
+func TestLossOfAVoterEndsNeitherADisputeNorAWait(t *testing.T) {
+	for _, version := range []clustermap.FormatVersion{3, 4} {
+		nodetest.RunWithSSDs(t, []int{6}, func(t *testing.T, c *nodetest.Cluster) {
+			voters := c.ListCatalogVoters()
+			require.Len(t, voters, 5)
+			intact := voters[4]
+			crashAsEarlierRelease(c, version, voters[:4]...)
+			c.StartServers(slices.DeleteFunc(slices.Clone(c.Servers), func(s *nodetest.Server) bool { return s == intact && version == 3 })...)
+			time.Sleep(20 * time.Second)
+			c.CrashServers(intact)
+			time.Sleep(15 * time.Minute)
+			requireSetUnavailable(c)
+			c.StartServers(intact)
+			for getReplica(intact) == nil {
+				time.Sleep(time.Microsecond)
+			}
+			getReplica(intact).Group().Fail(drive.ErrCorrupt)
+			time.Sleep(2 * time.Minute)
+			requireSetUnavailable(c)
+			require.NoError(t, keepCatalog(c, intact))
+			c.WaitUntilHealthy()
+			requireCorrectAnswers(t, c, time.Second)
+		})
+	}
+}
+
+func TestSetAtFormat4ServesWithoutAnAbsentVoter(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{5}, func(t *testing.T, c *nodetest.Cluster) {
+		voters := c.ListCatalogVoters()
+		crashAsEarlierRelease(c, 4)
+		c.StartServers(voters[1:]...)
+		time.Sleep(20 * time.Second) // A cold start waits 10 s for the last voter.
+		requireCorrectAnswers(t, c, time.Second)
+	})
+}
+
+func TestDivergedQuorumAtFormat4WaitsForAVoterThatIsSlowToBeCompared(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{3}, func(_ *testing.T, c *nodetest.Cluster) {
+		voters := c.ListCatalogVoters()
+		crashAsEarlierRelease(c, 4, voters[:2]...)
+		for _, s := range voters[:2] {
+			c.SetLinkConditions(s.Address, voters[2].Address, rpctest.Conditions{Delay: 100 * time.Millisecond})
+		}
+		c.StartServers(c.Servers...)
+		requireSetUnavailable(c)
+		c.WaitForProblem(fault.KindCatalogDiverged)
+	})
+}
+
+// Nothing remains that they could be compared with.
+func TestVotersThatAllDivergedAlikeAreNotDetected(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{3}, func(_ *testing.T, c *nodetest.Cluster) {
+		crashAsEarlierRelease(c, 3, c.Servers...)
+		c.StartServers(c.Servers...)
+		c.WaitUntilHealthy()
+		c.RequireObjectsReadable()
+	})
+}
+
+func TestSetDropsNoExtentUntilTheOtherCatalogsAreReleased(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		voters := c.ListCatalogVoters()
+		crashAsEarlierRelease(c, 4, voters[1])
+		c.StartServers(c.Servers...)
+		c.WaitForProblem(fault.KindCatalogDiverged)
+		require.NoError(t, keepCatalog(c, voters[0]))
+		c.WaitUntilHealthy()
 		path := "/" + nodetest.BucketName + "/large"
 		versionID := c.GetGateway().SendS3Request(http.MethodPut, path, make([]byte, 70<<20)).Header().Get("X-Amz-Version-Id")
 		require.Equal(t, http.StatusNoContent, c.GetGateway().SendS3Request(http.MethodDelete, path+"?versionId="+versionID, nil).Code)
 		hasDropped := func() bool {
-			return regexp.MustCompile(`dropped_extents_total\S* [1-9]`).MatchString(c.ListCatalogVoters()[0].ScrapeMetrics())
+			return regexp.MustCompile(`dropped_extents_total\S* [1-9]`).MatchString(voters[0].ScrapeMetrics())
 		}
 		time.Sleep(time.Minute)
 		require.False(t, hasDropped())
-		emptyCatalog(t, c, diverged)
+		require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPost, admin.PathPrefix+"v1/execute",
+			[]byte(`{"operation_id":"a","command":"cluster release-extents","name":"1"}`)).Code)
 		c.WaitUntil("the extent is dropped", hasDropped)
-	})
-}
-
-func TestKnownIssueMajorityThatDivergedAlikeAnswers(t *testing.T) {
-	nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
-		majority := c.ListCatalogVoters()[:2]
-		crashWithRepeatedEntries(t, c, majority...)
-		c.StartServers(majority...)
-		time.Sleep(30 * time.Second)
-		require.ElementsMatch(t, []string{majority[0].Name, majority[1].Name}, c.WaitForProblem(fault.KindCatalogDiverged).Nodes)
-		knownissue.ExpectFailure(t, "bug-diverged-replica-goes-unnoticed.md", findWrongAnswer(c))
+		require.Empty(t, listKeepers(c))
 	})
 }

@@ -24,7 +24,7 @@ const (
 // dropExtents deletes the files of those of ids that the log confirms as dropped. It is the only caller of
 // DeleteShards. No other copy is needed: the entry has found the extent closed and without a reference, and
 // no later entry can add one. That proof fails for a catalog that has lost entries, so its kept extents stay.
-// It also fails while the voters differ, because another one may reference the extent.
+// It also fails while the voters differ or their catalogs are kept, because another one may reference the extent.
 func dropExtents(
 	ctx context.Context,
 	set *catalogserver.Set,
@@ -32,7 +32,7 @@ func dropExtents(
 	ids []record.ExtentID,
 	isBusy bool,
 ) (droppedCount int, err error) {
-	if len(set.ListDivergedVoters()) > 0 {
+	if len(set.ListDivergedVoters()) > 0 || set.GetKeptExtents().KeepsAllBodies {
 		return 0, nil
 	}
 	ids = slices.DeleteFunc(slices.Clone(ids), set.GetKeptExtents().IsUnknown)

@@ -128,12 +128,16 @@ func (w *setWorker) reportKeptExtents() {
 		Remedy: fmt.Sprintf("Check the writes from before that recovery. Once you no longer need a newer copy of the catalog, "+
 			"`poolstore cluster release-extents %d` frees the space.", w.set.ID()),
 	}
-	if kept := w.set.GetKeptExtents(); kept.AreDrivesRestored {
-		report.Cause = "the set has started on drives that are older than the ones it last ran on, so it keeps the bodies that were staged and does not compact"
+	if kept := w.set.GetKeptExtents(); kept.KeepsAllBodies {
+		report.Cause = "the set has started on drives that are older than the ones it last ran on, so it keeps the bodies that were staged and does not compact or drop extents"
 		report.Remedy = fmt.Sprintf("Keep both the present drives and %s: each group may hold bodies that the other lacks. "+
 			"If those that ran last are the original drives, or versions are unreadable now, stop the clients and put them back. "+
 			"Once the set is repaired, or if they are gone, run `poolstore cluster release-extents %d`.",
 			w.describeLastDrives(kept.RestoreTime), w.set.ID())
+		if kept.RestoreTime == 0 { // The state does not say which of the two has happened.
+			report.Cause = "the set frees no space: it was recovered with --keep, or " + report.Cause
+			report.Remedy = "After --keep, only the last step applies, once you need no other catalog. " + report.Remedy
+		}
 	}
 	faults.SetReport(report)
 }

@@ -110,7 +110,7 @@ func (w *setWorker) addToBatch(ctx context.Context, batch *repairBatch, attempt 
 	task := extent.RepairTask{Extent: descriptor, Scope: attempt.scope}
 	kept := w.set.GetKeptExtents()
 	task.KeepsExcess = kept.IsUnfinished(descriptor.ID) || kept.Deferred.Contains(descriptor.ID)
-	task.KeepsTail = kept.IsUnfinished(descriptor.ID) && kept.AreDrivesRestored
+	task.KeepsTail = kept.IsUnfinished(descriptor.ID) && kept.KeepsAllBodies
 	batch.attempts, batch.tasks = append(batch.attempts, attempt), append(batch.tasks, task)
 	batch.shardBytes += descriptor.Layout.GetShardBytes(0, descriptor.Length)
 	return nil

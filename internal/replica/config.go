@@ -58,8 +58,10 @@ type GroupConfig struct {
 	FS           drive.FS
 	Directory    string // holds the log and nothing else; created if missing
 	StateMachine StateMachine
-	// InitialIntegrity applies until the first call of SetIntegrity.
-	InitialIntegrity Integrity
+	// IsMembershipFrozen, if set, keeps the leader from changing the membership while it returns true. It must not block.
+	IsMembershipFrozen func() bool
+	// CheckSnapshotSource, if set, returns an error while the state machine must not be copied to another replica. It must not block.
+	CheckSnapshotSource func() error
 
 	// GetVoters returns the nodes that should vote, the preferred leader first.
 	// The leader calls it twice a second and changes the membership to match; an
@@ -77,8 +79,8 @@ type GroupConfig struct {
 	// Witness, if set, supplies the commit marks that reveal a rollback of most voters.
 	Witness Witness
 	// RecordOverride, if set, must succeed before the replica accepts an operator's override.
-	// After one, the log may lack entries whose results are in use outside the group.
-	RecordOverride func() error
+	// After one, the log may lack entries whose results are in use outside the group. isChosen means that it is one of ForceChoice.
+	RecordOverride func(isChosen bool) error
 	// KeepsSuperseded means that the owner handles ErrSuperseded. Otherwise such a replica discards its log.
 	KeepsSuperseded bool
 	// Lead, if set, runs in a new goroutine for each term in which this replica

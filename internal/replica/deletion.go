@@ -41,6 +41,8 @@ type Storage struct {
 	CopyCount int
 	// IsOnOtherDrive is set if the node's running replica has the same directory name on another filesystem.
 	IsOnOtherDrive bool
+	// HasDiverged means that the state machine differs from the group's, so Delete keeps it.
+	HasDiverged bool
 	// IsReleased means that an operator has given up what the group's overrides have lost, so Delete keeps nothing for that.
 	IsReleased bool
 }

@@ -54,11 +54,14 @@ func (l *raftLoop) bootstrap(voters []uint64, markedGeneration uint64) {
 }
 
 // becomeOnlyVoter takes a new ID, so that no message of an earlier generation's leader reaches the replica.
-func (l *raftLoop) becomeOnlyVoter(markedGeneration uint64) {
+// Unless isStateShared, it announces no fork, so every other replica is kept.
+func (l *raftLoop) becomeOnlyVoter(markedGeneration uint64, isStateShared bool) {
 	l.restartRaft(func() {
 		l.replaceIdentity("it starts a generation")
 		generation := l.getNextGeneration(markedGeneration)
-		l.recordOwnFork(generation, l.storage.getLast(), false)
+		if isStateShared {
+			l.recordOwnFork(generation, l.storage.getLast(), false)
+		}
 		l.startGeneration(generation, []uint64{l.state.id})
 	})
 	l.timer.deadline = l.now

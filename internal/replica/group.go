@@ -60,7 +60,6 @@ type Group struct {
 	commitIndex       atomic.Uint64
 	appliedIndex      atomic.Uint64
 	voterSpace        atomic.Uint64 // an encoded reserve.Space
-	integrity         atomic.Uint32 // an Integrity
 }
 
 type publishedStatus struct {
@@ -78,7 +77,6 @@ func newGroup(host *Host, config GroupConfig) (*Group, error) {
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
 	g.loopDone, g.gate = make(chan struct{}), host.transport.GetLink().NewSibling(logResource)
 	g.published.Store(&publishedStatus{changed: make(chan struct{})})
-	g.SetIntegrity(config.InitialIntegrity)
 	g.loop = newRaftLoop(g, storage)
 	g.applier = &applier{
 		group:      g,
@@ -148,9 +146,9 @@ func receiveResult[T any](ctx context.Context, g *Group, result <-chan T) (value
 // GetLeader returns the node that probably leads, or zero.
 func (g *Group) GetLeader() clustermap.NodeID { return g.published.Load().Leader }
 
-// IsLeader reports whether this replica leads, has applied all earlier terms and has not diverged.
+// IsLeader reports whether this replica leads, and has applied all earlier terms.
 // A deposed leader may not know it yet: only ReadBarrier makes a read linearizable.
-func (g *Group) IsLeader() bool { return g.published.Load().Role == RoleLeader && !g.HasDiverged() }
+func (g *Group) IsLeader() bool { return g.published.Load().Role == RoleLeader }
 
 // GetLeaderTerm returns the replica's term if it leads and has applied all earlier terms, and otherwise zero.
 func (g *Group) GetLeaderTerm() uint64 {

@@ -27,6 +27,7 @@ const (
 	methodOverride
 	methodResume
 	methodReportMissingMark
+	methodChoose
 )
 
 // Host routes the Raft traffic of one node to its groups.
@@ -84,6 +85,7 @@ func NewHost(config HostConfig) *Host {
 	h.transport.HandleMessage(methodMessage, h.receiveMessage)
 	registerHandler(h, methodPoll, (*Group).servePoll)
 	registerHandler(h, methodOverride, (*Group).serveOverride)
+	registerHandler(h, methodChoose, (*Group).serveChoice)
 	registerHandler(h, methodOpenSnapshot, (*Group).serveOpenSnapshot)
 	registerHandler(h, methodReadSnapshot, (*Group).serveReadSnapshot)
 	registerHandler(h, methodConfirmRead, (*Group).serveConfirmRead)

@@ -77,8 +77,8 @@ func (l *raftLoop) stopAsSuperseded(generation uint64, reason string) {
 
 // mustKeep decides for a replica that has not run since an override, and so has never met the group's generation.
 func (s Storage) mustKeep(generation uint64) (bool, error) {
-	if generation <= 1 || s.IsReleased {
-		return false, nil
+	if s.HasDiverged || generation <= 1 || s.IsReleased {
+		return s.HasDiverged, nil
 	}
 	switch log, err := readLogStorage(logDirectory{s.FS, path.Join(s.Directory, LogDirectoryName)}); {
 	case errors.Is(err, fs.ErrNotExist):

@@ -68,7 +68,7 @@ func (l *raftLoop) advanceLeadership() time.Time {
 		l.startLeading()
 	}
 	isTickDue := !l.now.Before(s.nextTickTime)
-	switch mustLeave := isTickDue && (l.detectStall() || l.resigned || l.group.HasDiverged() || l.group.callbacks.detectStall(l.now)); {
+	switch mustLeave := isTickDue && (l.detectStall() || l.resigned || l.group.callbacks.detectStall(l.now)); {
 	case !isTickDue || l.now.Sub(s.transferDeadline) <= transferTimeout:
 	case mustLeave:
 		l.transferToBestVoter()
@@ -136,7 +136,7 @@ func (l *raftLoop) detectStall() bool {
 
 func (l *raftLoop) isFitToLead() bool {
 	return l.mayCampaign() && !l.resigned && !l.stalls.isCoolingDown(l.now) && !l.group.callbacks.detectStall(l.now) &&
-		l.state.commit < l.storage.appliedIndex+maxApplyLag/4 && l.group.GetIntegrity() == IntegrityAccepted
+		l.state.commit < l.storage.appliedIndex+maxApplyLag/4
 }
 
 func (l *raftLoop) wasStarvedWithin(period time.Duration) bool {

@@ -78,6 +78,11 @@ func checkOverride(p poll, fenced []clustermap.NodeID) error {
 	if _, hasLeader := p.FindConfirmedLeader(); hasLeader {
 		return ErrHasLeader
 	}
+	return checkMembers(p, fenced)
+}
+
+// checkMembers returns an error unless every member runs this release, is proven lost or is in fenced.
+func checkMembers(p poll, fenced []clustermap.NodeID) error {
 	outdated := slices.DeleteFunc(slices.Sorted(maps.Keys(p.Reports)), func(node clustermap.NodeID) bool {
 		return p.Reports[node].ServesOverride
 	})
@@ -138,11 +143,8 @@ func (g *Group) serveOverride(ctx context.Context, request overrideRequest) ([]b
 	if g.GetLeader() != 0 {
 		return nil, nil
 	}
-	if g.config.RecordOverride != nil {
-		if err := g.config.RecordOverride(); err != nil {
-			g.logger.Error("refusing an override that cannot be recorded", "error", err)
-			return nil, fmt.Errorf("record the override: %w", err)
-		}
+	if err := g.recordOverride(false); err != nil {
+		return nil, err
 	}
 	return queryLoop(ctx, g, func(l *raftLoop, reply func([]byte)) {
 		if l.leaderID == 0 {
@@ -152,6 +154,17 @@ func (g *Group) serveOverride(ctx context.Context, request overrideRequest) ([]b
 		}
 		reply(nil)
 	})
+}
+
+func (g *Group) recordOverride(isChosen bool) error {
+	if g.config.RecordOverride == nil {
+		return nil
+	}
+	if err := g.config.RecordOverride(isChosen); err != nil {
+		g.logger.Error("refusing an override that cannot be recorded", "error", err)
+		return fmt.Errorf("record the override: %w", err)
+	}
+	return nil
 }
 
 // recoverByOverride continues with the voters that run. If they are no quorum, or lack committed entries or a
@@ -169,7 +182,7 @@ func (s *supervisor) recoverByOverride(p poll) {
 			"lastIndex", summary.Floor.Last.Index, "fenced", p.Self.Fenced, "lost", summary.Lost)
 		s.update(p.Self, func(l *raftLoop) {
 			l.raiseTerm(summary.Floor.Term)
-			l.becomeOnlyVoter(summary.Commit.Generation)
+			l.becomeOnlyVoter(summary.Commit.Generation, true)
 		})
 	}
 }

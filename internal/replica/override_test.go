@@ -163,7 +163,7 @@ func TestReplicaRefusesAnOverrideFromThePreviousRelease(t *testing.T) {
 		survivor := c.getReplica(1)
 		var isRecorded atomic.Bool
 		synctest.Wait()
-		survivor.config.RecordOverride = func() error { isRecorded.Store(true); return nil }
+		survivor.config.RecordOverride = func(bool) error { isRecorded.Store(true); return nil }
 
 		require.Empty(t, survivor.host.pollNodes(t.Context(), 7, c.getNodes(), pollRequest{Override: true, AreReleasesChecked: true}).Reports)
 		survivor.host.pollNodes(t.Context(), 7, c.getNodes(), pollRequest{Fenced: []nodeID{2, 3}})

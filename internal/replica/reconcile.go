@@ -21,7 +21,7 @@ const preferredTransferInterval = 5 * time.Second
 func (s *supervisor) reconcileMembership(self report) {
 	g := s.group
 	nodes := g.config.GetVoters()
-	if len(nodes) == 0 {
+	if len(nodes) == 0 || g.config.IsMembershipFrozen != nil && g.config.IsMembershipFrozen() {
 		return
 	}
 	target := membershipTarget{nodes: nodes, currentIDs: make(map[clustermap.NodeID]uint64)}

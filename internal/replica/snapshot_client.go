@@ -22,7 +22,10 @@ func (l *raftLoop) receiveSnapshotOffer(m *raftpb.Message) {
 	}
 	isStateMachineEmpty := !l.hasDispatched && g.appliedIndex.Load() == 0
 	if base.Index == bootstrapIndex && l.storage.getLast().Index == 0 && isStateMachineEmpty {
-		l.installSnapshot(snapshotHeader{Position: base, Membership: readMembership(codec.NewReader(m.Context))})
+		// Only a founding voter replays the log from its start. A state machine that an operator has chosen may not follow from it.
+		if members := readMembership(codec.NewReader(m.Context)); members.IsVoter(l.state.id) {
+			l.installSnapshot(snapshotHeader{Position: base, Membership: members})
+		}
 	}
 	if base.Index <= l.state.commit || l.storage.contains(base) {
 		m.Type, m.Commit = new(raftpb.MsgApp), m.Index

@@ -89,8 +89,10 @@ func (s *snapshotSession) stream(snapshot Snapshot) error {
 }
 
 func (g *Group) serveOpenSnapshot(ctx context.Context, request openSnapshotRequest) ([]byte, error) {
-	if g.HasDiverged() {
-		return nil, errDiverged
+	if check := g.config.CheckSnapshotSource; check != nil {
+		if err := check(); err != nil {
+			return nil, err
+		}
 	}
 	if g.GetLeader() != g.config.Node { // a new leader may need this follower to commit its first entry
 		return nil, ErrNotLeader

@@ -2,35 +2,10 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
-
-// Integrity is what the owner of a state machine knows from comparing it with those of the other voters.
-type Integrity uint32
-
-// The results of a comparison. A replica stores entries and votes with each of them.
-const (
-	IntegrityAccepted Integrity = iota
-	// IntegrityUnknown declines transfers of the leadership.
-	IntegrityUnknown
-	// IntegrityDiverged also makes IsLeader false, and refuses to send snapshots. The replica still
-	// campaigns, because it may have the only complete log, and then transfers the leadership.
-	IntegrityDiverged
-)
-
-var errDiverged = errors.New("the leader's state machine has diverged from another voter's")
-
-// SetIntegrity replaces GroupConfig.InitialIntegrity. It does not end the context of GroupConfig.Lead.
-func (g *Group) SetIntegrity(integrity Integrity) { g.integrity.Store(uint32(integrity)) }
-
-// GetIntegrity returns the last value of SetIntegrity, or GroupConfig.InitialIntegrity.
-func (g *Group) GetIntegrity() Integrity { return Integrity(g.integrity.Load()) }
-
-// HasDiverged reports whether the integrity is IntegrityDiverged.
-func (g *Group) HasDiverged() bool { return g.GetIntegrity() == IntegrityDiverged }
 
 // CompareWithVoter runs compare. It returns nil only if the state machines of this replica and
 // of the voter on node held prefixes of one log meanwhile, so that they must be equal at equal indexes.
@@ -56,7 +31,7 @@ type sharedLog struct{ generation, term, localID, voterID uint64 }
 func (g *Group) identifySharedLog(ctx context.Context, node clustermap.NodeID) (sharedLog, error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	var voter report // pollNodes would also make the transport refuse the processes that the voter refuses.
+	var voter report
 	if err := (peer{g.host.transport, g.config.ID, node}).callJSON(ctx, methodPoll, pollRequest{}, &voter); err != nil {
 		return sharedLog{}, err
 	}

@@ -21,21 +21,3 @@ func TestComparisonNeedsOneLogThroughout(t *testing.T) {
 		}), "has changed")
 	})
 }
-
-func TestLeadershipMovesOnlyToAReplicaWithAcceptedIntegrity(t *testing.T) {
-	runCluster(t, 3, 3, func(t *testing.T, c *testCluster) {
-		preferred := c.getReplica(1)
-		require.True(t, preferred.IsLeader())
-		preferred.SetIntegrity(IntegrityDiverged)
-		require.False(t, preferred.IsLeader())
-		_, err := preferred.serveOpenSnapshot(t.Context(), openSnapshotRequest{})
-		require.ErrorIs(t, err, errDiverged)
-		c.waitUntil("another leader", func() bool { return c.findLeader() > 1 })
-
-		preferred.SetIntegrity(IntegrityUnknown)
-		time.Sleep(4 * preferredTransferInterval)
-		require.False(t, preferred.IsLeader())
-		preferred.SetIntegrity(IntegrityAccepted)
-		c.waitUntil("the preferred leader", preferred.IsLeader)
-	})
-}

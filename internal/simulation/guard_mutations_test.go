@@ -218,7 +218,7 @@ func listGuardGroups() []guardGroup {
 			{"max(l.state.membership.Generation, markedGeneration)", "l.state.membership.Generation"},
 		}},
 		{"catalog/catalogserver", "LogIsRaised", [][2]string{
-			{"return q.set.checkFormatRaised()", "return nil"},
+			{", q.set.checkFormatRaised())", ")"},
 			{"err != nil && op != catalog.OpReadCopy", "false && err != nil"},
 			{"err != nil && op != catalog.OpRaiseFormat", "false && err != nil"},
 		}},
@@ -238,11 +238,23 @@ func listGuardGroups() []guardGroup {
 			{" || c.group.GetStatus().Generation <= scheduled.Generation", ""},
 			{"stored.Generation < next.Generation", "true"},
 		}},
+		{"catalog/catalogserver", "node Diverged|Differs|Format3|DropsNoExtent|LossOfAVoter", [][2]string{
+			{"format < clustermap.FormatVersion5 || !hasQuorum", "!hasQuorum"},
+			{"offset != 0 && format >= clustermap.FormatVersion5", "offset != 0"},
+			{"hasQuorum && len(c.awaited) == 0", "hasQuorum"},
+			{"c.isDisputed || len(c.awaited) > 0", "c.isDisputed"},
+			{"c.isDisputed || len(c.awaited) > 0", "len(c.awaited) > 0"},
+			{" && !isEarly", " && (!isEarly || true)"},
+			{"!c.isMatched || c.loadCount", "c.loadCount"},
+			{"KeepsAllBodies: s.override.isChosen.Load()", "KeepsAllBodies: false"},
+		}},
+		{"catalog/catalogserver", "DisputedSet", [][2]string{{"set.checkUndisputed,", "nil,"}}},
 		{"replica", "control Kept", [][2]string{
 			{"g.config.KeepsSuperseded && g.host.mayHoldLostEntries", "false && g.host.mayHoldLostEntries"},
 			{"h.recordFork(group, r.Fork)", ""},
 		}},
-		{"replica", "Superseded|DeletionKeeps", [][2]string{
+		{"replica", "Superseded|DeletionKeeps|CopiesTheChosen", [][2]string{
+			{"members.IsVoter(l.state.id) {\n\t\t\tl.installSnapshot", "true {\nl.installSnapshot"},
 			{"generation <= 1 || s.IsReleased", "true"},
 			{"isContradicted && l.group.config.KeepsSuperseded", "false"},
 			{"state.membership.Generation = generation.(uint64)", "_ = generation"},

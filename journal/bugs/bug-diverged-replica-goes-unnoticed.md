@@ -36,10 +36,10 @@ A healthy cluster of eight nodes with both builds, two runs, 34 kills and 8 empt
 
 **Cost.** 128 KiB for each replica, and three small calls for each pair of voters a minute, or every 5 s from the leader. A set with a diverged replica frees no space, and has one voter fewer that can lead.
 
-**Still open.**
+**Later.** A majority that had diverged alike still answered, and so did a replica that won an election before its first comparison. [Both are closed](../divergence.md), and the rules above have changed.
 
-- A majority that has diverged alike is reported, but answers: `TestKnownIssueMajorityThatDivergedAlikeAnswers`. An intact voter can also take the leadership from it, and then lacks its writes.
-- So does a replica that still runs c2996e1, or wins an election before it has met an intact voter. Waiting for that would delay every cold start, without a limit if the intact voter is down.
+**Limits.**
+
 - Writes that it acknowledged as the leader are not merged back. The control group, which has no such counter, is not compared.
 - An import's append advances the position only if it succeeds. A diverged replica that refused enough of them would be behind, and the others would be named.
 

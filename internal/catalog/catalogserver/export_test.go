@@ -77,3 +77,10 @@ func (s *Set) PurgeRetries() error { return s.purgeRetries(s.ctx) }
 func (s *Set) ProposeKeyWrite(q *statemachine.KeyOperation) (statemachine.KeyOutcome, error) {
 	return statemachine.NewKeyOutcome(statemachine.UnpackResult(s.group.Propose(s.ctx, s.store.EncodeKeyWrite(nil, q, time.Now().UnixNano()))))
 }
+
+// SetComparison replaces the result of the last comparison of the voters, until the next one.
+func (s *Set) SetComparison(isMatched, isDisputed bool) {
+	changed := *s.comparison.Load()
+	changed.isMatched, changed.isDisputed = isMatched, isDisputed
+	s.comparison.Store(&changed)
+}

@@ -139,7 +139,7 @@ func (s *Set) keepUnknownExtents(ctx context.Context, e recovery.TermEvidence) e
 
 func (s *Set) keepStagedBodies(ctx context.Context) error {
 	s.logger.Warn("keeping the staged bodies, because most voters' drives are older than those that the set last ran on")
-	command := catalog.KeepExtentsCommand{IsOverride: true, AreDrivesRestored: true}
+	command := catalog.KeepExtentsCommand{IsOverride: true, KeepsAllBodies: true}
 	if s.store.GetFormatVersion() >= clustermap.FormatVersion5 {
 		command.RestoreTime = s.server.config.Now().UnixMilli()
 	}

@@ -2,6 +2,7 @@ package catalogserver
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -123,7 +124,7 @@ func (q *keyRequest) admitRequest(requestBytes int) error {
 		q.set.server.refusedRequests.Inc()
 		return catalog.ErrOverloaded
 	}
-	return q.set.checkFormatRaised()
+	return cmp.Or(q.set.checkVotersMatch(), q.set.checkFormatRaised())
 }
 
 // checkSetState refuses a request that is certain or very likely to fail.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/queuewait"
-	"github.com/poolstore/poolstore/internal/replica"
 )
 
 // majorityReadTimeout frees the requests that wait for a lost majority. Their gateways have asked other replicas long before.
@@ -36,7 +35,7 @@ func (s *Set) serveListWithMajority(ctx context.Context, payload []byte) (reply 
 	if err := s.checkAllSlotsCurrent(); err != nil {
 		return nil, err
 	}
-	if s.group.GetIntegrity() != replica.IntegrityAccepted {
+	if s.checkVotersMatch() != nil {
 		return nil, fmt.Errorf("%w: the replica of set %d is not known to match the other voters", catalog.ErrReplicaBehind, s.ID())
 	}
 	defer listMajorityQueue.ObserveSince(time.Now())

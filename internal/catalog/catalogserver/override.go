@@ -18,7 +18,7 @@ import (
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
-// The marker is an empty file in SetConfig.Directory.
+// The marker is a file in SetConfig.Directory. It is empty, or has one byte if an operator has chosen this replica.
 const (
 	overrideMarkerName    = "override"
 	overrideMarkerVersion = 1
@@ -37,12 +37,15 @@ type overrideMarker struct {
 	mutex      sync.Mutex // held while the file or a count changes
 	// An override is pending while the counts differ.
 	acceptedCount, loggedCount atomic.Uint64
+	// isChosen means that the other replicas may refer to bodies which this one takes for garbage.
+	isChosen atomic.Bool
 }
 
-// loadOverrideMarker takes an unreadable marker for a pending override.
+// loadOverrideMarker takes an unreadable marker for a pending override, and a choice.
 func loadOverrideMarker(config SetConfig) *overrideMarker {
 	m := &overrideMarker{filesystem: config.FS, name: path.Join(config.Directory, overrideMarkerName)}
-	if _, err := drive.ReadFile(m.filesystem, m.name, overrideMarkerVersion); !errors.Is(err, fs.ErrNotExist) {
+	if content, err := drive.ReadFile(m.filesystem, m.name, overrideMarkerVersion); !errors.Is(err, fs.ErrNotExist) {
+		m.isChosen.Store(err != nil || len(content) > 0)
 		m.acceptedCount.Store(1)
 	}
 	return m
@@ -50,11 +53,15 @@ func loadOverrideMarker(config SetConfig) *overrideMarker {
 
 func (m *overrideMarker) isPending() bool { return m.loggedCount.Load() < m.acceptedCount.Load() }
 
-func (m *overrideMarker) recordOverride() error {
+func (m *overrideMarker) recordOverride(isChosen bool) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	var content []byte
+	if m.isChosen.Store(isChosen || m.isChosen.Load() && m.isPending()); m.isChosen.Load() {
+		content = []byte{1}
+	}
 	m.acceptedCount.Add(1)
-	return drive.WriteFile(m.filesystem, m.name, overrideMarkerVersion, nil)
+	return drive.WriteFile(m.filesystem, m.name, overrideMarkerVersion, content)
 }
 
 // markLogged ends the first count overrides.
@@ -78,7 +85,8 @@ func (s *Set) logOverride(ctx context.Context) error {
 	if err := s.skipLostPositions(ctx); err != nil {
 		return err
 	}
-	_, err := proposeJSON[struct{}](ctx, s, catalog.OpKeepExtents, catalog.KeepExtentsCommand{IsOverride: true})
+	_, err := proposeJSON[struct{}](ctx, s, catalog.OpKeepExtents,
+		catalog.KeepExtentsCommand{IsOverride: true, KeepsAllBodies: s.override.isChosen.Load()})
 	if err == nil {
 		s.override.markLogged(count)
 	}

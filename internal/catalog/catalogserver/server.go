@@ -183,18 +183,8 @@ func (s *Server) handleSetOperation(ctx context.Context, from clustermap.NodeID,
 		return nil, err
 	}
 	defer set.requests.Leave()
-	if err := set.checkFormatRaised(); err != nil && op != catalog.OpReadCopy { // voters compare their copies before the raise
-		return nil, err
-	}
-	if op == catalog.OpReadSource {
-		if err := set.delayIfLagging(ctx); err != nil {
-			return nil, fmt.Errorf("%w: %w", catalog.ErrNoReplica, err)
-		}
-	}
 	payload := r.Rest()
-	if op == catalog.OpListWithMajority {
-		return set.serveListWithMajority(ctx, payload)
-	}
+	// Leases do not depend on the state, so a follower that has yet to apply the raise takes them too.
 	if op == catalog.OpLeaseExtents {
 		return catalog.ServeJSON(payload, func(lease catalog.ReadLease) (struct{}, error) {
 			set.pins.storeLease(lease, from)
@@ -204,11 +194,25 @@ func (s *Server) handleSetOperation(ctx context.Context, from clustermap.NodeID,
 	if op == catalog.OpListLeases {
 		return catalog.ServeJSON(payload, func(struct{}) ([]listedLease, error) { return set.pins.listLeases(), nil })
 	}
+	if err := set.checkFormatRaised(); err != nil && op != catalog.OpReadCopy { // voters compare their copies before the raise
+		return nil, err
+	}
+	if op == catalog.OpReadSource {
+		if err := set.delayIfLagging(ctx); err != nil {
+			return nil, fmt.Errorf("%w: %w", catalog.ErrNoReplica, err)
+		}
+	}
+	if op == catalog.OpListWithMajority {
+		return set.serveListWithMajority(ctx, payload)
+	}
 	if statemachine.GetOperationKind(op) == statemachine.KindReplicaQuery {
-		if op != catalog.OpReadCopy && set.group.HasDiverged() {
-			return nil, fmt.Errorf("%w: the replica of set %d has diverged", catalog.ErrNoReplica, set.ID())
+		if err := set.checkVotersMatch(); err != nil && op != catalog.OpReadCopy {
+			return nil, err
 		}
 		return set.store.RunQuery(op, payload)
+	}
+	if err := set.checkVotersMatch(); err != nil && set.group.IsLeader() { // A follower names its leader instead.
+		return nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -108,18 +108,19 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 	started := make(chan struct{})
 	defer close(started)
 	set.group, err = s.config.Host.StartGroup(replica.GroupConfig{
-		ID:               replica.GroupID(config.ID),
-		Node:             config.Node,
-		FS:               config.FS,
-		Directory:        GetLogDirectory(config.Directory),
-		StateMachine:     set.store,
-		InitialIntegrity: replica.IntegrityUnknown,
-		GetVoters:        func() []clustermap.NodeID { return catalog.GetVoters(s.config.View.GetMap(), config.ID) },
-		MayBootstrap:     config.MayBootstrap,
-		Witness:          config.Witness,
-		RecordOverride:   set.override.recordOverride,
-		LogBytes:         config.LogBytes,
-		KeepsSuperseded:  config.KeepsSuperseded,
+		ID:                  replica.GroupID(config.ID),
+		Node:                config.Node,
+		FS:                  config.FS,
+		Directory:           GetLogDirectory(config.Directory),
+		StateMachine:        set.store,
+		IsMembershipFrozen:  set.needsEveryVoter,
+		CheckSnapshotSource: set.checkUndisputed,
+		GetVoters:           func() []clustermap.NodeID { return catalog.GetVoters(s.config.View.GetMap(), config.ID) },
+		MayBootstrap:        config.MayBootstrap,
+		Witness:             config.Witness,
+		RecordOverride:      set.override.recordOverride,
+		LogBytes:            config.LogBytes,
+		KeepsSuperseded:     config.KeepsSuperseded,
 		GetRequestShare: func() float64 {
 			return catalog.SlotTable(set.GetSlotStates()).ComputeShare(catalog.SlotOwned)
 		},
@@ -128,7 +129,7 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 		HasConflict: statemachine.HasListConflict,
 		Lead: func(ctx context.Context) {
 			<-started
-			set.leadUnlessDiverged(ctx, config.Lead)
+			set.leadWhileVotersMatch(ctx, config.Lead)
 		},
 	})
 	if err != nil {

@@ -66,7 +66,7 @@ func applyKeepExtents(a *applyContext, command catalog.KeepExtentsCommand) (stru
 	slices.Sort(unfinished)
 	a.updateState(func(state *setState) {
 		kept := &state.KeptExtents
-		kept.AreDrivesRestored = kept.AreDrivesRestored || command.AreDrivesRestored
+		kept.KeepsAllBodies = kept.KeepsAllBodies || command.KeepsAllBodies
 		kept.RestoreTime = cmp.Or(command.RestoreTime, kept.RestoreTime)
 		kept.Unknown, kept.Unfinished = append(slices.Clip(kept.Unknown), unknown), slices.Compact(unfinished)
 	})

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 )
@@ -18,14 +19,14 @@ type entryPosition struct{ index, position uint64 }
 type positionHistory struct {
 	mutex     sync.Mutex
 	entries   []entryPosition
-	loadCount uint64
+	loadCount atomic.Uint64
 }
 
 func (h *positionHistory) resetEntries(loaded progress) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.entries = append(h.entries[:0], entryPosition{loaded.appliedIndex, loaded.position})
-	h.loadCount++
+	h.loadCount.Add(1)
 }
 
 func (h *positionHistory) addEntry(index, position uint64) {
@@ -38,13 +39,9 @@ func (h *positionHistory) addEntry(index, position uint64) {
 }
 
 // GetLoadCount returns a number that changes whenever a snapshot replaces the state.
-func (s *Store) GetLoadCount() uint64 {
-	s.positions.mutex.Lock()
-	defer s.positions.mutex.Unlock()
-	return s.positions.loadCount
-}
+func (s *Store) GetLoadCount() uint64 { return s.positions.loadCount.Load() }
 
-// NewProgressQuery returns the query for a replica's applied index and position. The release with format version 3 answers it too.
+// NewProgressQuery returns the query for a replica's applied index and position.
 func NewProgressQuery() catalog.CopyQuery { return catalog.CopyQuery{Key: []byte{prefixProgress}} }
 
 // ComputePositionOffset returns the position in another replica's answer to NewProgressQuery, minus the local one at the same log index.

@@ -27,9 +27,18 @@ func (s TestHooks) GetSettings() *settings.Settings { return s.store.state.Load(
 // FlushWithAppliedIndex stores the state of an idle replica under an earlier index. After a
 // crash, the replica applies the entries that follow index for a second time.
 func (s TestHooks) FlushWithAppliedIndex(index uint64) error {
+	return s.flushWithProgress(func(stored *progress) { stored.appliedIndex = index })
+}
+
+// FlushAsEarlierRelease stores the state of an idle replica as if its log were at version, and it had applied extraCount more commands.
+func (s TestHooks) FlushAsEarlierRelease(version clustermap.FormatVersion, extraCount uint64) error {
+	return s.flushWithProgress(func(stored *progress) { stored.formatVersion, stored.position = version, stored.position+extraCount })
+}
+
+func (s TestHooks) flushWithProgress(change func(*progress)) error {
 	return s.store.readView(func(view *reader) error {
 		stored, err := decodeProgress(view.get([]byte{prefixProgress}))
-		stored.appliedIndex = index
+		change(&stored)
 		return errors.Join(err, s.store.db.Set([]byte{prefixProgress}, stored.encode(), pebble.NoSync), s.FlushStore())
 	})
 }

@@ -270,6 +270,9 @@ func (s *Snapshot) explainUnavailability(set *SetHealth) findingClass {
 			class.remedy = "wait, because a restarted set first gives a replaced drive's voter some seconds " +
 				"to return; if it lasts, " + class.remedy
 		}
+	case s.isWaitingForComparison(set):
+		class.cause = "its catalog replicas differ, or cannot all be compared"
+		class.remedy = "follow the advice for those replicas"
 	case len(absent) > 0:
 		class.cause = "the drives of " + phrase.FormatList(absent) + " are down"
 	case len(waiting) > 0:
@@ -281,6 +284,14 @@ func (s *Snapshot) explainUnavailability(set *SetHealth) findingClass {
 	}
 	class.title = "unavailable sets of " + set.Pool.Name
 	return class
+}
+
+func (s *Snapshot) isWaitingForComparison(set *SetHealth) bool {
+	return slices.ContainsFunc(s.Map.GetSet(set.ID).Members, func(member clustermap.Member) bool {
+		return slices.ContainsFunc(s.Nodes[member.Node].Report.Faults, func(report fault.Report) bool {
+			return report.Set == uint32(set.ID) && (report.Kind == fault.KindCatalogDiverged || report.Kind == fault.KindCatalogUncompared)
+		})
+	})
 }
 
 // RestoreCatalogsRemedy is the advice for a set whose catalogs are all empty.
