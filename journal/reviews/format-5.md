@@ -161,6 +161,18 @@ Read after they were merged.
 **Found:** nothing.
 **Verdict:** approved.
 
+### Requests that wait for a stalled set have their own budget
+
+**Examined:** refusals after a sent write, the locking of a request's grants, whether a live source can stay marked as silent.
+**Found:** on a slow link, probes queue behind a listing's pages, so every replica counted as silent and the page was requested again without end.
+**Verdict:** approved after a fix.
+
+### A settings file is rewritten over several changes
+
+**Examined:** crashes, commits with an unknown outcome, another history, reuse of file numbers, full drives.
+**Found:** on a drive that filled during a rewrite, the successor took the reserve and no change could be committed.
+**Verdict:** approved after a fix.
+
 ## Changed fault tests
 
 | Test | Change | As strict? |
@@ -193,5 +205,7 @@ Read after they were merged.
 | The known issue of an undetected restore of all drives | expects 500 on the original drives, the advice of `status`, and the body on the drives that ran last | **No.** The limit remains, and the guarantees must state it. |
 | `TestStopHaltsSetsThatAreCutOffAfterAcknowledgingIt` | waits for the first moved version, which took 3.3 to 5.3 s, instead of sleeping for 5 s | Yes. |
 | `TestNoSetDivertsWhileAnOverrideNeedsTheUpgrade` | deleted with its state | Yes. Only version 3 reached it. |
-| `TestUndeleteAndOverwriteRestartTheNoncurrentDays` | delays expirations by stale settings; all 200 keys must be edited | Stricter, provided that the scan reads the keys first. The review asked for proof of that. |
+| `TestUndeleteAndOverwriteRestartTheNoncurrentDays` | delays expirations by stale settings; all 200 keys must be edited | Stricter. Its author saw both variants fail without the guard. |
 | `TestLeaderIgnoresAnAddressThatWasCheckedAgainstAnOutdatedMap` | deleted | Yes. Its sender can no longer connect. |
+| Two known issues of unavailable sets and sources | became regular tests | Stricter. |
+| `TestStoredSettingsSurviveAPowerLossAtAnyOperation` | no power loss before an open; a second run with several pages | Yes, and stricter for rewrites. |
