@@ -1,11 +1,13 @@
 package control
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"path"
 	"slices"
 	"strconv"
@@ -24,11 +26,16 @@ import (
 //
 // The state file names the file and its length, so replacing it commits both. Until then, no byte or
 // file that the previous state file names is changed. So a crash leaves one of the two revisions intact.
+//
+// Once the appended records exceed the first ones, each change also writes a few pages of all entries to a successor,
+// which replaces the file when it is complete. That at most doubles the bytes of changes, and delays none for long.
 const (
 	settingsFilePrefix = "settings-"
 	recordHeaderBytes  = 12
 	// minAppendedBytes spares small settings a rewrite in 63 of 64 changes.
 	minAppendedBytes = 256 << 10
+	// rewritePagesPerRecord lets a successor advance although a page may hold only the changes of its earlier ones.
+	rewritePagesPerRecord = 2
 	// reservedRewriteBytes is the size of the settings that the control files' reserve can take again on a full drive.
 	reservedRewriteBytes = 1 << 20
 	// settingsScrubBytes bounds the records that one scrub reads, beyond the first.
@@ -40,8 +47,9 @@ type settingsFile struct {
 	Number uint64 `json:"number"`
 	Length int64  `json:"length"`
 	// FirstLength is the Length before the first append.
-	FirstLength int64            `json:"first_length"`
-	Version     settings.Version `json:"version"`
+	FirstLength int64             `json:"first_length"`
+	Position    settings.Position `json:"version"` // complete, except in a Successor
+	Successor   *settingsFile     `json:"successor,omitempty"`
 }
 
 func (f *settingsFile) getName(directory string) string {
@@ -56,37 +64,77 @@ func storeSettings(
 	var next *settingsFile
 	switch {
 	case current == nil || !current.HasDigest():
-	case committed != nil && committed.canAppend(filesystem, directory, current):
-		next, err = committed.appendSettings(filesystem, directory, current)
+	case committed == nil || !committed.isPresent(filesystem, directory) || !current.DescendsFrom(committed.Position.Version):
+		next, err = createSettingsFile(filesystem, directory, committed, current, math.MaxInt)
+	case committed.Position == current.GetPosition():
+		next = committed
 	default:
-		next, err = createSettingsFile(filesystem, directory, current)
+		var recordCount int
+		if next, recordCount, err = committed.appendSettings(filesystem, directory, current, math.MaxInt); err == nil {
+			next = next.advanceRewrite(filesystem, directory, current, rewritePagesPerRecord*recordCount)
+		}
 	}
 	if err == nil {
 		err = commit(next)
 	}
-	if err != nil || next != nil && committed != nil && next.Number == committed.Number {
+	if err != nil {
 		return err
 	}
-	numbers, _ := listSettingsFiles(filesystem, directory) // The next rewrite removes what this one leaves.
+	numbers, _ := listSettingsFiles(filesystem, directory) // The next change removes what this one leaves.
 	for _, number := range numbers {
-		if next == nil || number != next.Number {
+		if next.findFile(number) == nil {
 			_ = filesystem.Remove((&settingsFile{Number: number}).getName(directory))
 		}
 	}
 	return nil
 }
 
-// canAppend is false once the appended records exceed the first ones, so a rewrite adds at most as much again to each change.
-func (f *settingsFile) canAppend(filesystem drive.FS, directory string, current *settings.Settings) bool {
-	file, err := f.open(filesystem, directory)
-	if err != nil || file.Close() != nil || !current.DescendsFrom(f.Version) {
-		return false
+// findFile returns f or its successor, or nil if neither has number. f may be nil.
+func (f *settingsFile) findFile(number uint64) *settingsFile {
+	if f == nil || f.Number == number {
+		return f
 	}
-	if f.Version == current.Version || f.Length < 2*f.FirstLength+minAppendedBytes {
-		return true
+	return f.Successor.findFile(number)
+}
+
+// advanceRewrite returns the successor of f if pageCount further pages complete it, and otherwise f.
+// A successor that fails is given up, because f holds current.
+func (f *settingsFile) advanceRewrite(filesystem drive.FS, directory string, current *settings.Settings, pageCount int) *settingsFile {
+	var successor *settingsFile
+	var err error
+	switch {
+	case f.Length < 2*f.FirstLength+minAppendedBytes || !f.hasRoomForRewrite(filesystem, current):
+	case f.Successor != nil && f.Successor.isPresent(filesystem, directory):
+		successor, _, err = f.Successor.appendSettings(filesystem, directory, current, pageCount)
+	default:
+		successor, err = createSettingsFile(filesystem, directory, f, current, pageCount)
+	}
+	next := *f
+	switch {
+	case err != nil || successor == nil:
+		next.Successor = nil
+	case successor.Position == current.GetPosition():
+		successor.FirstLength = successor.Length
+		return successor
+	default:
+		next.Successor = successor
+	}
+	return &next
+}
+
+// hasRoomForRewrite reports whether the rest of a successor, and at least its next pages, leave the reserve for the state file.
+func (f *settingsFile) hasRoomForRewrite(filesystem drive.FS, current *settings.Settings) bool {
+	neededBytes := int64(current.CountBytes())
+	if f.Successor != nil {
+		neededBytes = max(neededBytes-f.Successor.Length, min(neededBytes, replica.MaxProposalBytes))
 	}
 	usage, err := filesystem.GetUsage()
-	return err == nil && usage.AvailableBytes+reservedRewriteBytes < int64(current.CountBytes())
+	return err != nil || usage.AvailableBytes+reservedRewriteBytes >= neededBytes
+}
+
+func (f *settingsFile) isPresent(filesystem drive.FS, directory string) bool {
+	file, err := f.open(filesystem, directory)
+	return err == nil && file.Close() == nil
 }
 
 // open returns drive.ErrCorrupt if the file is missing or too short.
@@ -118,7 +166,10 @@ func listSettingsFiles(filesystem drive.FS, directory string) (numbers []uint64,
 	return numbers, err
 }
 
-func createSettingsFile(filesystem drive.FS, directory string, current *settings.Settings) (*settingsFile, error) {
+// createSettingsFile uses no number that committed names, even if that file is missing. committed may be nil.
+func createSettingsFile(
+	filesystem drive.FS, directory string, committed *settingsFile, current *settings.Settings, maxPageCount int,
+) (*settingsFile, error) {
 	if err := filesystem.MkdirAll(directory); err != nil {
 		return nil, err
 	}
@@ -126,8 +177,11 @@ func createSettingsFile(filesystem drive.FS, directory string, current *settings
 	if err != nil {
 		return nil, err
 	}
+	for named := committed; named != nil; named = named.Successor {
+		numbers = append(numbers, named.Number)
+	}
 	empty := &settingsFile{Number: slices.Max(append(numbers, 0)) + 1}
-	created, err := empty.appendSettings(filesystem, directory, current)
+	created, _, err := empty.appendSettings(filesystem, directory, current, maxPageCount)
 	if err == nil {
 		created.FirstLength, err = created.Length, filesystem.SyncDirectory(directory)
 	}
@@ -138,26 +192,31 @@ func createSettingsFile(filesystem drive.FS, directory string, current *settings
 	return created, nil
 }
 
-// appendSettings overwrites whatever follows the committed length.
-func (f *settingsFile) appendSettings(filesystem drive.FS, directory string, current *settings.Settings) (_ *settingsFile, err error) {
-	if f.Version == current.Version {
-		return f, nil
-	}
+// appendSettings writes up to maxCount records, over whatever follows the committed length. If the earlier records
+// can no longer be continued, it writes all, so that a successor cannot restart for ever.
+func (f *settingsFile) appendSettings(
+	filesystem drive.FS, directory string, current *settings.Settings, maxCount int,
+) (_ *settingsFile, recordCount int, err error) {
 	file, err := filesystem.Open(f.getName(directory), drive.Create)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
 	next := *f
-	for delta := range current.ListDeltas(settings.Position{Version: f.Version}) {
+	for delta := range current.ListDeltas(f.Position) {
+		if delta.ReplacesAll() && next.Length > 0 {
+			maxCount = math.MaxInt
+		}
 		record := encodeRecord(delta)
 		if _, err := file.WriteAt(record, next.Length); err != nil {
-			return nil, err
+			return nil, 0, errors.Join(err, file.Truncate(f.Length)) // The state file may need the space.
 		}
-		next.Length += int64(len(record))
+		next.Length, next.Position = next.Length+int64(len(record)), delta.Target
+		if recordCount++; recordCount >= maxCount {
+			break
+		}
 	}
-	next.Version = current.Version
-	return &next, file.Sync()
+	return &next, recordCount, file.Sync()
 }
 
 // alignRecord returns the size of a delta's record. An append never rewrites a block, which a power loss could tear.
@@ -218,8 +277,8 @@ func (f *settingsFile) loadSettings(filesystem drive.FS, directory string) (load
 		return err
 	})
 	// An intact record at a wrong offset is damage too.
-	if errors.Is(err, settings.ErrOtherBase) || err == nil && loaded.GetPosition() != (settings.Position{Version: f.Version}) {
-		return nil, fmt.Errorf("%s does not lead to revision %d: %w", f.getName(directory), f.Version.Revision, drive.ErrCorrupt)
+	if errors.Is(err, settings.ErrOtherBase) || err == nil && loaded.GetPosition() != f.Position {
+		return nil, fmt.Errorf("%s does not lead to revision %d: %w", f.getName(directory), f.Position.Revision, drive.ErrCorrupt)
 	}
 	return loaded, classifySettingsError(err)
 }
@@ -234,17 +293,21 @@ type scrubCursor struct {
 func scrubStateFile(
 	filesystem drive.FS, directory string, cursor scrubCursor, readReference func(drive.FS) (*settingsFile, error),
 ) (scrubCursor, error) {
-	f, err := readReference(filesystem)
-	if err != nil || f == nil {
+	first, err := readReference(filesystem)
+	if err != nil || first == nil {
 		return scrubCursor{}, err
 	}
-	if cursor.number != f.Number || cursor.offset >= f.Length {
+	f := first.findFile(cursor.number)
+	if f == nil {
+		f, cursor = first, scrubCursor{number: first.Number}
+	} else if cursor.offset >= f.Length {
+		f = cmp.Or(f.Successor, first)
 		cursor = scrubCursor{number: f.Number}
 	}
 	cursor.offset, err = f.readRecords(filesystem, directory, cursor.offset, cursor.offset+settingsScrubBytes, func([]byte) error { return nil })
 	if err != nil {
-		if later, _ := readReference(filesystem); later != nil && later.Number != f.Number {
-			return scrubCursor{}, nil // A rewrite has removed the file meanwhile.
+		if later, _ := readReference(filesystem); later != nil && later.findFile(f.Number) == nil {
+			return scrubCursor{}, nil // A change has removed the file meanwhile.
 		}
 	}
 	return cursor, err

@@ -34,15 +34,21 @@ func readFlushedSettings(t *testing.T, filesystem drive.FS) *settings.Settings {
 	return machine.getState().Settings
 }
 
-// The power fails before each operation of each write, and some operations fail, so that a write follows one with an unknown outcome.
+// The power fails before each operation that modifies the drive, and some operations fail, so that a write follows one with an unknown outcome.
 func TestStoredSettingsSurviveAPowerLossAtAnyOperation(t *testing.T) {
+	require.NotZero(t, losePowerDuringChanges(t, 10, 3<<20, 3<<20+1), "no rewrite spans several changes")
+	losePowerDuringChanges(t, 150, 0, 40_000)
+}
+
+// losePowerDuringChanges changes three buckets in turn. It returns the number of changes that leave an unfinished successor.
+func losePowerDuringChanges(t *testing.T, changeCount, minBytes, maxBytes int) (successorCount int) {
 	random, filesystem := rand.New(rand.NewPCG(1, 2)), drivetest.NewFS()
 	current := putLargeBucket(nil, clustermap.FormatVersion4, 1, 100)
 	require.NoError(t, flushSettings(filesystem, current))
 	current = readFlushedSettings(t, filesystem)
 	previous, allowed := current, []string{settingstest.Describe(current)}
 	filesystem.SetFaultHook(func(operation drivetest.Operation, _ string) error {
-		if operation != drivetest.OperationRead {
+		if operation != drivetest.OperationRead && operation != drivetest.OperationOpen {
 			require.Contains(t, allowed, settingstest.Describe(readFlushedSettings(t, filesystem.CrashClone(random))))
 		}
 		if random.IntN(40) == 0 {
@@ -50,20 +56,24 @@ func TestStoredSettingsSurviveAPowerLossAtAnyOperation(t *testing.T) {
 		}
 		return nil
 	})
-	for range 150 {
+	for index := range changeCount {
 		if random.IntN(20) == 0 { // another history
 			current = previous
 		}
-		previous, current = current, putLargeBucket(current, clustermap.FormatVersion5, clustermap.BucketID(1+random.IntN(3)), random.IntN(40_000))
+		previous, current = current, putLargeBucket(current, clustermap.FormatVersion5, clustermap.BucketID(1+index%3), minBytes+random.IntN(maxBytes-minBytes))
 		allowed = append(allowed, settingstest.Describe(current))
 		if flushSettings(filesystem, current) == nil {
 			allowed = allowed[len(allowed)-1:]
 			require.Equal(t, allowed[0], settingstest.Describe(readFlushedSettings(t, filesystem.CrashClone(nil))))
 		}
+		if f, _ := readVoterReference(filesystem); f != nil && f.Successor != nil {
+			successorCount++
+		}
 	}
 	filesystem.SetFaultHook(nil)
 	require.NoError(t, flushSettings(filesystem, putLargeBucket(nil, clustermap.FormatVersion5, 1, 100)))
 	require.Len(t, filesystem.ListFiles(voterDirectory), 2, "a rewrite removes the earlier files")
+	return successorCount
 }
 
 func TestRewritesAtMostDoubleTheBytesOfChanges(t *testing.T) {
@@ -184,4 +194,54 @@ func TestSnapshotStreamsTheSettingsInPages(t *testing.T) {
 		require.Equal(t, settingstest.Describe(current), settingstest.Describe(restored.getState().Settings))
 		require.Equal(t, settingstest.Describe(incoming), settingstest.Describe(restored.getState().IncomingSettings))
 	}
+}
+
+// A node acknowledges a change only after this write, and every node begins its rewrite with the same change.
+func TestRewriteIsSpreadOverChanges(t *testing.T) {
+	const bucketBytes, bucketCount = 1 << 20, 24
+	filesystem, random := drivetest.NewFS(), rand.New(rand.NewPCG(1, 2))
+	var current *settings.Settings
+	for id := range clustermap.BucketID(bucketCount) {
+		current = putLargeBucket(current, clustermap.FormatVersion5, 1+id, bucketBytes)
+	}
+	require.NoError(t, flushSettings(filesystem, current))
+	changeBucket := func(filesystem *drivetest.FS) *settingsFile {
+		writtenBytes := filesystem.CountWrittenBytes()
+		current = putLargeBucket(current, clustermap.FormatVersion5, clustermap.BucketID(1+random.IntN(bucketCount)), bucketBytes-random.IntN(1000))
+		require.NoError(t, flushSettings(filesystem, current))
+		require.Less(t, filesystem.CountWrittenBytes()-writtenBytes, int64(10*bucketBytes))
+		f, err := readVoterReference(filesystem)
+		require.NoError(t, err)
+		return f
+	}
+	for changeCount := 0; changeBucket(filesystem).Successor == nil; changeCount++ {
+		require.Less(t, changeCount, 2*bucketCount, "no rewrite begins")
+	}
+
+	damaged := filesystem.CrashClone(nil)
+	require.True(t, damaged.FlipBit(voterDirectory+"/settings-2", 100))
+	var err error
+	for cursor, scrubCount := (scrubCursor{}), 0; err == nil && scrubCount < bucketCount; scrubCount++ {
+		cursor, err = scrubStateFile(damaged, voterDirectory, cursor, readVoterReference)
+	}
+	require.ErrorIs(t, err, drive.ErrCorrupt, "the scrub covers an unfinished successor")
+
+	// A drive with room for the next pages, but then not for the state file, gives the rewrite up and takes the change.
+	unlimited, full, next := filesystem.CrashClone(nil), filesystem.CrashClone(nil), putLargeBucket(current, clustermap.FormatVersion5, 1, bucketBytes)
+	require.NoError(t, flushSettings(unlimited, next))
+	usage, err := unlimited.GetUsage()
+	require.NoError(t, err)
+	full.SetCapacity(usage.TotalBytes - usage.AvailableBytes)
+	require.NoError(t, flushSettings(full, next))
+	require.Len(t, full.ListFiles(voterDirectory), 2)
+	require.Equal(t, settingstest.Describe(next), settingstest.Describe(readFlushedSettings(t, full)))
+
+	// The rewrite continues after a power loss.
+	filesystem = filesystem.CrashClone(random)
+	current = readFlushedSettings(t, filesystem)
+	for changeCount := 0; changeBucket(filesystem).Number != 2; changeCount++ {
+		require.Less(t, changeCount, bucketCount/4, "the rewrite does not end")
+	}
+	require.Len(t, filesystem.ListFiles(voterDirectory), 2)
+	require.Equal(t, settingstest.Describe(current), settingstest.Describe(readFlushedSettings(t, filesystem.CrashClone(nil))))
 }
