@@ -13,7 +13,7 @@ import (
 // in weeks at the highest rate, and adds 256 empty pages to an inventory.
 const skippedExtentIDs = 1 << 20
 
-// applySkipExtentIDs replays the entry with which the previous release followed an override.
+// applySkipExtentIDs replays the entry with which the release of format version 2 followed an override.
 func applySkipExtentIDs(a *applyContext, _ struct{}) ([]byte, error) {
 	a.nextExtent += skippedExtentIDs
 	return nil, nil
@@ -54,8 +54,7 @@ func applyEndDeferrals(a *applyContext, dueTime int64) (struct{}, error) {
 // HasQuarantinedAfter reports whether an entry after index has quarantined extents.
 func (s *Store) HasQuarantinedAfter(index uint64) bool { return s.state.Load().QuarantineIndex > index }
 
-// applyKeepExtents is also used at format version 2, although the previous release knows neither its opcode nor
-// setState.KeptExtents. A replica of that release stops at both, so it can never lead and delete the kept files.
+// applyKeepExtents also occurs in logs of format version 2, so its minFormat must stay.
 func applyKeepExtents(a *applyContext, command catalog.KeepExtentsCommand) (struct{}, error) {
 	if !command.IsOverride && command.HighestStoredID < a.nextExtent {
 		return struct{}{}, nil
