@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"fmt"
 	"net/http"
 	"path"
 	"sync"
@@ -12,11 +11,10 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
-	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
 
-func TestKnownIssueRequestsToASetThatHasJustFailedTakeAllRequestSlots(t *testing.T) {
+func TestRequestsToASetThatHasJustFailedTakeNoRequestSlots(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
 		c.RequireApplied(control.Request{Kind: control.KindRebalanceStart})
 		c.RequireRunCompletes()
@@ -37,11 +35,7 @@ func TestKnownIssueRequestsToASetThatHasJustFailedTakeAllRequestSlots(t *testing
 			time.Sleep(3 * time.Second)
 			return gateway.SendS3Request(http.MethodGet, paths[1], nil).Code
 		}
-		var violation error
-		if statusCode := readBesideUnavailableSet(); statusCode != http.StatusOK {
-			violation = fmt.Errorf("a GET of the healthy set got %d", statusCode)
-		}
+		require.Equal(t, http.StatusOK, readBesideUnavailableSet(), "before the first timeout")
 		require.Equal(t, http.StatusOK, readBesideUnavailableSet(), "after the first timeout")
-		knownissue.ExpectFailure(t, "bug-unavailable-set-holds-request-slots.md", violation)
 	})
 }

@@ -47,7 +47,7 @@ func (s *Service) spoolAndStore(
 		return err
 	}
 	getUploadTimer(ctx).recordProgress(int(size))
-	if err := s.checkOwnerAnswers(ctx, target); err != nil {
+	if err := s.CheckOwnerAnswers(ctx, target); err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	timeout := maxStartWait - time.Since(getUploadTimer(ctx).getWaitStart())
@@ -71,8 +71,8 @@ func (s *Service) spoolAndStore(
 	return s.retryOnFullSet(target, func() error { return s.packAndCommit(ctx, target, appendBody, body, commit) })
 }
 
-// checkOwnerAnswers makes a body wait for a set without a quorum before it takes buffers that all sets share.
-func (s *Service) checkOwnerAnswers(ctx context.Context, target catalog.Target) error {
+// CheckOwnerAnswers makes a body wait for a set without a quorum before it takes buffers that all sets share.
+func (s *Service) CheckOwnerAnswers(ctx context.Context, target catalog.Target) error {
 	_, owner := s.GetOwner(target.Bucket, target.Key)
 	_, _, err := s.GetExtent(ctx, owner, 1) // Unlike a read of the key, this needs no source.
 	if _, currentOwner := s.GetOwner(target.Bucket, target.Key); currentOwner != owner {

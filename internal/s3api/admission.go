@@ -2,35 +2,50 @@ package s3api
 
 import (
 	"cmp"
+	"context"
 	"net"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 )
 
-// Limits bound the memory of the requests in progress at MaxRequests*unreservedBytes + MaxBufferBytes.
+// Limits bound the memory of the requests in progress at 2*MaxRequests*unreservedBytes + MaxBufferBytes.
 // A request past a limit waits briefly, then gets 503 SlowDown. Zero selects a default.
 type Limits struct {
-	MaxRequests    int
+	MaxRequests    int   // as many again may wait for sets that do not answer
 	MaxBufferBytes int64 // for bodies and listings
 }
 
 // admission enforces Limits. A request takes both its slot and its memory from the share of the
 // party that it waits for, and a request that waits for a slot holds nothing.
+//
+// A request that waits for a stalled set exchanges its slot for a wait slot in that set's share. So a set
+// that is down takes no slots from the others, and no slots are set aside while all sets answer.
 type admission struct {
-	slots, buffers *budget
-	formCount      atomic.Int64 // forms whose fields are being read
+	slots, waitSlots, buffers *budget
+	formCount                 atomic.Int64 // forms whose fields are being read
 }
 
-// holdings are what one request has taken.
+// holdings are what one request has taken. They implement catalog.SetWaiter.
 type holdings struct {
-	share        shareKey
-	slot, memory grant
+	share shareKey // belongs to the request's goroutine
+	// These are constant after attachWaiter.
+	admission *admission
+	ctx       context.Context
+
+	mutex sync.Mutex
+	// At most one of slot and waitSlot is held.
+	slot, waitSlot, memory          grant
+	watchTimer                      *time.Timer // nil unless an upload is in progress
+	isUpload, isRefused, isReleased bool
 }
 
 func newAdmission(limits Limits) *admission {
+	slotCount := int64(cmp.Or(limits.MaxRequests, DefaultMaxRequests))
 	return &admission{
-		slots:   newBudget(int64(cmp.Or(limits.MaxRequests, DefaultMaxRequests))),
+		slots: newBudget(slotCount), waitSlots: newBudget(slotCount),
 		buffers: newBudget(cmp.Or(limits.MaxBufferBytes, DefaultMaxBufferBytes)),
 	}
 }
@@ -47,7 +62,7 @@ func (a *admission) admitRequest(r *request) error {
 }
 
 func (r *request) getClientShare(class requestClass) shareKey {
-	return shareKey{class, r.identity.Key.ID, r.getClientHost()}
+	return shareKey{class: class, name: r.identity.Key.ID, host: r.getClientHost()}
 }
 
 func (r *request) getClientHost() string {
@@ -56,46 +71,59 @@ func (r *request) getClientHost() string {
 }
 
 // enterShare exchanges what the request holds for a slot of the share key.
-func (a *admission) enterShare(r *request, key shareKey) (err error) {
-	if r.held.slot.share != nil && r.held.share == key {
+func (a *admission) enterShare(r *request, key shareKey) error {
+	r.held.mutex.Lock()
+	isHeld := r.held.share == key && (r.held.slot.share != nil || r.held.waitSlot.share != nil)
+	if !isHeld {
+		a.releaseGrants(&r.held)
+	}
+	r.held.mutex.Unlock()
+	if isHeld {
 		return nil
 	}
-	a.releaseRequest(r)
 	r.held.share = key
-	r.held.slot, err = a.slots.acquireGrant(r.Context(), key, 1, requestWaitTimeout)
+	slot, err := a.slots.acquireGrant(r.Context(), key, 1, requestWaitTimeout)
+	r.held.mutex.Lock()
+	defer r.held.mutex.Unlock()
+	a.waitSlots.releaseGrant(&r.held.waitSlot) // from a concurrent AdmitToSet
+	r.held.slot = slot
 	return err
 }
 
 // reserveMemory replaces the request's reservation with one of byteCount bytes, which lasts until the request ends.
-func (a *admission) reserveMemory(r *request, byteCount int64) (err error) {
+func (a *admission) reserveMemory(r *request, byteCount int64) error {
+	r.held.mutex.Lock()
 	a.buffers.releaseGrant(&r.held.memory)
-	if byteCount > unreservedBytes {
-		r.held.memory, err = a.buffers.acquireGrant(r.Context(), r.held.share, byteCount, bufferWaitTimeout)
+	r.held.mutex.Unlock()
+	if byteCount <= unreservedBytes {
+		return nil
 	}
+	memory, err := a.buffers.acquireGrant(r.Context(), r.held.share, byteCount, bufferWaitTimeout)
+	r.held.mutex.Lock()
+	defer r.held.mutex.Unlock()
+	r.held.memory = memory
 	return err
 }
 
-// reserveUpload reserves the memory to store a body of size bytes; a negative size is unknown.
-func (a *admission) reserveUpload(r *request, size int64) error {
-	if size < 0 {
-		size = uploadBufferBytes
+// reserveRead moves the request to the share of the party that can delay a read
+// of length bytes of version, and reserves that read's memory.
+func (a *admission) reserveRead(r *request, version *catalog.Version, length int64) error {
+	memoryBytes, err := a.enterReadShare(r, version, length)
+	if err != nil {
+		return err
 	}
-	return a.reserveMemory(r, min(size, uploadBufferBytes))
+	return a.reserveMemory(r, memoryBytes)
 }
 
-// reserveRead moves the request to the share of the party that can delay a read
-// of length bytes of version, and reserves that read's memory plus extraBytes.
-func (a *admission) reserveRead(r *request, version *catalog.Version, length, extraBytes int64) error {
+// enterReadShare is reserveRead, but only returns the memory to reserve.
+func (a *admission) enterReadShare(r *request, version *catalog.Version, length int64) (memoryBytes int64, err error) {
 	key, bufferBytes := r.held.share, int64(streamBufferBytes)
 	if version.IsTiered() && len(version.Location) == 0 {
 		key, bufferBytes = shareKey{class: classTierRead, name: version.Remote.Tier}, tierBufferBytes
 	} else if length > streamBufferBytes {
 		key = r.getClientShare(classLargeDownload)
 	}
-	if err := a.enterShare(r, key); err != nil {
-		return err
-	}
-	return a.reserveMemory(r, min(length, bufferBytes)+extraBytes)
+	return min(length, bufferBytes), a.enterShare(r, key)
 }
 
 // admitForm counts a form whose fields have not arrived. Unless it fails, the caller must call releaseForm.
@@ -110,6 +138,15 @@ func (a *admission) admitForm() error {
 func (a *admission) releaseForm() { a.formCount.Add(-1) }
 
 func (a *admission) releaseRequest(r *request) {
-	a.buffers.releaseGrant(&r.held.memory)
-	a.slots.releaseGrant(&r.held.slot)
+	r.held.mutex.Lock()
+	defer r.held.mutex.Unlock()
+	r.held.isReleased = true
+	a.releaseGrants(&r.held)
+}
+
+// releaseGrants needs the mutex of held.
+func (a *admission) releaseGrants(held *holdings) {
+	a.buffers.releaseGrant(&held.memory)
+	a.slots.releaseGrant(&held.slot)
+	a.waitSlots.releaseGrant(&held.waitSlot)
 }

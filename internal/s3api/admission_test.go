@@ -26,12 +26,12 @@ func exhaustBudget(t *testing.T, limited *budget, key shareKey, amount int64) (h
 
 func TestNoShareOrClassTakesTheWholeBudget(t *testing.T) {
 	limited := newBudget(1024)
-	require.Len(t, exhaustBudget(t, limited, shareKey{classLargeDownload, "key", "first"}, 1), 768)
+	require.Len(t, exhaustBudget(t, limited, shareKey{class: classLargeDownload, name: "key", host: "first"}, 1), 768)
 	for host := range 500 {
-		exhaustBudget(t, limited, shareKey{classLargeDownload, "key", strconv.Itoa(host)}, 1)
+		exhaustBudget(t, limited, shareKey{class: classLargeDownload, name: "key", host: strconv.Itoa(host)}, 1)
 	}
 	require.EqualValues(t, 896, limited.getUsed())
-	require.Len(t, exhaustBudget(t, limited, shareKey{classMetadata, "key", "first"}, 1), 96)
+	require.Len(t, exhaustBudget(t, limited, shareKey{class: classMetadata, name: "key", host: "first"}, 1), 96)
 }
 
 func TestWaitingSharesAreServedRoundRobin(t *testing.T) {
@@ -85,7 +85,7 @@ func TestMemoryLimitDelaysOnlyLargeRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gateway := newTestGateway(Config{Limits: Limits{MaxBufferBytes: 1 << 20}})
 		responses, buffers := make(chan *httptest.ResponseRecorder), gateway.handler.admission.buffers
-		held := exhaustBudget(t, buffers, shareKey{classSmallUpload, "admin", "192.0.2.1"}, 1<<20)
+		held := exhaustBudget(t, buffers, shareKey{class: classSmallUpload, name: "admin", host: "192.0.2.1"}, 1<<20)
 		require.NoError(t, gateway.startStalledRequest(1<<20, responses).Close())
 		synctest.Wait()
 		require.Equal(t, http.StatusNoContent,

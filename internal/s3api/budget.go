@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/queuewait"
 )
 
@@ -21,14 +22,16 @@ const (
 	classLargeUpload
 	classLargeDownload
 	classTierRead
+	classStalledSet
 	classCount
 )
 
 // shareKey names the party that decides how long a request lasts.
 type shareKey struct {
 	class requestClass
-	name  string // an access key's ID, or a tier's name
-	host  string // the client's address; empty for a tier
+	name  string           // an access key's ID, or a tier's name
+	host  string           // the client's address; empty for a tier
+	set   clustermap.SetID // for classStalledSet
 }
 
 // budget divides a limited amount among shares, so that a slow client or tier cannot take all of it.
@@ -78,11 +81,7 @@ func (b *budget) acquireGrant(ctx context.Context, key shareKey, amount int64, t
 	// One request must fit beside the full shares of other clients.
 	amount = min(amount, max(b.capacity/(classFactor+1), 1))
 	b.mutex.Lock()
-	owner := b.shares[key]
-	if owner == nil {
-		owner = &share{key: key}
-		b.shares[key] = owner
-	}
+	owner := b.getShare(key)
 	if len(owner.waiters) == 0 && b.fitsClass(key.class, amount) && b.fitsShare(owner, amount) {
 		b.addUsage(owner, amount)
 		b.mutex.Unlock()
@@ -104,6 +103,36 @@ func (b *budget) acquireGrant(ctx context.Context, key shareKey, amount int64, t
 		return grant{}, errSlowDown
 	}
 	return grant{owner, amount}, nil
+}
+
+// takeFreeAmount ignores the limits of the share and its class. It returns the zero grant if amount is not free.
+func (b *budget) takeFreeAmount(key shareKey, amount int64) grant {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.used+amount > b.capacity {
+		return grant{}
+	}
+	owner := b.getShare(key)
+	b.addUsage(owner, amount)
+	return grant{owner, amount}
+}
+
+// moveGrant counts held in the share of key, if it is within that share's limit.
+func (b *budget) moveGrant(held *grant, key shareKey) {
+	if held.share == nil {
+		return
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	previous, owner := held.share, b.getShare(key)
+	if b.fitsClass(key.class, 0) && b.fitsShare(owner, 0) {
+		b.addUsage(previous, -held.amount)
+		b.addUsage(owner, held.amount)
+		held.share = owner
+	}
+	b.updateShare(previous)
+	b.updateShare(owner)
+	b.serveWaiters()
 }
 
 // cancelWaiter returns false if waiter has its grant.
@@ -141,7 +170,20 @@ func (b *budget) getUsed() int64 {
 	return b.used
 }
 
+// isUnderPressure reports whether a quarter of the budget is in use. Several shares reach their limits soon after.
+func (b *budget) isUnderPressure() bool { return b.getUsed() >= b.capacity/(shareFactor+1) }
+
 // The remaining methods need the mutex.
+
+// getShare creates a missing share. updateShare removes it again if it stays empty.
+func (b *budget) getShare(key shareKey) *share {
+	owner := b.shares[key]
+	if owner == nil {
+		owner = &share{key: key}
+		b.shares[key] = owner
+	}
+	return owner
+}
 
 func (b *budget) fitsClass(class requestClass, amount int64) bool {
 	return b.classes[class].used <= classFactor*(b.capacity-b.used-amount)

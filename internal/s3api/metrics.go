@@ -51,7 +51,9 @@ func newMetrics(registerer prometheus.Registerer, admission *admission) *metrics
 	}, func() float64 { return float64(m.sentBytes.Load()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "poolstore_s3_requests_in_flight", Help: "S3 requests in progress.",
-	}, func() float64 { return float64(admission.slots.getUsed() + admission.formCount.Load()) })
+	}, func() float64 {
+		return float64(admission.slots.getUsed() + admission.waitSlots.getUsed() + admission.formCount.Load())
+	})
 	return m
 }
 

@@ -199,10 +199,15 @@ func (h *Handler) copyBody(r *request, copyRequest *objects.CopyRequest) (catalo
 	if copyRequest.Size > maxPutBytes {
 		return catalog.PutResult{}, errInvalidRequest.withMessage("One copy is limited to 5 GiB, not %d bytes; copy ranges with UploadPartCopy.", copyRequest.Size)
 	}
-	err := h.admission.reserveRead(r, copyRequest.Source, copyRequest.Size, min(copyRequest.Size, uploadBufferBytes))
+	readBytes, err := h.admission.enterReadShare(r, copyRequest.Source, copyRequest.Size)
 	if err != nil {
 		return catalog.PutResult{}, err
 	}
+	stopWatching, err := h.admitUpload(r, copyRequest.Target, copyRequest.Size, readBytes)
+	if err != nil {
+		return catalog.PutResult{}, err
+	}
+	defer stopWatching()
 	return runWithKeepAlive(r, func() (catalog.PutResult, error) { return h.objects.Copy(r.Context(), copyRequest) })
 }
 

@@ -52,7 +52,7 @@ func (h *Handler) getObject(r *request) error {
 }
 
 func (h *Handler) streamBody(r *request, version *catalog.Version, selected selection) error {
-	if err := h.admission.reserveRead(r, version, selected.length, 0); err != nil {
+	if err := h.admission.reserveRead(r, version, selected.length); err != nil {
 		return err
 	}
 	body, err := h.objects.OpenBody(r.Context(), version, selected.offset, selected.length)

@@ -51,10 +51,11 @@ func (h *Handler) storeRequestBody(r *request, put *objects.PutRequest, algorith
 // storeBody stores body as a version or a part, and sets the response headers that describe it.
 func (h *Handler) storeBody(r *request, put *objects.PutRequest, body *requestBody) (result catalog.PutResult, err error) {
 	put.Size, put.Body, put.ArrivalTime = body.size, body, time.Now()
-	if err = h.admission.reserveUpload(r, body.size); err != nil {
-		return result, err
+	stopWatching, err := h.admitUpload(r, put.Target, body.size, 0)
+	if err == nil {
+		result, err = h.objects.Put(r.Context(), put)
+		stopWatching()
 	}
-	result, err = h.objects.Put(r.Context(), put)
 	if err == nil {
 		r.setHeader("ETag", quoteETag(result.ETag))
 		r.setChecksumHeaders(result.Checksum, 0)

@@ -30,6 +30,7 @@ type request struct {
 
 	notes         auditNotes
 	held          holdings
+	waiterContext waiterContext
 	receivedBytes int64
 	sentBytes     int64
 	status        int // zero until the response has started
@@ -62,7 +63,7 @@ func (r *request) attachAttempt() {
 		return
 	}
 	if attempt := sdkattempt.ParseRequest(r.Request, r.hostBucket, r.identity.SigningTime); !attempt.IsZero() {
-		r.Request = r.WithContext(sdkattempt.WithAttempt(r.Context(), attempt))
+		r.Request = r.WithContext(sdkattempt.WithAttempt(r.Request.Context(), attempt))
 	}
 }
 

@@ -25,7 +25,7 @@ func TestRequestRestartsIfItsVersionIsFreedBeforeTheFirstByte(t *testing.T) {
 
 			// The request looks its version up, and then waits for memory.
 			admission, responses := gateway.handler.admission, make(chan *httptest.ResponseRecorder, 1)
-			held := exhaustBudget(t, admission.buffers, shareKey{classLargeDownload, "admin", "192.0.2.1"},
+			held := exhaustBudget(t, admission.buffers, shareKey{class: classLargeDownload, name: "admin", host: "192.0.2.1"},
 				streamBufferBytes)
 			go func() { responses <- gateway.sendAs("admin", httpRequest) }()
 			time.Sleep(100 * time.Millisecond)

@@ -73,7 +73,7 @@ func (f *selfCopyFixture) copyDuring(sourceQuery string, write func(), headers .
 		f.cluster.HandOff(catalogtest.GetAllSlots(), 2)
 	}
 	buffers, responses := f.copier.handler.admission.buffers, make(chan *httptest.ResponseRecorder)
-	held := exhaustBudget(f.t, buffers, shareKey{classMetadata, "admin", "192.0.2.1"}, 1<<20)
+	held := exhaustBudget(f.t, buffers, shareKey{class: classMetadata, name: "admin", host: "192.0.2.1"}, 1<<20)
 	headers = append(headers, "X-Amz-Copy-Source", selfCopyPath+sourceQuery, "X-Amz-Storage-Class", "STANDARD")
 	go func() { responses <- f.copier.sendAsAdmin(http.MethodPut, selfCopyPath, "", headers...) }()
 	time.Sleep(bufferWaitTimeout / 10)

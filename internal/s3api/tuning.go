@@ -57,6 +57,10 @@ const (
 	clientTimeout = time.Minute
 	// requestWaitTimeout absorbs bursts and a failover. Beyond it, a client's backoff sheds load better.
 	requestWaitTimeout = time.Second
+	// uploadWatchInterval is how often an upload checks whether its set has stalled.
+	uploadWatchInterval = 250 * time.Millisecond
+	// stalledOwnerTimeout is how long an upload waits for a silent set before it begins. It equals the timeout of a read.
+	stalledOwnerTimeout = 13 * time.Second
 	// bufferWaitTimeout is longer, because the transfers that hold buffers last for seconds.
 	bufferWaitTimeout = 10 * time.Second
 	// syncTimeout covers an election in the control group.

@@ -10,6 +10,7 @@
 
 **Cost.** In an outage, a request can be refused although the set would have returned within its timeout.
 
-**Open.** Until the first timeout the slots still fill: 1 of 37 GETs failed, instead of 9 of 38. An earlier limit would fail requests in an ordinary failover. Uploads that wait for drives instead of the catalog are not limited.
+**Second fix.** Until the first timeout the slots still filled: 1 of 37 GETs failed, instead of 9 of 38. An earlier limit would have failed requests in an ordinary failover.
+A waiting request now moves to [its set's own budget](../set-budgets.md).
 
-**Test.** `TestFewCallsWaitForASetThatHasNoQuorum`. `TestKnownIssueRequestsToASetThatHasJustFailedTakeAllRequestSlots` is expected to fail.
+**Tests.** `TestFewCallsWaitForASetThatHasNoQuorum`, `TestRequestsToASetThatHasJustFailedTakeNoRequestSlots`, `TestSetThatIsDownTakesNoSlotsFromTheOthers`.

@@ -6,11 +6,9 @@
 
 **Cause.** Each call for a moving key is pending for 10 s. A gateway takes over 32 pending calls, and over twice its replies per second, for a queue at the owner.
 
-**Fix.** A call is refused only if the slots that its set acquired in the same epoch have a queue too: 32 calls, or any after one that took 0.5 s.
-A full limit for each kind of call was rejected, because it can double the queue of an overloaded set.
+**First fix, since deleted.** A call was refused only if the slots that its set had acquired in the same epoch had a queue too.
+The map names no sources, so keys of that epoch which did not need the failed source were still refused.
 
-**Cost.** An overloaded set can get up to 32 more calls from a gateway for each epoch whose last call was fast.
+**Fix.** The owner [names the source at once](../set-budgets.md), so no call is pending there while the gateway waits.
 
-**Open.** The map names no sources, so keys that changed owner in the same epoch, but do not need the failed source, can still be refused.
-
-**Tests.** `TestOwnerWhoseSourceIsDownIsNotTakenForOverloaded`. `TestKnownIssueFailedSourceOverloadsOtherKeysOfItsHandoff` is expected to fail.
+**Tests.** `TestOwnerWhoseSourceIsDownIsNotTakenForOverloaded`, `TestFailedSourceOverloadsNoOtherKeyOfItsHandoff`.

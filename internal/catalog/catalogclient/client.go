@@ -186,6 +186,8 @@ type retryState struct {
 	delays   wait.Backoff
 	// viewChanged, if not nil, ends a delay early, because the request may have another destination.
 	viewChanged <-chan struct{}
+	source      clustermap.SetID // the unavailable source that the last attempt has named, or zero
+	mustFinish  bool             // no budget may refuse the request
 }
 
 // waitForRetry returns nil when it is time to retry a request that failed with cause.
@@ -193,8 +195,11 @@ type retryState struct {
 func (c *router) waitForRetry(ctx context.Context, b *retryState, set clustermap.SetID, cause error) error {
 	c.retries.Inc()
 	if b.deadline.IsZero() {
-		b.deadline, b.delays = time.Now().Add(retryDuration), wait.Backoff{Min: minRetryDelay, Max: maxRetryDelay}
+		b.deadline = time.Now().Add(retryDuration)
 		return nil
+	}
+	if b.delays.Min, b.delays.Max = minRetryDelay, maxRetryDelay; b.source != 0 {
+		b.delays.Min, b.delays.Max = minSourceRetryDelay, maxSourceRetryDelay
 	}
 	if time.Now().After(b.deadline) {
 		c.logger.Debug("catalog request failed", "set", set, "error", cause)
@@ -207,9 +212,12 @@ func (c *router) waitForRetry(ctx context.Context, b *retryState, set clustermap
 }
 
 func (c *router) retryTransient(
-	ctx context.Context, set clustermap.SetID, call func() ([]byte, error),
+	ctx context.Context, set clustermap.SetID, b retryState, call func() ([]byte, error),
 ) ([]byte, error) {
-	for b := (retryState{}); ; {
+	for {
+		if err := c.admitAttempt(ctx, &b, c.getRoute(set)); err != nil {
+			return nil, err
+		}
 		reply, err := call()
 		if err == nil || !isTransient(err) {
 			return reply, err
@@ -225,7 +233,8 @@ func (c *router) retryTransient(
 func (c *router) callSet(
 	ctx context.Context, set clustermap.SetID, class rpc.Class, op catalog.Opcode, payload []byte,
 ) ([]byte, error) {
-	return c.retryTransient(ctx, set, func() ([]byte, error) {
+	// A refusal would leave the outcome of a write unknown.
+	return c.retryTransient(ctx, set, retryState{mustFinish: op == catalog.OpResolveRequest}, func() ([]byte, error) {
 		return c.getRoute(set).callLeader(ctx, leaderCall{class, catalog.MethodSetOperation, op == catalog.OpList ||
 			op == catalog.OpListSealed}, catalog.AppendRequestHeader(nil, op, set), payload)
 	})
@@ -256,20 +265,19 @@ func (c *router) callKey(ctx context.Context, call *keyCall) ([]byte, error) {
 		return nil, fmt.Errorf("%w: Body.Data has %d bytes, more than %d", catalog.ErrInvalidRequest,
 			len(call.body.Data), catalog.MaxSmallBodyBytes)
 	}
-	clusterMap := c.view.GetMap()
-	assignment := clusterMap.GetAssignment(clusterMap.HashSlot(call.target.Bucket, call.target.Key))
-	route := c.getRoute(assignment.Owner)
-	epoch := route.limit.getEpochCalls(assignment.Epoch)
+	_, owner := c.GetOwner(call.target.Bucket, call.target.Key)
+	route := c.getRoute(owner)
 	if len(call.body.Location) == 0 { // Refusing the commit of a stored body would discard finished work.
-		if err := route.admitCall(ctx, epoch); err != nil {
+		if err := c.admitAttempt(ctx, &retryState{}, route); err != nil { // admitCall can wait
+			return nil, err
+		}
+		if err := route.admitCall(ctx); err != nil {
 			return nil, err
 		}
 	}
 	startTime := time.Now()
 	route.limit.admittedCalls.Add(1)
-	epoch.callCount.Add(1)
 	reply, err := c.retryKeyCall(ctx, call)
-	epoch.finishCall(startTime)
 	route.limit.finishCall(ctx, startTime, err)
 	return reply, err
 }
@@ -281,6 +289,9 @@ func (c *router) retryKeyCall(ctx context.Context, call *keyCall) ([]byte, error
 			return nil, catalog.ErrBodyInWrongSet
 		}
 		route := c.getRoute(owner)
+		if err := c.admitAttempt(ctx, &b, route); err != nil {
+			return nil, err
+		}
 		reply, err := c.attemptKeyCall(ctx, call, slot, route)
 		switch {
 		case err == nil:
@@ -300,7 +311,7 @@ func (c *router) retryKeyCall(ctx context.Context, call *keyCall) ([]byte, error
 			return nil, err
 		}
 		c.offerSettings(ctx, owner, err)
-		b.viewChanged = c.view.Changed()
+		b.viewChanged, b.source = c.view.Changed(), c.findUnavailableSource(err)
 		if errors.Is(err, catalog.ErrNotOwner) && c.view.GetMap().GetAssignment(slot).Owner != owner {
 			continue
 		}

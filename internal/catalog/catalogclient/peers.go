@@ -44,7 +44,7 @@ func (c *PeerClient) StorePlaceholder(
 
 // ReadSource sends a query for a key's records to any replica of a source that has applied the seal.
 func (c *PeerClient) ReadSource(ctx context.Context, source clustermap.SetID, query []byte) ([]byte, error) {
-	return c.readSealed(ctx, source, &c.keyHedge, catalog.OpReadSource, query)
+	return c.readForKeyOperation(ctx, source, catalog.OpReadSource, query)
 }
 
 // ReadRetries reads stored retries from any replica of a source that has applied the seal.
@@ -53,7 +53,7 @@ func (c *PeerClient) ReadRetries(ctx context.Context, source clustermap.SetID, q
 	if err != nil {
 		return nil, err
 	}
-	reply, err := c.readSealed(ctx, source, &c.keyHedge, catalog.OpReadRetries, payload)
+	reply, err := c.readForKeyOperation(ctx, source, catalog.OpReadRetries, payload)
 	if err != nil {
 		return nil, err
 	}

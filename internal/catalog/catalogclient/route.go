@@ -67,6 +67,9 @@ type route struct {
 	relayedCallCount    atomic.Int64
 	isWatched           atomic.Bool
 	isUnresponsive      atomic.Bool // the hinted leader did not answer the last probe
+	// isStalled is set when a probe finds no leader or the pending calls get no reply, and stays set until one is answered.
+	isStalled   atomic.Bool
+	silentNodes atomic.Pointer[[]clustermap.NodeID] // see areAllSilent
 
 	limit         callLimit
 	relays        relayState
@@ -81,7 +84,8 @@ type route struct {
 
 type leaderHint struct {
 	node     clustermap.NodeID // zero if unknown
-	replaced chan struct{}     // also closed once per period, when a hint with the same node follows
+	period   int64
+	replaced chan struct{} // also closed once per period and on a stall, when a hint with the same node follows
 }
 
 // leaderCall describes a call to a set's leader.
@@ -140,20 +144,29 @@ func (r *route) awaitReply(ctx context.Context, hint *leaderHint, call leaderCal
 	if call.method != catalog.MethodKeyOperation || !r.sendThroughRelay(results, node, parts) {
 		r.send(results, node, call.class, call.method, parts...)
 	}
-	for periodCount := 1; ; periodCount++ {
+	for periodCount := 0; ; {
 		select {
 		case result := <-results:
 			if !errors.Is(result.err, rpc.ErrRelayFailed) {
 				r.replyCount.Add(1)
+			}
+			if r.isStalled.Load() && call.method != catalog.MethodGetLeader && !isTransient(result.err) {
+				r.isStalled.Store(false)
 			}
 			return result
 		case <-ctx.Done():
 			return callResult{err: ctx.Err()}
 		case <-hint.replaced:
 		}
-		switch hint = r.leader.Load(); {
-		case hint.node != node:
+		previous := hint
+		if hint = r.leader.Load(); hint.node != node {
 			return callResult{err: errLeaderReplaced}
+		}
+		r.chargeIfStalled(ctx)
+		if hint.period == previous.period {
+			continue
+		}
+		switch periodCount++; {
 		case call.isRead && periodCount == repeatReadPeriods:
 			r.client.repeatedReads.Inc()
 			r.send(results, node, call.class, call.method, parts...)
@@ -180,7 +193,10 @@ func (r *route) checkReplies() {
 	replyCount := r.replyCount.Swap(0)
 	if replyCount > 0 || r.pendingCalls.Load() == 0 {
 		r.unansweredIntervals.Store(0)
-	} else if r.unansweredIntervals.Add(1) >= r.getUnansweredLimit() || r.isUnresponsive.Load() {
+	} else if r.unansweredIntervals.Add(1) >= r.getUnansweredLimit() {
+		r.markStalled()
+		r.startProbe()
+	} else if r.isUnresponsive.Load() {
 		r.startProbe()
 	}
 	r.periodReplyCount += replyCount
@@ -188,9 +204,7 @@ func (r *route) checkReplies() {
 	if r.tickCount%ticksPerPeriod == 0 {
 		r.limit.finishPeriod(r.pendingCalls.Load(), r.periodReplyCount)
 		r.periodReplyCount = 0
-		if hint := r.leader.Load(); r.leader.CompareAndSwap(hint, &leaderHint{hint.node, make(chan struct{})}) {
-			close(hint.replaced)
-		}
+		r.wakeCalls(1)
 	}
 	r.isWatched.Store(false)
 	if r.pendingCalls.Load() > 0 {
@@ -221,7 +235,7 @@ func (r *route) startProbe() <-chan struct{} {
 func (r *route) findLeader() {
 	voters, previous := catalog.GetVoters(r.client.view.GetMap(), r.set), r.leader.Load()
 	results := make(chan callResult, len(voters)+3)
-	var asked, answered []clustermap.NodeID
+	var asked, answered, reached []clustermap.NodeID
 	ask := func(nodes ...clustermap.NodeID) {
 		for _, node := range nodes {
 			if node != 0 && len(asked) < cap(results) && !slices.Contains(asked, node) {
@@ -236,12 +250,12 @@ func (r *route) findLeader() {
 		r.client.view.RequestRefresh()
 		ask(voters...)
 	}
-	hedge, timeout := time.After(probeHedgeDelay), time.After(probeTimeout)
+	startTime, hedge, timeout := time.Now(), time.After(probeHedgeDelay), time.After(probeTimeout)
 	if r.isUnresponsive.Load() || r.pendingCalls.Load() >= minBusyCalls {
 		hedge = time.After(hedgeDelay)
 	}
 	successor, fullTimeout := clustermap.NodeID(0), timeout
-	for answerCount := 0; answerCount < len(asked); {
+	for answerCount, hasTimedOut := 0, false; answerCount < len(asked) && !hasTimedOut; {
 		select {
 		case result := <-results:
 			isLeader, hint, position := r.readProbeReply(result.reply)
@@ -254,7 +268,9 @@ func (r *route) findLeader() {
 			if answerCount == len(asked) {
 				ask(voters...)
 			}
-			answered = append(answered, result.node)
+			if answered = append(answered, result.node); hasAnswered(result.err) {
+				reached = append(reached, result.node)
+			}
 			if hint != 0 && hint != previous.node {
 				successor = hint
 			}
@@ -268,9 +284,12 @@ func (r *route) findLeader() {
 			r.isUnresponsive.Store(true)
 			ask(voters...)
 		case <-timeout:
-			return
+			hasTimedOut = true
 		}
 	}
+	r.markStalled()
+	go r.findSilentNodes(startTime, slices.DeleteFunc(asked, func(node clustermap.NodeID) bool { return slices.Contains(reached, node) }),
+		results, len(asked)-len(answered))
 }
 
 func (r *route) waitForProbe(ctx context.Context) {
@@ -333,8 +352,12 @@ func (r *route) setLeader(previous *leaderHint, node clustermap.NodeID, position
 	r.isPositionStale.Store(false)
 	r.isUnresponsive.Store(false)
 	r.unansweredIntervals.Store(0)
+	r.silentNodes.Store(nil)
+	if node != previous.node || r.pendingCalls.Load() == 0 { // a leader can answer probes and nothing else
+		r.isStalled.Store(false)
+	}
 	if node != previous.node {
-		close(r.leader.Swap(&leaderHint{node, make(chan struct{})}).replaced)
+		close(r.leader.Swap(&leaderHint{node, r.leader.Load().period, make(chan struct{})}).replaced)
 	}
 }
 

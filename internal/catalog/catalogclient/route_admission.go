@@ -3,12 +3,10 @@ package catalogclient
 import (
 	"context"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
-	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
@@ -21,8 +19,6 @@ const (
 	minCallLimit = 32
 	// refusalDelay bounds the request rate of clients that retry without backoff.
 	refusalDelay = time.Second
-	// minQueuedDuration is a quarter of the time that a call waits at an overloaded leader.
-	minQueuedDuration = 500 * time.Millisecond
 )
 
 // callLimit bounds the queueing time at a leader by Little's law. The gateway enforces
@@ -36,35 +32,9 @@ type callLimit struct {
 	hasTimedOut atomic.Bool
 	// admittedCalls counts key calls, also between their attempts.
 	admittedCalls atomic.Int64
-	epochs        sync.Map // of *epochCalls by clustermap.Epoch
 
 	overloadedPeriods int
 	meanReplyCount    float64
-}
-
-// epochCalls describes the key calls for the slots that a set has acquired in one epoch. A queue at the leader
-// delays the calls of all epochs, and a source that is down only those of the epoch in which it handed its slots off.
-type epochCalls struct {
-	callCount       atomic.Int64
-	wasLastCallSlow atomic.Bool
-}
-
-func (l *callLimit) getEpochCalls(epoch clustermap.Epoch) *epochCalls {
-	calls, found := l.epochs.Load(epoch)
-	if !found {
-		calls, _ = l.epochs.LoadOrStore(epoch, &epochCalls{})
-	}
-	return calls.(*epochCalls)
-}
-
-func (e *epochCalls) finishCall(startTime time.Time) {
-	e.wasLastCallSlow.Store(time.Since(startTime) >= minQueuedDuration)
-	e.callCount.Add(-1)
-}
-
-func (e *epochCalls) hasQueue() bool {
-	callCount := e.callCount.Load()
-	return callCount >= minCallLimit || callCount > 0 && e.wasLastCallSlow.Load()
 }
 
 // finishPeriod updates the limit. Calls must not overlap.
@@ -85,19 +55,19 @@ func (l *callLimit) finishPeriod(pendingCalls, replyCount int64) {
 	l.maxPendingCalls.Store(limit)
 }
 
-func (r *route) isOverloaded(epoch *epochCalls) bool {
+func (r *route) isOverloaded() bool {
 	limit := r.limit.maxPendingCalls.Load()
-	return limit > 0 && r.pendingCalls.Load() >= limit && epoch.hasQueue()
+	return limit > 0 && r.pendingCalls.Load() >= limit
 }
 
-// isUnavailable keeps the calls to a set without a quorum from holding the request slots that all sets share.
+// isUnavailable keeps few calls waiting for a set that has been down for longer than any failover.
 // A call also times out if only its source is down, but its leader then keeps answering others.
 func (r *route) isUnavailable() bool {
 	return r.limit.hasTimedOut.Load() && r.limit.admittedCalls.Load() >= minCallLimit && r.getPositionAge() > retryDuration
 }
 
 // admitCall returns an error if the route is at a limit now and after refusalDelay.
-func (r *route) admitCall(ctx context.Context, epoch *epochCalls) error {
+func (r *route) admitCall(ctx context.Context) error {
 	if r.isUnavailable() {
 		r.startProbe()
 		if err := wait.Sleep(ctx, refusalDelay); err != nil {
@@ -107,11 +77,11 @@ func (r *route) admitCall(ctx context.Context, epoch *epochCalls) error {
 			return fmt.Errorf("%w: set %d has not answered earlier requests", catalog.ErrUnavailable, r.set)
 		}
 	}
-	if !r.isOverloaded(epoch) {
+	if !r.isOverloaded() {
 		return nil
 	}
 	r.limit.hasRefused.Store(true)
-	if err := wait.Sleep(ctx, refusalDelay); err != nil || !r.isOverloaded(epoch) {
+	if err := wait.Sleep(ctx, refusalDelay); err != nil || !r.isOverloaded() {
 		return err
 	}
 	r.limit.hasRefused.Store(true)

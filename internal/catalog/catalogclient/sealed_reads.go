@@ -112,35 +112,63 @@ func moveToFront(nodes []clustermap.NodeID, matches func(clustermap.NodeID) bool
 func (c *router) readSealed(
 	ctx context.Context, set clustermap.SetID, estimator *hedgeEstimator, op catalog.Opcode, payload []byte,
 ) ([]byte, error) {
-	return c.retryTransient(ctx, set, func() ([]byte, error) {
+	return c.retryTransient(ctx, set, retryState{}, func() ([]byte, error) {
 		route := c.getRoute(set)
-		return route.callAnyReplica(ctx, route.getReplicaOrder(), estimator, catalog.AppendRequestHeader(nil, op, set), payload)
+		return route.callAnyReplica(ctx, route.getReplicaOrder(), estimator, waitForSilent, catalog.AppendRequestHeader(nil, op, set), payload)
 	})
+}
+
+// readForKeyOperation makes one attempt, and returns a catalog.SourceError instead of retrying.
+// The gateway then retries in that source's budget, and has no call pending at the owner meanwhile.
+func (c *router) readForKeyOperation(ctx context.Context, source clustermap.SetID, op catalog.Opcode, payload []byte) ([]byte, error) {
+	route := c.getRoute(source)
+	reply, err := route.callAnyReplica(ctx, route.getReplicaOrder(), &c.keyHedge, failIfSilent, catalog.AppendRequestHeader(nil, op, source), payload)
+	if err != nil && isTransient(err) {
+		return nil, &catalog.SourceError{Source: source, Cause: err}
+	}
+	return reply, err
 }
 
 // callAnyFollower is callAnyReplica without the probable leader.
 func (r *route) callAnyFollower(ctx context.Context, estimator *hedgeEstimator, parts ...[]byte) ([]byte, error) {
 	leader := r.leader.Load().node
 	nodes := slices.DeleteFunc(slices.Clone(r.getReplicaOrder().nodes), func(node clustermap.NodeID) bool { return node == leader })
-	return r.callAnyReplica(ctx, &replicaOrder{nodes: nodes[:min(len(nodes), maxAskedFollowers)]}, estimator, parts...)
+	return r.callAnyReplica(ctx, &replicaOrder{nodes: nodes[:min(len(nodes), maxAskedFollowers)]}, estimator, waitForSilent, parts...)
 }
+
+// silencePolicy says what a read does about replicas that answer no probe.
+type silencePolicy bool
+
+const (
+	// waitForSilent suits a listing's page: on a slow link, the probe's reply queues behind it.
+	waitForSilent silencePolicy = false
+	failIfSilent  silencePolicy = true
+)
 
 // callAnyReplica asks one more replica after each failure or hedge delay, and returns the first success.
 func (r *route) callAnyReplica(
-	ctx context.Context, order *replicaOrder, estimator *hedgeEstimator, parts ...[]byte,
+	ctx context.Context, order *replicaOrder, estimator *hedgeEstimator, policy silencePolicy, parts ...[]byte,
 ) ([]byte, error) {
 	delay := estimator.getDelay()
 	if len(order.nodes) == 0 {
 		r.client.view.RequestRefresh()
 		return nil, catalog.ErrNoReplica
 	}
+	if policy == failIfSilent && r.areAllSilent(order.nodes) {
+		r.startProbe()
+		return nil, errReplicasSilent
+	}
+	var failed []clustermap.NodeID
 	results, hedge := make(chan callResult, len(order.nodes)), time.NewTimer(delay)
 	defer hedge.Stop()
-	for sentCount, failedCount, isHedged := 0, 0, false; ; {
-		if sentCount < len(order.nodes) {
+	for sentCount, isHedged := 0, false; ; {
+		wereAllAsked := sentCount == len(order.nodes)
+		if !wereAllAsked {
 			r.send(results, order.nodes[sentCount], rpc.ClassInteractive, catalog.MethodSetOperation, parts...)
 			hedge.Reset(delay)
 			sentCount, delay = sentCount+1, min(2*delay, maxHedgeDelay)
+		} else {
+			hedge.Reset(watchdogInterval)
 		}
 		select {
 		case result := <-results:
@@ -149,13 +177,22 @@ func (r *route) callAnyReplica(
 				r.preferReplica(order, result.node)
 				return result.reply, nil
 			}
-			failedCount++
-			if failedCount == len(order.nodes) || !isTransient(result.err) {
+			failed = append(failed, result.node)
+			if len(failed) == len(order.nodes) || !isTransient(result.err) {
 				return nil, result.err
 			}
 		case <-hedge.C:
-			isHedged = true
-			r.client.hedgedReads.Inc()
+			if !wereAllAsked {
+				isHedged = true
+				r.client.hedgedReads.Inc()
+				continue
+			}
+			r.startProbe()
+			r.chargeIfStalled(ctx)
+			pending := slices.DeleteFunc(slices.Clone(order.nodes), func(node clustermap.NodeID) bool { return slices.Contains(failed, node) })
+			if policy == failIfSilent && r.areAllSilent(pending) {
+				return nil, errReplicasSilent
+			}
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}

@@ -14,7 +14,6 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
 
@@ -179,14 +178,49 @@ func TestOwnerWhoseSourceIsDownIsNotTakenForOverloaded(t *testing.T) {
 	})
 }
 
-func TestKnownIssueFailedSourceOverloadsOtherKeysOfItsHandoff(t *testing.T) {
+// handOffFromTwoSources gives set 1 the key "moving" from set 2 and the key "at rest" from set 3, in one epoch.
+func handOffFromTwoSources(f *fixture) {
+	for index, key := range []string{"moving", "at rest"} {
+		slot, _ := f.Gateway.Client.GetOwner(testBucket, key)
+		f.HandOff(clustermap.SlotRange{First: slot, Last: slot}, clustermap.SetID(2+index))
+		f.putVersion(key, "body")
+	}
+	f.HandOff(clustermap.SlotRange{Last: clustermap.SlotCount - 1}, 1)
+}
+
+func TestFailedSourceOverloadsNoOtherKeyOfItsHandoff(t *testing.T) {
 	runWithFixture(t, 3, func(t *testing.T, f *fixture) {
-		for index, key := range []string{"moving", "at rest"} {
-			slot, _ := f.Gateway.Client.GetOwner(testBucket, key)
-			f.HandOff(clustermap.SlotRange{First: slot, Last: slot}, clustermap.SetID(2+index))
-			f.putVersion(key, "body")
+		handOffFromTwoSources(f)
+		require.NoError(t, readAfterSourceCrash(f, catalog.ErrOverloaded))
+	})
+}
+
+func TestReadOutlastsAShortPauseOfItsSource(t *testing.T) {
+	runWithFixture(t, 3, func(t *testing.T, f *fixture) {
+		handOffFromTwoSources(f)
+		for _, member := range f.View.GetMap().GetSet(2).Members {
+			f.Network.Pause(rpctest.GetAddress(member.Node))
+			time.AfterFunc(5*time.Second, func() { f.Network.Resume(rpctest.GetAddress(member.Node)) })
 		}
-		f.HandOff(clustermap.SlotRange{Last: clustermap.SlotCount - 1}, 1)
-		knownissue.ExpectFailure(t, "bug-unavailable-source-overloads-its-owner.md", readAfterSourceCrash(f, catalog.ErrOverloaded))
+		_, err := f.getVersion("moving", catalog.Selector{})
+		require.NoError(t, err)
+	})
+}
+
+func TestSourceWithOneDistantReplicaAndNoLeaderIsRead(t *testing.T) {
+	runWithFixture(t, 3, func(t *testing.T, f *fixture) {
+		handOffFromTwoSources(f)
+		time.Sleep(time.Second) // every replica applies the seal
+		members, owner := f.View.GetMap().GetSet(2).Members, rpctest.GetAddress(f.WaitForLeader(1).ID)
+		for _, member := range members[1:] {
+			f.CrashNode(member.Node)
+		}
+		f.Network.SetLinkConditions(rpctest.GetAddress(members[0].Node), owner, rpctest.Conditions{Delay: 200 * time.Millisecond})
+		for range 20 {
+			startTime := time.Now()
+			_, err := f.getVersion("moving", catalog.Selector{})
+			require.NoError(t, err)
+			require.Less(t, time.Since(startTime), 2*time.Second)
+		}
 	})
 }

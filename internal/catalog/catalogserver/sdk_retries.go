@@ -26,7 +26,7 @@ func (q *keyRequest) checkAttemptAtSources(sources []clustermap.Source, epoch cl
 		query.SealEpoch = source.SealEpoch
 		retries, err := q.set.server.config.Client.ReadRetries(q.set.ctx, source.Set, query)
 		if err != nil {
-			err = fmt.Errorf("%w: read the stored retries of set %d: %v", catalog.ErrUnavailable, source.Set, err)
+			err = wrapSourceError(fmt.Errorf("read the stored retries of set %d: %w", source.Set, err))
 		} else if len(retries) > 0 {
 			err = q.Attempt.CheckAgainst(retries[0].Attempt)
 		}

@@ -54,7 +54,15 @@ func (q *keyRequest) readSources(missing *statemachine.SourceQuery) error {
 		return server.config.Client.ReadSource(q.set.ctx, source, query)
 	}
 	if err := q.set.store.FetchSourceRecords(&q.KeyOperation, missing, readSource); err != nil {
-		return fmt.Errorf("%w: %v", catalog.ErrUnavailable, err)
+		return wrapSourceError(err)
 	}
 	return nil
+}
+
+// wrapSourceError returns an ErrUnavailable that keeps no identity of err except that of a catalog.SourceError.
+func wrapSourceError(err error) error {
+	if sourceErr, isNamed := errors.AsType[*catalog.SourceError](err); isNamed {
+		return sourceErr
+	}
+	return fmt.Errorf("%w: %v", catalog.ErrUnavailable, err)
 }
