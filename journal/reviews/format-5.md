@@ -173,6 +173,12 @@ Read after they were merged.
 **Found:** on a drive that filled during a rewrite, the successor took the reserve and no change could be committed.
 **Verdict:** approved after a fix.
 
+### A spare abandons the attachment of a hung drive
+
+**Examined:** the old drive resuming at each step: late replies, registrations, marks of stopped replicas, peer marks.
+**Found:** a failed drive that was mounted again at another path abandoned its own attachment, and opened a journal that was still in use.
+**Verdict:** approved after a fix.
+
 ## Changed fault tests
 
 | Test | Change | As strict? |
@@ -209,3 +215,4 @@ Read after they were merged.
 | `TestLeaderIgnoresAnAddressThatWasCheckedAgainstAnOutdatedMap` | deleted | Yes. Its sender can no longer connect. |
 | Two known issues of unavailable sets and sources | became regular tests | Stricter. |
 | `TestStoredSettingsSurviveAPowerLossAtAnyOperation` | no power loss before an open; a second run with several pages | Yes, and stricter for rewrites. |
+| The known issue of a hung drive's spare | became a regular test; another no longer expects the advice to restart | Stricter. |
