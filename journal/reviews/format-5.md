@@ -179,6 +179,12 @@ Read after they were merged.
 **Found:** a failed drive that was mounted again at another path abandoned its own attachment, and opened a journal that was still in use.
 **Verdict:** approved after a fix.
 
+### A node links the history of its settings
+
+**Examined:** whether the added step covers every difference; each user of the history as evidence of a rollback.
+**Found:** nothing. Only the control log's settings serve as that evidence, and they are never linked.
+**Verdict:** approved.
+
 ## Changed fault tests
 
 | Test | Change | As strict? |
