@@ -7,6 +7,21 @@ of writing; [docs/](../docs) describes the current product.
 
 | Entry | Subject |
 |---|---|
+| [late-writes](late-writes.md) | The leader has a late write confirmed by its gateway; the cost for hot keys |
+| [override-authority](override-authority.md) | Why an override needs the cluster secret and a majority, and why `--powered-off` revokes the admin keys |
+| [kept-replicas](kept-replicas.md) | Renaming a superseded replica, and how it knows the fork |
+| [control-votes](control-votes.md) | Control votes in every pool, and why two pools share them 4 to 1 |
+| [node-addresses](node-addresses.md) | A node is the process at its address; why a move needs a command |
+| [oldest-active-format](oldest-active-format.md) | Why formats 1 to 3 upgrade by a stop and start, and how their logs are raised |
+| [json-names](json-names.md) | Explicit JSON tags, and the test that finds every JSON struct |
+| [stored-size](stored-size.md) | A body's plain size and CRC apart from its stored ones |
+| [write-arguments](write-arguments.md) | Which arguments of a write are refused, after a refusal truncated files on s3fs |
+| [presigned-urls](presigned-urls.md) | What a presigned URL's parameters mean, for aws-sdk-js and boto3 |
+| [import-hidden-keys](import-hidden-keys.md) | Scanning MinIO's drives, where large key lists live, and when a manifest is current |
+| [import-source-checks](import-source-checks.md) | Encrypted sources, settings that are not copied, and markers that are listed apart |
+| [table-models](table-models.md) | Models of unread removals and imported tables, before they are built |
+| [lost-set-model](lost-set-model.md) | A model of restoring and abandoning a set, and two rules that the design lacked |
+| [second-site-model](second-site-model.md) | A model of replication to a second site |
 | [admission](admission.md) | Background work admitted by each resource's own queueing delay |
 | [cheaper-versions](cheaper-versions.md) | Prototypes of unread removals and shipped tables: 20 µs for each version is reachable, and not built |
 | [one-machine-moves](one-machine-moves.md) | Why no move of small versions is valid on one SSD |
@@ -76,6 +91,7 @@ of writing; [docs/](../docs) describes the current product.
 
 | Entry | Subject |
 |---|---|
+| [format-5](reviews/format-5.md) | A model's review of each change for format version 5, and of each changed fault test |
 | [independent-check](independent-check.md) | A second client and checker for the promises, and its runs |
 | [new-user-trial](new-user-trial.md) | The runbook, followed from the docs alone |
 | [review-bodies-and-admission](reviews/review-bodies-and-admission.md) | A model's review of the body paths, admission and relays: seven fixes, and what stays open |
