@@ -14,6 +14,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
@@ -110,6 +111,20 @@ func TestEveryVoterHasTheLeaseBeforeTheFirstByte(t *testing.T) {
 		for _, voter := range voters { // any of them can be the next leader
 			require.Equal(t, []clustermap.NodeID{c.Gateway.ID}, c.Nodes[voter].Set.ListLeaseHolders(), "voter %d", voter)
 		}
+	})
+}
+
+func TestVoterThatHasNotCaughtUpStoresALease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		leader, voters := c.WaitForLeader(1).ID, catalog.GetVoters(c.View.GetMap(), 1)
+		emptied := voters[(slices.Index(voters, leader)+1)%len(voters)]
+		c.CrashNode(emptied)
+		c.Network.Partition([]string{rpctest.GetAddress(emptied)}, []string{rpctest.GetAddress(leader)})
+		set := c.StartNode(emptied, drivetest.NewFS()).Set
+		time.Sleep(time.Second)
+		c.SendReadLease(1, catalog.ReadLease{ID: 1, Extents: []record.ExtentID{1}})(t.Context())
+		require.Equal(t, []clustermap.NodeID{c.Gateway.ID}, set.ListLeaseHolders())
 	})
 }
 
