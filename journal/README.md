@@ -8,6 +8,12 @@ of writing; [docs/](../docs) describes the current product.
 | Entry | Subject |
 |---|---|
 | [late-writes](late-writes.md) | The leader has a late write confirmed by its gateway; the cost for hot keys |
+| [sdk-retries](sdk-retries.md) | Stored retries refuse an SDK's earlier attempts; what each client sends; why nginx is no longer shipped |
+| [cold-start-witnesses](cold-start-witnesses.md) | One pure decision before a restarted set serves; every detected rollback; even numbers of voters |
+| [deferred-deletions](deferred-deletions.md) | Seven days of quarantine after a cold start, and the queue that holds them |
+| [divergence](divergence.md) | What a set does when its catalogs differ, and why the leader does not log its position |
+| [settings-deltas](settings-deltas.md) | Keyed settings, digests against other histories, and why revoked key IDs stay |
+| [tier-executors](tier-executors.md) | Standing executors for lifecycle jobs, size classes and backlog scans |
 | [override-authority](override-authority.md) | Why an override needs the cluster secret and a majority, and why `--powered-off` revokes the admin keys |
 | [kept-replicas](kept-replicas.md) | Renaming a superseded replica, and how it knows the fork |
 | [control-votes](control-votes.md) | Control votes in every pool, and why two pools share them 4 to 1 |

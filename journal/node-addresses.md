@@ -24,3 +24,4 @@ the original. It is now made for every unknown process, and must succeed.
 
 **What remains.** One address that leads to two machines, and `node readdress` on a copy whose original still runs behind a partition. In the second case each peer that meets the copy refuses the original from then on,
 but no longer tells the others.
+With a readdressed copy, the old test's schedule got two leaders to acknowledge writes in one of four runs. That is too rare for a test that asserts it, so only the refusal is tested.

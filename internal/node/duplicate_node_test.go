@@ -169,7 +169,7 @@ func TestCloneStopsIfOnlyItsPeersReachTheOriginal(t *testing.T) {
 }
 
 // findCloneVotingTwice starts a clone that three of five voters reach, and moves one of the three to the original's side.
-// The three have restarted since they last reached the original. It returns an error if the clone or both sides then acknowledge a write.
+// The three have restarted since they last reached the original. It returns an error if both sides then acknowledge a write.
 func findCloneVotingTwice(c *nodetest.Cluster, startClone func(clone, original *nodetest.Server)) error {
 	time.Sleep(10 * time.Second) // the preferred leader takes over
 	voters := c.ListCatalogVoters()
