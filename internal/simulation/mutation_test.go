@@ -118,7 +118,7 @@ func listMutations() []mutation {
 			discrepancy + "stale-read|has the body .*",
 		},
 		{"full replica deleted without proof", []edit{
-			insertAtStart("replica", "Storage", "checkRemovalStored", "return nil"),
+			insertAtStart("replica", "Storage", "checkRemovalStored", "return 0, nil"),
 			{"node", `if d\.node\.hasVoteMoved\(assigned\.Set\)`, "if true"},
 		}, `expected "before the combined faults"`},
 		{"full replica counted as lost", []edit{
