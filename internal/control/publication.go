@@ -92,7 +92,9 @@ func (v *viewState) deriveFromState(s *controlstate.State) (*viewState, error) {
 // deriveFromPublication returns the view that p describes, taking omitted documents from the receiver.
 func (v *viewState) deriveFromPublication(p *publication) (*viewState, error) {
 	next := &viewState{stamp: p.Stamp, active: v.findMap(p.Stamp.MapEpoch), settings: v.findSettings(p.Stamp)}
-	next.settings.value = cmp.Or(next.settings.value, p.resolvedSettings)
+	if next.settings.value == nil && p.resolvedSettings != nil {
+		next.settings.value = p.resolvedSettings.LinkHistory(v.settings.value)
+	}
 	err := errors.Join(next.active.fillFromEncoding(p.Map), next.settings.fillFromEncoding(p.Settings))
 	err = cmp.Or(checkFormatSupported(next.active.value), err)
 	if err != nil || p.Stamp.PendingEpoch == 0 {

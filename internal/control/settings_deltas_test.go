@@ -284,3 +284,25 @@ func TestNodeWhoseOnlySettingsFileIsDamagedRejoinsWithItsShards(t *testing.T) {
 		c.RequireObjectsReadable()
 	})
 }
+
+func TestNodeAppendsADeltaOfSeveralPagesToItsSettingsFile(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		putLargeBuckets(c, 13, 1<<20)
+		requireSameSettings(c)
+		for range 4 { // These finish the rewrites that are due.
+			c.SetThrottle(0)
+		}
+		listSettingsFiles := func() (names []string) {
+			synctest.Wait()
+			for _, s := range c.Servers {
+				names = append(names, slices.DeleteFunc(s.Drives[0].ListFiles("control"), func(name string) bool { return !strings.HasPrefix(name, "control/settings-") })...)
+			}
+			return names
+		}
+		expected := listSettingsFiles()
+		putLargeBuckets(c, 6, 1<<20) // Its delta takes two pages.
+		requireSameSettings(c)
+		time.Sleep(time.Second)
+		require.Equal(t, expected, listSettingsFiles())
+	})
+}

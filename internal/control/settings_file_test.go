@@ -245,3 +245,29 @@ func TestRewriteIsSpreadOverChanges(t *testing.T) {
 	require.Len(t, filesystem.ListFiles(voterDirectory), 2)
 	require.Equal(t, settingstest.Describe(current), settingstest.Describe(readFlushedSettings(t, filesystem.CrashClone(nil))))
 }
+
+// A node's own fetch and the leader's publication race, so a delta may have been applied to a revision that the node has just replaced.
+func TestViewThatOvertakesAnotherIsAppendedToItsFile(t *testing.T) {
+	first := putLargeBucket(nil, clustermap.FormatVersion5, 1, 100_000)
+	second := putLargeBucket(first, clustermap.FormatVersion5, 2, 100)
+	third := putLargeBucket(second, clustermap.FormatVersion5, 3, 100)
+	m := &clustermap.Map{Epoch: 1, FormatVersion: clustermap.FormatVersion5}
+	view, err := (&viewState{}).deriveFromState(&controlstate.State{Map: m, Settings: second})
+	require.NoError(t, err)
+	filesystem := drivetest.NewFS()
+	require.NoError(t, writeView(filesystem, 1, view, false))
+
+	p := &publication{Stamp: controlstate.Stamp{MapEpoch: 1, SettingsRevision: third.Revision, SettingsDigest: third.Digest}}
+	p.resolvedSettings, err = first.ApplyDelta(third.BuildDelta(first.GetPosition()))
+	require.NoError(t, err)
+	view, err = view.deriveFromPublication(p)
+	require.NoError(t, err)
+	writtenBytes := filesystem.CountWrittenBytes()
+	require.NoError(t, writeView(filesystem, 1, view, false))
+	require.Less(t, filesystem.CountWrittenBytes()-writtenBytes, int64(2*drive.BlockSize))
+	f, err := readNodeReference(filesystem)
+	require.NoError(t, err)
+	stored, err := f.loadSettings(filesystem, nodeDirectory)
+	require.NoError(t, err)
+	require.Equal(t, settingstest.Describe(third), settingstest.Describe(stored))
+}

@@ -122,6 +122,17 @@ func TestReceiverOfAnyDeltasHasTheContentOfItsVersion(t *testing.T) {
 				}
 				revisions, byVersion[next.Version] = append(revisions, next), next
 			},
+			"link two revisions": func(t *rapid.T) {
+				previous, next := drawRevision(t), drawRevision(t)
+				linked := next.LinkHistory(previous)
+				require.True(t, linked.DescendsFrom(previous.Version) || previous.Revision >= next.Revision)
+				received := previous
+				for d := range linked.ListDeltas(previous.GetPosition()) {
+					received = sendDelta(t, received, d)
+				}
+				requireSameSettings(t, next, received)
+				revisions = append(revisions, linked, received) // Both send later pages.
+			},
 			"send a page": func(t *rapid.T) { sendPage(t, drawRevision(t)) },
 			"repeat a delta": func(t *rapid.T) {
 				if len(sent) > 0 {

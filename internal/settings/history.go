@@ -1,6 +1,11 @@
 package settings
 
-import "slices"
+import (
+	"bytes"
+	"slices"
+
+	"github.com/RaduBerinde/btreemap"
+)
 
 // minHistoryWeight is how many changes and changed keys, together, are remembered at least. At most twice as
 // many are. That is about 2,700 changes of buckets in 1 MiB. A holder that has missed more gets all entries.
@@ -73,10 +78,38 @@ func (s *Settings) DescendsFrom(base Version) bool {
 }
 
 // IsOtherHistory reports whether version has the revision of s, or of a recent predecessor, with other content.
+// Call it only on the control log's settings: after LinkHistory, a predecessor need not be an ancestor.
 func (s *Settings) IsOtherHistory(version Version) bool {
 	own := s.Version
 	for current := s.history; current != nil && own.Revision > version.Revision; current = current.previous {
 		own = current.base
 	}
 	return own.Revision == version.Revision && own.Digest != version.Digest
+}
+
+// LinkHistory returns s with a history in which it directly follows previous, which may be nil. A holder calls it when s replaces
+// previous but was derived from other settings, or from pages. So the delta between the two stays as small as their difference.
+func (s *Settings) LinkHistory(previous *Settings) *Settings {
+	if previous == nil || !previous.HasDigest() || previous.Revision >= s.Revision || s.DescendsFrom(previous.Version) {
+		return s
+	}
+	keys, isKnown := previous.listChangedKeys(s.GetPreviousVersion())
+	if isKnown {
+		keys = append(keys, s.history.keys...)
+	} else {
+		keys = append(s.listKeysThatDiffer(previous), previous.listKeysThatDiffer(s)...)
+	}
+	linked := *s
+	linked.history = previous.history.appendStep(previous.Version, sortKeys(keys))
+	return &linked
+}
+
+// listKeysThatDiffer returns the keys of s whose entry is different or absent in other.
+func (s *Settings) listKeysThatDiffer(other *Settings) (keys []entryKey) {
+	for key, own := range s.listEntries(btreemap.Min[entryKey]()) {
+		if found := other.getEntry(key); found == nil || found.revision != own.revision || !bytes.Equal(found.encoded, own.encoded) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
 }
