@@ -55,6 +55,14 @@ func registerDiskModel(flags *pflag.FlagSet, config *hdd.Config) {
 	flags.Int64Var(&config.GiB, "disk-gib", config.GiB, "size of each disk; only written blocks take memory")
 	flags.DurationVar(&config.SeekTime, "seek", config.SeekTime, "seek and rotation time of a non-sequential request")
 	flags.Float64Var(&config.MiBPerSecond, "mib-per-second", config.MiBPerSecond, "sequential rate of each disk")
+	flags.Float64Var(&config.Slowdown, "slowdown", config.Slowdown, "multiply every duration of the disks by this factor")
+}
+
+func validateDiskModel(config hdd.Config) error {
+	if config.GiB == 0 || config.MiBPerSecond == 0 || config.Slowdown == 0 {
+		return errors.New("--disk-gib, --mib-per-second and --slowdown must be above 0")
+	}
+	return nil
 }
 
 // hardDiskFlags describe the disks of a local cluster.
@@ -63,6 +71,7 @@ type hardDiskFlags struct {
 	addedPoolCount        int
 	maxSize               byteCount
 	omitsCatalogDirectory bool
+	hasZeroBodies         bool
 }
 
 // registerHardDisks gives a command the hard-disk shape: pools of 16 nodes, 12+4, and the archive's sizes.
@@ -72,6 +81,8 @@ func (l *localFlags) registerHardDisks(flags *pflag.FlagSet, addedPoolCount int,
 	registerDiskModel(flags, &h.model)
 	flags.Var(&h.maxSize, "max-size", "size of the largest body; lower it for a short run")
 	flags.BoolVar(&h.omitsCatalogDirectory, "no-ssd", false, "keep the catalogs on the hard disks")
+	flags.BoolVar(&h.hasZeroBodies, "zero-bodies", false,
+		"store zeros, which take almost no memory; the audit then cannot detect exchanged bytes")
 	defaults["nodes"], defaults["parity"], defaults["workload"] = "16", "4", bench.ArchiveFull().Name
 	for name, value := range defaults {
 		flag := flags.Lookup(name)
@@ -87,12 +98,18 @@ func (h *hardDiskFlags) prepareDisks(
 	for _, sizes := range []*bench.Sizes{&config.Workload.StoredSizes, &config.Workload.TrafficSizes} {
 		sizes.Max = min(sizes.Max, int64(h.maxSize))
 	}
-	config.LoadConnections = job.DiskLoadConnections
-	l.disks.BytesPerSecond = h.model.MiBPerSecond * (1 << 20)
+	config.Workload.HasZeroBodies = h.hasZeroBodies
+	if hasOneSize := config.Workload.StoredSizes.Sigma == 0; !hasOneSize { // Small bodies need every connection.
+		config.LoadConnections = job.DiskLoadConnections
+	}
+	if err := validateDiskModel(h.model); err != nil {
+		return err
+	}
+	l.disks.BytesPerSecond = h.model.MiBPerSecond * (1 << 20) / h.model.Slowdown
 	if len(l.cluster.DriveDirectories) > 0 {
 		return nil
 	}
-	h.model.Directory, h.model.Count = directory, (l.cluster.Pools+h.addedPoolCount)*l.cluster.Nodes
+	h.model.Directory, h.model.Count = directory, (l.cluster.Pools+h.addedPoolCount)*l.cluster.Nodes*l.cluster.GetShape().DriveCount
 	executable, err := os.Executable()
 	if err != nil {
 		return err
@@ -100,6 +117,7 @@ func (h *hardDiskFlags) prepareDisks(
 	emulator := exec.Command(executable, slices.Concat(emulatorCommand, []string{
 		directory, fmt.Sprint("--count=", h.model.Count), fmt.Sprint("--disk-gib=", h.model.GiB),
 		fmt.Sprint("--seek=", h.model.SeekTime), fmt.Sprint("--mib-per-second=", h.model.MiBPerSecond),
+		fmt.Sprint("--slowdown=", h.model.Slowdown),
 	})...)
 	emulator.Stderr = command.ErrOrStderr()
 	l.disks.Emulator, err = hdd.Start(emulator, directory)
@@ -171,8 +189,11 @@ Needs root, /dev/fuse and mkfs.xfs. The data is kept in memory. Reading
 DIRECTORY/images/control returns each disk's counters, and writing "off" or
 "on" to it switches the timing.`,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if config.Count == 0 || config.GiB == 0 || config.MiBPerSecond == 0 {
-				return errors.New("--count, --disk-gib and --mib-per-second must be above 0")
+			if config.Count == 0 {
+				return errors.New("--count must be above 0")
+			}
+			if err := validateDiskModel(config); err != nil {
+				return err
 			}
 			config.Directory = arguments[0]
 			return hdd.Serve(command.Context(), config, command.OutOrStdout())

@@ -53,6 +53,7 @@ func (l *localFlags) registerShape(flags *pflag.FlagSet, poolCount int) {
 }
 
 func (l *localFlags) registerDrives(flags *pflag.FlagSet) {
+	flags.IntVar(&l.cluster.Drives, "drives", 1, "drives per process")
 	flags.StringSliceVar(&l.driveParents, "drive-dirs", nil,
 		"a `directory` on a disk of its own for each drive, the added pool's included; each gets a new subdirectory")
 }
@@ -85,20 +86,20 @@ func (l *localFlags) runInDirectory(command *cobra.Command, action func(bench.Co
 		return err
 	}
 	var directories []string
-	defer func() {
-		for _, directory := range directories {
-			if !l.keep {
-				err = errors.Join(err, os.RemoveAll(directory))
-			}
-		}
-	}()
 	catalogParent := cmp.Or(l.catalogParent, l.parentDirectory)
 	for _, parent := range slices.Concat([]string{l.parentDirectory, catalogParent}, l.poolParents, l.driveParents) {
 		directory, err := createRunDirectory(parent)
 		if err != nil {
-			return err
+			return errors.Join(err, removeDirectories(directories))
 		}
 		directories = append(directories, directory)
+	}
+	if !l.keep {
+		cleanUp, startErr := startCleanup(directories)
+		if startErr != nil {
+			return startErr
+		}
+		defer func() { err = errors.Join(err, cleanUp()) }()
 	}
 	directory := directories[0]
 	if l.catalogParent != "" || l.hardDisks != nil && !l.hardDisks.omitsCatalogDirectory {

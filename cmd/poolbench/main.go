@@ -23,7 +23,7 @@ import (
 const minProcessors = 8
 
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	context.AfterFunc(ctx, stop)         // A second signal ends the process at once.
 	if !isEmulatorCommand(os.Args[1:]) { // The governor would change the emulator's timing.
 		go governor.Run(ctx, minProcessors, func() {})

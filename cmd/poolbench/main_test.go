@@ -13,14 +13,16 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/test/harness"
 )
 
 func TestMain(m *testing.M) {
-	if isEmulatorCommand(os.Args[1:]) {
+	if isEmulatorCommand(os.Args[1:]) || len(os.Args) > 1 && os.Args[1] == "move" {
 		main()
 	}
 	harness.RunMain(m)
@@ -62,7 +64,39 @@ func TestMovePrintsBothRatesAndACleanAudit(t *testing.T) {
 	require.Regexp(t,
 		`audit: 0 discrepancies .* [1-9]\d* tiered.*\nrebalance: [1-9].*versions/s.*\ndecommission: [1-9].*versions/s`,
 		output)
+	require.Regexp(t, `(?s)summary +rebalance +decommission\n.*predicted by the dry run.*source reads for each byte`, output)
 	require.FileExists(t, plot)
+}
+
+func TestDenseMoveUsesOnlyTheChosenPartitions(t *testing.T) {
+	// One partition belongs to one of the two pools, so the decommission moves every version or none.
+	output := requireExit(t, 0, "move %s --partitions 1 --no-rebalance --rate 0 --baseline 0s", getLocalFlags(t))
+	require.Regexp(t, `audit: 0 discrepancies in 1000 versions.*\ndecommission: (0|1000) versions`, output)
+}
+
+func TestMoveThatReachesItsLimitIsReportedAndAudited(t *testing.T) {
+	output := requireExit(t, 0, "move %s --pools 1 --workload archive --versions 100 --rate 0 --baseline 0s "+
+		"--throttle 1KiB/s --move-limit 10s", getLocalFlags(t))
+	require.Regexp(t, `(?s)audit: 0 discrepancies in 100 versions.*summary +rebalance\n.*time limit reached at`, output)
+}
+
+func TestKilledRunLeavesNoDirectory(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only on Linux do the servers end with their parent")
+	}
+	executable, err := os.Executable()
+	require.NoError(t, err)
+	parent := t.TempDir()
+	command := exec.Command(executable, strings.Fields(fmt.Sprintf("move %s --dir %s --baseline 1h", getLocalFlags(t), parent))...)
+	countMatches := func(pattern string) int {
+		paths, _ := filepath.Glob(filepath.Join(parent, pattern)) // The pattern is valid.
+		return len(paths)
+	}
+	require.NoError(t, command.Start())
+	assert.Eventually(t, func() bool { return countMatches("*/record") > 0 }, 5*time.Minute, 50*time.Millisecond)
+	require.NoError(t, command.Process.Kill())
+	require.ErrorContains(t, command.Wait(), "killed")
+	require.Eventually(t, func() bool { return countMatches("*") == 0 }, 5*time.Minute, 50*time.Millisecond)
 }
 
 func TestServePrintsTheSelectedCases(t *testing.T) {
@@ -90,9 +124,14 @@ func TestHardDiskCommandsCountSeeksAndCompareWithTheRoofline(t *testing.T) {
 	if errors.Join(xfsErr, fuseErr, loopErr) != nil || os.Geteuid() != 0 || testing.Short() {
 		t.Skip("needs root, FUSE, loop devices, mkfs.xfs and about 30 seconds")
 	}
-	output := requireExit(t, 0, "hdd move %s --pools 1 --versions 50 --max-size 4MB --rate 0", getLocalFlags(t))
+	output := requireExit(t, 0, "hdd move %s --pools 1 --versions 50 --max-size 4MB --rate 0 --baseline 0s", getLocalFlags(t))
 	require.Regexp(t, `rebalance disks in all: .* [1-9]\d* seeks.*\n.*pool-1 busy %:( \d+){3}\n.*pool-2 busy`, output)
 	require.Regexp(t, `audit: 0 discrepancies.*\nrebalance: .*roofline of 157 MB/s\ndecommission: `, output)
+
+	output = requireExit(t, 0, "hdd move %s --pools 1 --versions 50 --max-size 4MB --drives 2 --slowdown 2 --zero-bodies "+
+		"--no-rebalance --rate 20 --baseline 1s", getLocalFlags(t))
+	require.Regexp(t, `pool-2 busy %:( \d+){6}\n`, output)
+	require.Regexp(t, `(?s)audit: 0 discrepancies.*roofline, MB/s +157.3\n.*roofline that clients leave.*MB for each seek`, output)
 
 	flags := strings.Replace(getLocalFlags(t), "--versions 1000", "--size 80MB", 1)
 	output = requireExit(t, 0, "hdd serve multipart %s --pools 1", flags)
@@ -139,6 +178,7 @@ func TestBadArgumentsNameTheCause(t *testing.T) {
 	}{
 		{"load", 2, `"record" not set`},
 		{"move --rate -1", 2, "--rate is -1"},
+		{"hdd move --slowdown 0", 1, "--slowdown must be above 0"},
 		{"serve putt", 2, `invalid argument "putt"`},
 		{"phase decommission", 2, "decommission POOL"},
 		{"load --record r", 1, "no endpoint"},

@@ -40,8 +40,15 @@ func newMoveCommand() *moveCommand {
 	flags.Int64Var(&m.move.VersionCount, "versions", 1_000_000, "number of versions stored before the moves")
 	flags.Float64Var(&m.move.Rate, "rate", 5000, "operations per second during the moves; 0 for an idle cluster")
 	flags.DurationVar(&m.move.Baseline, "baseline", 15*time.Second,
-		"duration of the traffic with no move that latency is compared with")
+		"time with no move, before and after each, that latency and costs are compared with")
+	flags.IntVar(&m.move.PartitionCount, "partitions", 0,
+		"use only keys that fall into so many of the catalog's 64 partitions, to make those dense (default: all)")
+	flags.BoolVar(&m.move.SkipsRebalance, "no-rebalance", false, "decommission the oldest pool directly")
+	flags.DurationVar(&m.move.Limit, "move-limit", 0,
+		"if a move takes longer, report the rate that it has reached, audit and end (default: no limit)")
 	flags.BoolVar(&m.move.ColdCache, "cold", false, "evict the cluster's files from the page cache before each move")
+	flags.DurationVar(&m.move.EvictionInterval, "evict-every", 0,
+		"evict the sources' drives from the page cache this often during a move, as if the nodes had no spare memory")
 	flags.StringVar(&m.move.Throttle, "throttle", "",
 		"poolstore's migration throttle: auto, max or a rate such as 50MiB/s")
 	flags.StringSliceVar(&m.local.poolParents, "minio-pool-dirs", nil,

@@ -263,7 +263,7 @@ func (s *Session) ReadStoredKeys(ctx context.Context) error {
 	}
 	reads := make([]auditRead, s.manifest.KeyCount)
 	for index := range reads {
-		reads[index] = auditRead{method: http.MethodGet, Identity: history.Identity{Key: getKey(uint32(index))}}
+		reads[index] = auditRead{method: http.MethodGet, Identity: history.Identity{Key: s.getKey(uint32(index))}}
 	}
 	responses, err := readBack(ctx, workers, reads)
 	for _, response := range responses {

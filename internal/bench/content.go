@@ -31,8 +31,20 @@ func mixBits(value uint64) uint64 {
 	return value ^ value>>31
 }
 
-// fillBody writes the bytes of the incompressible body at offset.
+// newContent returns a content ID with the given random bits. Its two highest bits are 01 if its body is zeros.
+func newContent(randomBits uint64, hasZeroBody bool) uint64 {
+	if hasZeroBody {
+		return randomBits>>2 | 1<<62
+	}
+	return randomBits | 1<<63
+}
+
+// fillBody writes the bytes of the body at offset. They are incompressible, or else zeros.
 func fillBody(buffer []byte, content uint64, offset int64) {
+	if content>>62 == 1 {
+		clear(buffer)
+		return
+	}
 	const increment = 0x9e3779b97f4a7c15
 	state := content + uint64(offset/8)*increment
 	for skip := offset % 8; len(buffer) > 0; state, skip = state+increment, 0 {
@@ -117,9 +129,6 @@ func appendVersionHeaders(headers []field, version *history.Version) []field {
 	}
 	return headers
 }
-
-// getKey maps consecutive indexes to keys that are scattered over the shard. It is a bijection.
-func getKey(index uint32) history.Key { return history.Key((index + 1) * 2654435761) }
 
 // formatKey returns "SHARD/PARTITION/REST", such as "003/9e/3779b1".
 func (s *Session) formatKey(key history.Key) string {

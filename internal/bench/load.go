@@ -53,7 +53,7 @@ func (s *Session) Load(ctx context.Context, versionCount int64) (*Result, error)
 		random := rand.New(rand.NewPCG(r.seed, 0))
 		for sequence := int64(0); sequence < versionCount; keyCount++ {
 			for end := min(sequence+s.config.Workload.drawVersionCount(random), versionCount); sequence < end; {
-				task := loadTask{getKey(keyCount), sequence, min(end-sequence, maxTaskLength)}
+				task := loadTask{s.getKey(keyCount), sequence, min(end-sequence, maxTaskLength)}
 				select {
 				case tasks <- task:
 					sequence += task.count

@@ -76,13 +76,14 @@ type manifest struct {
 
 // Session is one client's view of one shard of a bucket.
 type Session struct {
-	config    Config
-	prefix    string
-	log       *history.Log
-	openedAt  time.Time
-	endpoints atomic.Pointer[[]s3client.Endpoint]
-	progress  atomic.Int64
-	live      liveVersions
+	config       Config
+	prefix       string
+	log          *history.Log
+	openedAt     time.Time
+	endpoints    atomic.Pointer[[]s3client.Endpoint]
+	progress     atomic.Int64
+	live         liveVersions
+	filteredKeys *filteredKeys // nil if all keys are used
 	// restoreLive fills live from the record of earlier processes, once.
 	restoreLive func() error
 
@@ -200,6 +201,9 @@ func (s *Session) hasWorkerOnOldEndpoints() bool {
 
 // readClock returns Unix nanoseconds that never step, whatever the wall clock does.
 func (s *Session) readClock() int64 { return s.openedAt.UnixNano() + int64(time.Since(s.openedAt)) }
+
+// GetBucket returns the name of the session's bucket.
+func (s *Session) GetBucket() string { return s.config.Bucket }
 
 // GetProgress returns the sum of the versions loaded, the traffic requests
 // completed and the versions listed by snapshots and audits, since Open.

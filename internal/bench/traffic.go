@@ -37,14 +37,15 @@ type TrafficOptions struct {
 
 // Traffic is a running workload.
 type Traffic struct {
-	run        *run
-	workload   *Workload
-	operations []Operation
-	thresholds []float64 // cumulative weights of operations
-	keyCount   uint32
-	cancel     context.CancelFunc
-	group      sync.WaitGroup
-	stop       func() *Result
+	run          *run
+	workload     *Workload
+	operations   []Operation
+	thresholds   []float64 // cumulative weights of operations
+	keyCount     uint32
+	readContents sync.Map // the content IDs of the loaded versions that GetVersion has read
+	cancel       context.CancelFunc
+	group        sync.WaitGroup
+	stop         func() *Result
 }
 
 // StartTraffic sends the workload's mix of operations until Stop is called or ctx ends.
@@ -65,6 +66,8 @@ func (s *Session) StartTraffic(ctx context.Context, options TrafficOptions) *Tra
 	if t.keyCount == 0 {
 		t.keyCount = max(t.run.keyCount+t.run.keyCount/4, minTrafficKeyCount)
 	}
+	s.getKey(t.keyCount - 1) // A key filter must not delay the requests.
+	t.run.result.Start = time.Now()
 	ctx, t.cancel = context.WithCancel(ctx)
 	t.stop = sync.OnceValue(func() *Result {
 		t.cancel()
@@ -116,7 +119,7 @@ func (t *Traffic) startWorkers(ctx context.Context, options TrafficOptions) {
 func (t *Traffic) runOperation(w *worker, sequence uint64, due time.Time) {
 	t.run.seedWorker(w, sequence)
 	index, _ := slices.BinarySearch(t.thresholds, w.random.Float64()*t.thresholds[len(t.thresholds)-1])
-	operation, key := t.operations[index], getKey(t.workload.drawKeyIndex(w.random, t.keyCount))
+	operation, key := t.operations[index], w.getKey(t.workload.drawKeyIndex(w.random, t.keyCount))
 	var units int64
 	err := w.sendOperation(func() (err error) {
 		units, err = t.sendOperation(w, operation, key)
@@ -126,8 +129,21 @@ func (t *Traffic) runOperation(w *worker, sequence uint64, due time.Time) {
 		time.Sleep(time.Millisecond)
 		return
 	}
-	t.run.recordRequest(t.workload.getResultName(operation, units), due, units, err)
+	name := t.workload.getResultName(operation, units)
+	if name == GetVersion+SmallSizeClass && t.isFirstRead(&w.drawnVersion) {
+		name = ColdGet
+	}
+	t.run.recordRequest(name, due, units, err)
 	w.progress.Add(1)
+}
+
+// isFirstRead reports whether Load stored version and the traffic has not read it before, so that no cache holds it.
+func (t *Traffic) isFirstRead(version *history.Version) bool {
+	if !version.Flags.Has(history.Preloaded) {
+		return false
+	}
+	_, wasRead := t.readContents.LoadOrStore(version.Content, nil)
+	return !wasRead
 }
 
 // sendOperation returns the number of body bytes transferred, or of entries listed.
@@ -160,6 +176,7 @@ func (w *worker) sendVersionOperation(operation Operation, key history.Key) (int
 	if err != nil {
 		return 0, err
 	}
+	w.drawnVersion = version
 	read := readRequest{method: http.MethodGet, Identity: version.Identify()}
 	switch operation {
 	case DeleteVersion:

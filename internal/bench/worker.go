@@ -40,6 +40,7 @@ type worker struct {
 	request          s3client.Request
 	body             bodyReader
 	actual, expected []byte
+	drawnVersion     history.Version // of the last operation on a stored version
 }
 
 func (s *Session) newWorker(index int) *worker {

@@ -29,6 +29,13 @@ const (
 	List          Operation = "list"
 )
 
+const (
+	// SmallSizeClass ends the result names of requests with a body of up to 1 MiB, under Workload.HasSizeClasses.
+	SmallSizeClass = " 0-1M"
+	// ColdGet is the result name of those GetVersion requests of that class that first read a loaded version.
+	ColdGet = GetVersion + " cold"
+)
+
 // Mix gives the relative frequency of each operation.
 type Mix map[Operation]float64
 
@@ -102,6 +109,9 @@ type Workload struct {
 	Upload Upload
 	// HasSizeClasses reports the latency of requests with a body separately for each range of sizes.
 	HasSizeClasses bool
+	// HasZeroBodies makes every body zeros, which emulated disks store in almost no memory.
+	// An audit then cannot detect bytes that were exchanged between or within bodies.
+	HasZeroBodies bool
 }
 
 // Upload says how bodies are sent. Each zero field has its default.
@@ -121,7 +131,7 @@ func (w *Workload) getResultName(operation Operation, byteCount int64) Operation
 	case !w.HasSizeClasses || !slices.Contains([]Operation{Put, Get, GetVersion}, operation):
 		return operation
 	case byteCount <= 1<<20:
-		return operation + " 0-1M"
+		return operation + SmallSizeClass
 	case byteCount <= 8<<20:
 		return operation + " 1-8M"
 	}

@@ -19,7 +19,7 @@ const versionIDHeader = "x-amz-version-id"
 
 // drawVersion describes a new version of key.
 func (w *worker) drawVersion(key history.Key, workload *Workload, sizes Sizes, multipart bool) history.Version {
-	version := history.Version{Key: key, Content: w.random.Uint64() | 1<<63, Size: sizes.draw(w.random)}
+	version := history.Version{Key: key, Content: newContent(w.random.Uint64(), workload.HasZeroBodies), Size: sizes.draw(w.random)}
 	if multipart && w.random.IntN(20) == 0 {
 		// Only the last part may be small, so most small uploads have one.
 		version.Size += w.config.Workload.Upload.getPartSize()

@@ -273,6 +273,8 @@ func (n *Node) sendProbe(ctx context.Context, path string) error {
 	body, err := io.ReadAll(response.Body)
 	if response.StatusCode == http.StatusGone {
 		return errNotMember
+	} else if response.StatusCode == http.StatusNotFound && path == node.ServingPath {
+		return n.sendProbe(ctx, node.ReadinessPath) // The early builds that poolbench compares with have only this probe.
 	} else if response.StatusCode != http.StatusOK {
 		return errors.New(strings.TrimSpace(string(body)))
 	}

@@ -152,10 +152,11 @@ func (r *runner) completeMove(ctx context.Context, move target.Move) error {
 		if err != nil || state.isMoving() || slices.Contains(state.retired, move.Pool) {
 			return err
 		}
-		plannedCount, err = r.cli.CountPlannedVersions(ctx, move)
+		plan, err := r.cli.PlanMove(ctx, move)
 		if err != nil {
 			return err
 		}
+		plannedCount = plan.TotalVersions
 		return r.sendCommand(ctx, command{move: move, start: true})
 	})
 	if err != nil {

@@ -27,6 +27,7 @@ type request struct {
 type disk struct {
 	seekTime       time.Duration
 	bytesPerSecond float64
+	slowdown       float64 // multiplies every duration of the model
 
 	mutex       sync.Mutex
 	changed     *sync.Cond
@@ -37,8 +38,8 @@ type disk struct {
 	stats       Stats
 }
 
-func newDisk(seekTime time.Duration, bytesPerSecond float64) *disk {
-	d := &disk{seekTime: seekTime, bytesPerSecond: bytesPerSecond}
+func newDisk(seekTime time.Duration, bytesPerSecond, slowdown float64) *disk {
+	d := &disk{seekTime: seekTime, bytesPerSecond: bytesPerSecond, slowdown: slowdown}
 	d.changed = sync.NewCond(&d.mutex)
 	go d.serveQueue()
 	return d
@@ -103,6 +104,10 @@ func (d *disk) getStats() Stats {
 	return d.stats
 }
 
+func (d *disk) scaleDuration(duration time.Duration) time.Duration {
+	return time.Duration(float64(duration) * d.slowdown)
+}
+
 func (d *disk) isSequential(r *request) bool {
 	return r.offset >= d.head && r.offset-d.head <= maxSkipBytes
 }
@@ -123,7 +128,7 @@ func (d *disk) selectRequest() *request {
 			limit = maxWriteReorderTime
 		}
 		isEligible := oldest.awaitedSince.IsZero() ||
-			!r.awaitedSince.IsZero() && r.awaitedSince.Sub(oldest.awaitedSince) < limit
+			!r.awaitedSince.IsZero() && r.awaitedSince.Sub(oldest.awaitedSince) < d.scaleDuration(limit)
 		if isEligible && d.isSequential(r) && (sequential == nil || r.offset < sequential.offset) {
 			sequential = r
 		}
@@ -142,19 +147,22 @@ func (d *disk) serveQueue() {
 		if d.isSequential(r) {
 			passedBytes += r.offset - d.head
 			if !r.isWrite {
-				start = start.Add(-readAheadTime)
+				start = start.Add(-d.scaleDuration(readAheadTime))
 			}
 		} else {
 			cost = d.seekTime
 			d.stats.Seeks++
 		}
-		cost += time.Duration(float64(passedBytes) / d.bytesPerSecond * float64(time.Second))
+		cost = d.scaleDuration(cost + time.Duration(float64(passedBytes)/d.bytesPerSecond*float64(time.Second)))
 		if start.After(d.busyUntil) {
 			d.busyUntil = start
 		}
 		d.busyUntil = d.busyUntil.Add(cost)
 		d.head = r.offset + r.length
 		d.stats.BusySeconds += cost.Seconds()
+		if r.isWrite {
+			d.stats.WriteSeconds += cost.Seconds()
+		}
 
 		d.mutex.Unlock()
 		time.Sleep(time.Until(d.busyUntil))

@@ -33,10 +33,11 @@ type Config struct {
 	GiB          int64 // the size of each disk; only written blocks take memory
 	SeekTime     time.Duration
 	MiBPerSecond float64
+	Slowdown     float64 // multiplies every duration, so that the same data takes longer to move
 }
 
 // DefaultConfig describes a 7,200 rpm disk: 150 seeks or 150 MiB a second.
-var DefaultConfig = Config{GiB: 32, SeekTime: 6700 * time.Microsecond, MiBPerSecond: 150}
+var DefaultConfig = Config{GiB: 32, SeekTime: 6700 * time.Microsecond, MiBPerSecond: 150, Slowdown: 1}
 
 // ListMountPoints returns the root directory of each disk.
 func (c Config) ListMountPoints() []string {

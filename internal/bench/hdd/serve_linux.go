@@ -34,9 +34,8 @@ type imageFile struct {
 	fs.Inode
 	disk       *disk
 	isTimingOn *atomic.Bool
-	descriptor int
+	image      *image
 	size       uint64
-	writeMutex sync.Mutex // Writers would otherwise spin on the kernel's inode lock.
 }
 
 func (f *imageFile) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
@@ -54,18 +53,14 @@ func (f *imageFile) Read(
 	if f.isTimingOn.Load() {
 		f.disk.read(offset, int64(len(data)))
 	}
-	count, err := unix.Pread(f.descriptor, data, offset)
-	return fuse.ReadResultData(data[:max(count, 0)]), fs.ToErrno(err)
+	return fuse.ReadResultData(data), fs.ToErrno(f.image.read(data, offset))
 }
 
 func (f *imageFile) Write(_ context.Context, _ fs.FileHandle, data []byte, offset int64) (uint32, syscall.Errno) {
 	if f.isTimingOn.Load() {
 		f.disk.write(offset, int64(len(data)))
 	}
-	f.writeMutex.Lock()
-	defer f.writeMutex.Unlock()
-	count, err := unix.Pwrite(f.descriptor, data, offset)
-	return uint32(max(count, 0)), fs.ToErrno(err)
+	return uint32(len(data)), fs.ToErrno(f.image.write(data, offset))
 }
 
 func (f *imageFile) Fsync(context.Context, fs.FileHandle, uint32) syscall.Errno {
@@ -159,7 +154,7 @@ func Serve(ctx context.Context, config Config, output io.Writer) error {
 	}
 	control := &controlFile{}
 	for range config.Count {
-		control.disks = append(control.disks, newDisk(config.SeekTime, config.MiBPerSecond*(1<<20)))
+		control.disks = append(control.disks, newDisk(config.SeekTime, config.MiBPerSecond*(1<<20), config.Slowdown))
 	}
 	addFile(controlFileName, control)
 
@@ -170,10 +165,7 @@ func Serve(ctx context.Context, config Config, output io.Writer) error {
 		name := filepath.Base(mountPoint)
 		file := &imageFile{disk: control.disks[index], isTimingOn: &control.isTimingOn, size: uint64(config.GiB << 30)}
 		mounts.Go(func() (err error) {
-			if file.descriptor, err = unix.MemfdCreate(name, unix.MFD_CLOEXEC); err != nil {
-				return err
-			}
-			if err := unix.Ftruncate(file.descriptor, config.GiB<<30); err != nil {
+			if file.image, err = newImage(name, config.GiB<<30); err != nil {
 				return err
 			}
 			addFile(name, file)

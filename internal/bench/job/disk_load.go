@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/bench"
@@ -169,20 +168,9 @@ func (d *DiskLoad) measureColdGets(ctx context.Context, name string) (string, er
 	if err != nil {
 		return "", err
 	}
-	evictionContext, stopEviction := context.WithCancel(ctx)
-	var evictions sync.WaitGroup
-	evictionErrors := make([]error, len(nodes))
-	for index, node := range nodes {
-		evictions.Go(func() {
-			for evictionErrors[index] == nil && wait.Sleep(evictionContext, evictionInterval) == nil {
-				evictionErrors[index] = evictFiles(node.Drives, false)
-			}
-		})
-	}
+	stopEviction := startEviction(ctx, nodes, evictionInterval)
 	text, err := d.measureTraffic(ctx, name, session, bench.TrafficOptions{Rate: d.Rate})
-	stopEviction()
-	evictions.Wait()
-	return text, errors.Join(err, errors.Join(evictionErrors...))
+	return text, errors.Join(err, stopEviction())
 }
 
 // measureTraffic describes the requests that were due in the whole seconds after the warm-up.
@@ -241,7 +229,7 @@ func (d *DiskLoad) measureUploads(
 	if err != nil {
 		return "", err
 	}
-	byteCount, limit := float64(count*size), d.Disks.getWriteLimit(len(used.Disks))
+	byteCount, limit := float64(count*size), d.Disks.getWriteLimit(float64(len(used.Disks)))
 	writtenBytes := min(byteCount,
 		float64(used.Disks.GetTotal().WriteBytes)*float64(d.Disks.SetSize-d.Disks.Parity)/float64(d.Disks.SetSize))
 	used.seconds = drainedAt.Sub(result.Start).Seconds()

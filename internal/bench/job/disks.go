@@ -3,7 +3,6 @@ package job
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/bench/hdd"
@@ -49,16 +48,22 @@ func (d *Disks) setTiming(isOn bool) error {
 
 // beginMeasurement lets the writes of a load reach the disks, empties the page cache and turns the timing on.
 func (d *Disks) beginMeasurement(ctx context.Context, cluster target.Cluster) error {
+	if err := drainStaging(ctx, cluster); err != nil {
+		return err
+	}
+	return errors.Join(evictPageCache(cluster), d.setTiming(true))
+}
+
+// drainStaging returns when the staged bodies have reached the disks.
+func drainStaging(ctx context.Context, cluster target.Cluster) error {
 	if store, isPoolstore := cluster.(*target.Poolstore); isPoolstore {
 		_, _ = store.Run(ctx, "staging", "drain") // Release 0.1.0 has neither staging nor this command.
 		if err := wait.Sleep(ctx, drainDelay); err != nil {
 			return err
 		}
 	}
-	if _, err := waitUntilIdle(ctx, cluster); err != nil {
-		return err
-	}
-	return errors.Join(evictPageCache(cluster), d.setTiming(true))
+	_, err := waitUntilIdle(ctx, cluster)
+	return err
 }
 
 // waitUntilIdle returns when the servers stopped writing, to within a poll interval.
@@ -124,19 +129,4 @@ func (d *Disks) measureUsage(cluster target.Cluster, action func() error) (usage
 	}
 	used.Disks = after
 	return used, err
-}
-
-// getWriteLimit returns the rate of bodies that diskCount disks can store with parity.
-func (d *Disks) getWriteLimit(diskCount int) float64 {
-	return float64(diskCount) * d.BytesPerSecond * float64(d.SetSize-d.Parity) / float64(d.SetSize)
-}
-
-// getMoveLimit returns the roofline of a move. The targets write each byte with parity and read it back,
-// and the sources read it once. The target of a rebalance is the newest pool.
-func (d *Disks) getMoveLimit(cluster target.Cluster, move target.Move) float64 {
-	nodes := cluster.GetNodes()
-	targets := slices.DeleteFunc(slices.Clone(nodes), func(node target.Node) bool {
-		return node.Pool == move.Pool || move.Pool == "" && node.Pool != nodes[len(nodes)-1].Pool
-	})
-	return min(d.getWriteLimit(len(targets))/2, float64(len(nodes)-len(targets))*d.BytesPerSecond)
 }

@@ -14,22 +14,29 @@ import (
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
-const oldestPool = "pool-1"
+const (
+	oldestPool     = "pool-1"
+	restartTimeout = 3 * time.Minute
+)
 
 // Move is the main job: store versions, add a pool, and under traffic rebalance,
 // decommission the oldest pool and stop its nodes; then audit.
 type Move struct {
-	Cluster      target.PooledCluster
-	Session      *bench.Session
-	Log          *log.Logger
-	VersionCount int64
-	Rate         float64       // operations per second; 0 moves an idle cluster
-	Baseline     time.Duration // traffic with no move, before and after each, to compare latency with
-	ColdCache    bool
-	Audit        bench.AuditOptions
-	Tier         *target.Tier // if not nil, receives the workload's tiered share
-	Throttle     string       // if not empty, the argument of `migration throttle`
-	Disks        *Disks       // nil unless each drive has a disk of its own
+	Cluster          target.PooledCluster
+	Session          *bench.Session
+	Log              *log.Logger
+	VersionCount     int64
+	Rate             float64       // operations per second; 0 moves an idle cluster
+	Baseline         time.Duration // time with no move, before and after each, to compare latency and costs with
+	ColdCache        bool
+	Audit            bench.AuditOptions
+	Tier             *target.Tier  // if not nil, receives the workload's tiered share
+	Throttle         string        // if not empty, the argument of `migration throttle`
+	Disks            *Disks        // nil unless each drive has a disk of its own
+	PartitionCount   int           // if not 0, all keys fall into so many of the catalog's partitions
+	EvictionInterval time.Duration // if not 0, how often the sources' drives lose their page cache during a move
+	SkipsRebalance   bool
+	Limit            time.Duration // if not 0, a move that takes longer is the last, and the audit runs while it continues
 
 	document report.Document
 	baseline usage
@@ -52,13 +59,16 @@ func (m *Move) prepareCluster(ctx context.Context) (err error) {
 	var cli *target.CLI
 	if poolstore, ok := m.Cluster.(*target.Poolstore); ok {
 		cli = poolstore.CLI
-	} else if m.Tier != nil || m.Throttle != "" {
-		return errors.New("a tier or a throttle can be set only for poolstore")
+	} else if m.Tier != nil || m.Throttle != "" || m.PartitionCount > 0 {
+		return errors.New("a tier, a throttle or a partition count can be set only for poolstore")
 	}
 	if m.Throttle != "" {
 		if _, err := cli.Run(ctx, "migration", "throttle", m.Throttle); err != nil {
 			return err
 		}
+	}
+	if err := m.restrictPartitions(ctx); err != nil {
+		return err
 	}
 	m.document.Load, err = target.StoreVersions(ctx, m.Session, m.VersionCount, cli, m.Tier)
 	if err != nil {
@@ -69,11 +79,43 @@ func (m *Move) prepareCluster(ctx context.Context) (err error) {
 		return err
 	}
 	if m.Disks != nil {
-		if err := m.Disks.beginMeasurement(ctx, m.Cluster); err != nil {
+		err = m.prepareDisks(ctx)
+	} else if m.Baseline > 0 { // The load's compactions are no cost of the move.
+		_, err = waitUntilIdle(ctx, m.Cluster)
+	}
+	return errors.Join(err, m.Session.SetEndpoints(target.ListEndpoints(m.Cluster, "")))
+}
+
+// prepareDisks also restarts the nodes of a cold run, so that neither their caches nor their memory are the load's.
+func (m *Move) prepareDisks(ctx context.Context) error {
+	if poolstore, ok := m.Cluster.(*target.Poolstore); ok && m.ColdCache {
+		err := drainStaging(ctx, poolstore)
+		if err == nil {
+			m.Log.Print("restarting the nodes")
+			err = poolstore.RestartNodes(ctx)
+		}
+		if err == nil {
+			err = target.RetryUntil(ctx, restartTimeout, func() error { return checkHealth(ctx, poolstore) })
+		}
+		if err != nil {
 			return err
 		}
 	}
-	return m.Session.SetEndpoints(target.ListEndpoints(m.Cluster, ""))
+	return m.Disks.beginMeasurement(ctx, m.Cluster)
+}
+
+func (m *Move) restrictPartitions(ctx context.Context) error {
+	if m.PartitionCount == 0 {
+		return nil
+	}
+	if err := m.Session.CreateBucket(ctx); err != nil {
+		return err
+	}
+	accepts, err := m.Cluster.(*target.Poolstore).NewPartitionFilter(ctx, m.Session.GetBucket(), m.PartitionCount)
+	if err == nil {
+		m.Session.SetKeyFilter(accepts)
+	}
+	return err
 }
 
 func (m *Move) moveUnderTraffic(ctx context.Context) (err error) {
@@ -83,21 +125,22 @@ func (m *Move) moveUnderTraffic(ctx context.Context) (err error) {
 		traffic := m.Session.StartTraffic(ctx, bench.TrafficOptions{Rate: m.Rate})
 		stopTraffic = func() { m.document.Traffic = traffic.Stop() }
 		defer stopTraffic()
-		m.baseline, err = measureUsage(m.Cluster, func() error { return wait.Sleep(ctx, report.WarmUp+m.Baseline) })
-		if err != nil {
-			return err
-		}
 	}
-	for _, move := range []target.Move{{}, {Pool: oldestPool}} {
+	if err := m.measureBaseline(ctx); err != nil {
+		return err
+	}
+	moves := []target.Move{{}, {Pool: oldestPool}}
+	if m.SkipsRebalance {
+		moves = moves[1:]
+	}
+	for _, move := range moves {
 		if err := m.runPhase(ctx, move); errors.Is(err, errors.ErrUnsupported) {
 			m.Log.Printf("skipped: %v", err)
 		} else if err != nil {
 			return err
-		}
-		if m.Rate > 0 {
-			if err := wait.Sleep(ctx, m.Baseline); err != nil {
-				return err
-			}
+		} else if m.document.Phases[len(m.document.Phases)-1].IsUnfinished {
+			m.Log.Printf("the %s has reached its time limit of %v", move.GetName(), m.Limit)
+			return nil
 		}
 	}
 	m.Log.Printf("stopping the nodes of %s", oldestPool)
@@ -108,45 +151,6 @@ func (m *Move) moveUnderTraffic(ctx context.Context) (err error) {
 		return err
 	}
 	return errors.Join(m.Cluster.StopPool(ctx, oldestPool), wait.Sleep(ctx, 2*time.Second))
-}
-
-func (m *Move) runPhase(ctx context.Context, move target.Move) error {
-	spaceBefore, err := measureDiskSpace(m.Cluster)
-	if err == nil && m.ColdCache {
-		err = evictPageCache(m.Cluster)
-	}
-	if err != nil {
-		return err
-	}
-	m.Log.Printf("starting the %s", move.GetName())
-	var phase report.Phase
-	used, err := m.Disks.measureUsage(m.Cluster, func() (err error) {
-		phase, err = target.RunMove(ctx, m.Cluster, move)
-		return err
-	})
-	if len(phase.Samples) == 0 {
-		return err
-	}
-	if m.baseline.seconds > 0 {
-		used.TrafficCores = m.baseline.CPUSeconds / m.baseline.seconds
-	}
-	spaceAfter, spaceErr := measureDiskSpace(m.Cluster)
-	err = errors.Join(err, spaceErr)
-	for pool, before := range spaceBefore {
-		used.FreedBytes += max(before-spaceAfter[pool], 0)
-	}
-	if m.Disks != nil {
-		used.RooflineBytesPerSecond = m.Disks.getMoveLimit(m.Cluster, move)
-	}
-	phase.Cost = &used.Cost
-	m.document.Phases = append(m.document.Phases, phase)
-	m.Log.Printf("moved %d versions in %.1f s", phase.GetMoved().Versions, phase.GetSeconds())
-	if poolstore, ok := m.Cluster.(*target.Poolstore); ok && err == nil {
-		var pools []byte
-		pools, err = poolstore.Run(ctx, "pool", "list")
-		m.Log.Printf("pools:\n%s", pools)
-	}
-	return err
 }
 
 func (m *Move) auditHistory(ctx context.Context) error {

@@ -1,8 +1,11 @@
 package job
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"syscall"
 	"time"
@@ -13,6 +16,7 @@ import (
 	"github.com/poolstore/poolstore/internal/bench/report"
 	"github.com/poolstore/poolstore/internal/bench/target"
 	"github.com/poolstore/poolstore/internal/bench/watch"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 // usage is resource consumption over a number of seconds.
@@ -42,6 +46,21 @@ func readProcessUsage(cluster target.Cluster) usage {
 		}
 	}
 	return total
+}
+
+// resetPeakMemory makes each process's peak resident set its current one. It does nothing without Linux's /proc.
+func resetPeakMemory(cluster target.Cluster) {
+	for _, node := range cluster.GetNodes() {
+		_ = os.WriteFile(fmt.Sprintf("/proc/%d/clear_refs", node.PID), []byte("5"), 0)
+	}
+}
+
+// countShardReadBytes returns what nodes have read from shard files, or zero for another store than poolstore.
+func countShardReadBytes(cluster target.Cluster, nodes []target.Node) float64 {
+	if poolstore, ok := cluster.(*target.Poolstore); ok {
+		return poolstore.SumNodeMetrics(nodes...)["poolstore_extent_read_bytes_total"]
+	}
+	return 0
 }
 
 // readUsage adds the client, the disk and node-to-node traffic, which only poolstore reports.
@@ -141,6 +160,24 @@ func evictPageCache(cluster target.Cluster) error {
 		group.Go(func() error { return evictFiles(listDataDirectories(node), true) })
 	}
 	return group.Wait()
+}
+
+// startEviction evicts the files on the nodes' drives from the page cache after each interval, until stop is called.
+func startEviction(ctx context.Context, nodes []target.Node, interval time.Duration) (stop func() error) {
+	ctx, cancel := context.WithCancel(ctx)
+	var group errgroup.Group
+	for _, node := range nodes {
+		group.Go(func() (err error) {
+			for err == nil && wait.Sleep(ctx, interval) == nil {
+				err = evictFiles(node.Drives, false)
+			}
+			return err
+		})
+	}
+	return func() error {
+		cancel()
+		return group.Wait()
+	}
 }
 
 // evictFiles leaves dirty pages in the cache unless syncsFirst is set.

@@ -2,6 +2,7 @@ package report
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/poolstore/poolstore/internal/bench/hdd"
@@ -10,6 +11,8 @@ import (
 // Disk is the work that one drive's disk did.
 type Disk struct {
 	Pool string `json:"pool"`
+	// IsTarget means that the disk's pool received the data of a move.
+	IsTarget bool `json:"is_target,omitempty"`
 	hdd.Stats
 }
 
@@ -22,6 +25,21 @@ func (d Disks) GetTotal() (total hdd.Stats) {
 		total = total.AddScaled(disk.Stats, 1)
 	}
 	return total
+}
+
+// selectDisks returns the disks of a move's targets, or of its sources.
+func (d Disks) selectDisks(isTarget bool) Disks {
+	return slices.DeleteFunc(slices.Clone(d), func(disk Disk) bool { return disk.IsTarget != isTarget })
+}
+
+func (d Disks) getBytesPerSeek() float64 {
+	total := d.GetTotal()
+	return float64(total.ReadBytes+total.WriteBytes) / float64(max(total.Seeks, 1))
+}
+
+// getBusyShare returns the mean share of seconds for which a disk worked.
+func (d Disks) getBusyShare(seconds float64) float64 {
+	return d.GetTotal().BusySeconds / seconds / float64(len(d))
 }
 
 // Format describes the work of so many seconds, in which the cluster served or moved
@@ -40,8 +58,7 @@ func (d Disks) Format(name string, seconds float64, unitName string, unitCount, 
 	formatCounts("MiB", byteCount/(1<<20))
 	fmt.Fprintf(&text, "%s disks in all: %.0f MB read, %.0f MB written, %d seeks, %.2f MiB per seek, %.0f%% busy",
 		name, float64(total.ReadBytes)/1e6, float64(total.WriteBytes)/1e6, total.Seeks,
-		float64(total.ReadBytes+total.WriteBytes)/(1<<20)/float64(max(total.Seeks, 1)),
-		100*total.BusySeconds/seconds/float64(len(d)))
+		d.getBytesPerSeek()/(1<<20), 100*d.getBusyShare(seconds))
 	for index, disk := range d {
 		if index == 0 || disk.Pool != d[index-1].Pool {
 			fmt.Fprintf(&text, "\n%s %s busy %%:", name, disk.Pool)

@@ -71,10 +71,12 @@ type Phase struct {
 	Interval
 	// StartLatency is how long the start command took to be acknowledged.
 	StartLatency time.Duration `json:"start_latency"`
-	Samples      []Progress    `json:"samples"`
-	Cost         *Cost         `json:"cost,omitempty"`
-	Pauses       []Interval    `json:"pauses,omitempty"`
-	HasFailed    bool          `json:"has_failed,omitempty"`
+	// PredictedSeconds is the estimate of a dry run just before the start; zero if there was none.
+	PredictedSeconds float64    `json:"predicted_seconds,omitempty"`
+	Samples          []Progress `json:"samples"`
+	Cost             *Cost      `json:"cost,omitempty"`
+	Pauses           []Interval `json:"pauses,omitempty"`
+	HasFailed        bool       `json:"has_failed,omitempty"`
 	// IsUnfinished means that the measurement ended before the move did.
 	IsUnfinished bool `json:"is_unfinished,omitempty"`
 }
@@ -111,7 +113,14 @@ type Cost struct {
 	RewrittenBytes float64 `json:"rewritten_bytes"`
 	// TrafficCores is the number of cores that the same traffic used with no move.
 	TrafficCores float64 `json:"traffic_cores"`
-	// PeakMemoryBytes is the largest resident set of any one process so far.
+	// BaselineCores is that number too, or without traffic the cores that the idle cluster used.
+	BaselineCores float64 `json:"baseline_cores,omitempty"`
+	// FollowUpCPUSeconds is what the servers used in the FollowUpSeconds after the phase, in which its compactions run.
+	FollowUpSeconds    float64 `json:"follow_up_seconds,omitempty"`
+	FollowUpCPUSeconds float64 `json:"follow_up_cpu_seconds,omitempty"`
+	// SourceReadBytes is what the sources read from shard files for the move, page cache hits included.
+	SourceReadBytes float64 `json:"source_read_bytes,omitempty"`
+	// PeakMemoryBytes is the largest resident set of any one process during the phase.
 	PeakMemoryBytes uint64 `json:"peak_memory_bytes"`
 	// FreedBytes is the decrease of disk usage, summed over the pools that shrank.
 	FreedBytes int64 `json:"freed_bytes"`
@@ -119,6 +128,8 @@ type Cost struct {
 	Disks Disks `json:"disks,omitempty"`
 	// RooflineBytesPerSecond is the highest rate that those disks allow for the phase.
 	RooflineBytesPerSecond float64 `json:"roofline_bytes_per_second,omitempty"`
+	// RemainingBytesPerSecond is the same in the disk time that the traffic leaves; zero without traffic.
+	RemainingBytesPerSecond float64 `json:"remaining_bytes_per_second,omitempty"`
 }
 
 // Merge adds what another process measured.

@@ -58,7 +58,7 @@ func (d *Document) hasUnexcusedErrors(result *bench.Result) bool {
 		(result.Failure != nil || result.RefusalCount > 0 || result.Timeline.Summarize(d.isFaultFree).GetTotal().ErrorCount > 0)
 }
 
-// String formats the figures, with the move rates and the verdict last.
+// String formats the figures, with the move rates, the verdict and the summary last.
 func (d *Document) String() string {
 	var text strings.Builder
 	if d.Load != nil {
@@ -109,7 +109,7 @@ func (d *Document) String() string {
 	if len(run.phases) > 0 {
 		fmt.Fprintf(&rates, "verdict: %v\n", d.judgeRun(run))
 	}
-	return text.String() + rates.String()
+	return text.String() + rates.String() + d.formatSummary(run)
 }
 
 // GetMilliseconds returns a quantile of the histogram in milliseconds.

@@ -128,14 +128,13 @@ func (c *CLI) GetMoveStatus(ctx context.Context, move Move) (MoveStatus, error) 
 	return status, err
 }
 
-// CountPlannedVersions returns how many versions a dry run expects the move to move.
-func (c *CLI) CountPlannedVersions(ctx context.Context, move Move) (int64, error) {
-	var plan control.RunPlan
+// PlanMove returns the result of a dry run.
+func (c *CLI) PlanMove(ctx context.Context, move Move) (plan control.RunPlan, err error) {
 	output, err := c.runMoveCommand(ctx, move, "start", "--dry-run", "--json")
 	if err == nil {
 		err = json.Unmarshal(output, &plan)
 	}
-	return plan.TotalVersions, err
+	return plan, err
 }
 
 // GetStatus returns what `poolstore status` shows.
@@ -180,7 +179,7 @@ func (c Config) GetDevConfig(cli *CLI) devcluster.Config {
 
 // GetShape returns the shape of each pool.
 func (c Config) GetShape() devcluster.PoolShape {
-	return devcluster.PoolShape{NodeCount: c.Nodes, DriveCount: 1, SetSize: c.SetSize, Parity: c.Parity}
+	return devcluster.PoolShape{NodeCount: c.Nodes, DriveCount: max(c.Drives, 1), SetSize: c.SetSize, Parity: c.Parity}
 }
 
 func (p *Poolstore) publishNodes() {
@@ -218,6 +217,15 @@ func (p *Poolstore) StartNode(ctx context.Context, name string) error {
 	}
 	defer p.publishNodes()
 	return p.cluster.StartNodes(ctx, node)
+}
+
+// RestartNodes stops every node gracefully and starts it again.
+func (p *Poolstore) RestartNodes(ctx context.Context) error {
+	if err := p.cluster.Down(); err != nil {
+		return err
+	}
+	defer p.publishNodes()
+	return p.cluster.StartNodes(ctx, p.cluster.Nodes...)
 }
 
 // KillNode ends a node with SIGKILL, and waits for it.

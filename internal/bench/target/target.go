@@ -24,6 +24,7 @@ type Config struct {
 	BasePort  int
 	Pools     int
 	Nodes     int // per pool
+	Drives    int // per poolstore node; default 1
 	SetSize   int
 	Parity    int
 	// PoolDirectories replaces Directory for the drives of each MinIO pool, the added one included.
