@@ -12,32 +12,17 @@ import (
 // minSteadyDuration is the shortest move on hard disks whose start and end do not distort its rate.
 const minSteadyDuration = 2 * time.Minute
 
-// GetSustainedRate returns the units that a second of running time moved between 10% and 90% of
-// all that moved, or zero if the samples do not separate those points.
-func (p *Phase) GetSustainedRate(getUnits func(Progress) int64) float64 {
-	total := float64(getUnits(p.GetMoved()))
-	// The store logs its totals once a second, so a total is dated by the first sample that has it.
-	steps := slices.CompactFunc(append([]Progress{{Time: p.Start}}, p.Samples...),
-		func(a, b Progress) bool { return getUnits(a) == getUnits(b) })
-	findIndex := func(units float64) int {
-		return slices.IndexFunc(steps, func(step Progress) bool { return float64(getUnits(step)) >= units })
+// getSustainedRates returns the versions and bytes moved in a second, without the first and last tenth of the running time.
+// Tenths of the bytes would overstate them: the first batches finish together, long after their copies began.
+func (p *Phase) getSustainedRates() (versionRate, byteRate float64) {
+	seconds := p.getRunningSeconds()
+	findSample := func(share float64) Progress {
+		until := Phase{Samples: p.listSamplesUntil(share * seconds)}
+		return until.GetMoved()
 	}
-	interpolateSeconds := func(units float64) float64 {
-		before, after := steps[findIndex(units)-1], steps[findIndex(units)]
-		share := (units - float64(getUnits(before))) / float64(getUnits(after)-getUnits(before))
-		return (1-share)*p.getRunningSecondsAt(before.Time) + share*p.getRunningSecondsAt(after.Time)
-	}
-	if findIndex(0.1*total) == findIndex(0.9*total) {
-		return 0
-	}
-	return 0.8 * total / (interpolateSeconds(0.9*total) - interpolateSeconds(0.1*total))
+	first, last := findSample(0.1), findSample(0.9)
+	return float64(last.Versions-first.Versions) / (0.8 * seconds), float64(last.Bytes-first.Bytes) / (0.8 * seconds)
 }
-
-// GetVersions returns Versions, as an argument of GetSustainedRate.
-func (p Progress) GetVersions() int64 { return p.Versions }
-
-// GetBytes returns Bytes, as an argument of GetSustainedRate.
-func (p Progress) GetBytes() int64 { return p.Bytes }
 
 // getNetCPUSeconds returns the CPU time of the move and of the work that followed it, less
 // what the servers would have used in that time with no move.
@@ -101,7 +86,8 @@ func newCell(label string, applies bool, format string, values ...any) summaryCe
 
 func (p *Phase) listRateCells() []summaryCell {
 	moved, seconds, cost := p.GetMoved(), p.getRunningSeconds(), p.Cost
-	whole, sustained := float64(moved.Bytes)/seconds, p.GetSustainedRate(Progress.GetBytes)
+	whole := float64(moved.Bytes) / seconds
+	sustainedVersions, sustained := p.getSustainedRates()
 	roofline, left := cost.RooflineBytesPerSecond, cost.RemainingBytesPerSecond
 	var done float64
 	if moved.Forecast != nil {
@@ -109,12 +95,11 @@ func (p *Phase) listRateCells() []summaryCell {
 	}
 	return []summaryCell{
 		newCell("versions, GB", true, "%d, %.1f", moved.Versions, float64(moved.Bytes)/1e9),
-		newCell("time limit reached at", p.IsUnfinished, "%.1f%%", 100*done),
+		newCell("time limit reached at", p.IsUnfinished, "%.2f%%", 100*done),
 		newCell("seconds", true, "%.1f", seconds),
 		newCell("  too short to be steady", roofline > 0 && seconds < minSteadyDuration.Seconds(), "yes"),
 		newCell("  predicted by the dry run", p.PredictedSeconds > 0, "%.1f", p.PredictedSeconds),
-		newCell("versions/s: whole, sustained", true, "%.0f, %.0f",
-			float64(moved.Versions)/seconds, p.GetSustainedRate(Progress.GetVersions)),
+		newCell("versions/s: whole, sustained", true, "%.0f, %.0f", float64(moved.Versions)/seconds, sustainedVersions),
 		newCell("MB/s: whole, sustained", true, "%.1f, %.1f", whole/1e6, sustained/1e6),
 		newCell("roofline, MB/s", roofline > 0, "%.1f", roofline/1e6),
 		newCell("  share: whole, sustained", roofline > 0, "%.0f%%, %.0f%%", 100*whole/roofline, 100*sustained/roofline),

@@ -9,30 +9,33 @@ import (
 	"github.com/poolstore/poolstore/internal/bench/hdd"
 )
 
-// newSteadyPhase waits for 20 s, moves 100 MB and 1,000 versions a second for 100 s, and takes 80 s to end.
+// newSteadyPhase waits for 20 s, moves 62.5 MB and 625 versions a second for 160 s, and takes 20 s to end.
 // Like a real one, it is sampled four times for each change of its totals.
 func newSteadyPhase() Phase {
 	start := time.Unix(1000, 0)
 	phase := Phase{Interval: Interval{Name: "rebalance", Start: start, End: start.Add(200 * time.Second)}}
 	for quarter := range int64(4*200 + 1) {
-		movingSeconds := min(max(quarter/4-20, 0), 100)
+		movingSeconds := min(max(quarter/4-20, 0), 160)
 		phase.Samples = append(phase.Samples, Progress{
-			Time: start.Add(time.Duration(quarter) * time.Second / 4), Versions: 1000 * movingSeconds, Bytes: 100e6 * movingSeconds,
+			Time: start.Add(time.Duration(quarter) * time.Second / 4), Versions: 625 * movingSeconds, Bytes: 62.5e6 * movingSeconds,
 		})
 	}
 	return phase
 }
 
-func TestSustainedRateLeavesOutTheStartTheEndAndPauses(t *testing.T) {
-	phase := newSteadyPhase()
-	require.InDelta(t, 100e6, phase.GetSustainedRate(Progress.GetBytes), 1)
-	phase.Pauses = []Interval{{Start: phase.Start.Add(40 * time.Second), End: phase.Start.Add(80 * time.Second)}}
-	require.InDelta(t, 200e6, phase.GetSustainedRate(Progress.GetBytes), 1)
-
-	phase.Samples = phase.Samples[len(phase.Samples)-1:]
-	require.Zero(t, phase.GetSustainedRate(Progress.GetBytes), "one step separates nothing")
-	phase.Samples = nil
-	require.Zero(t, phase.GetSustainedRate(Progress.GetBytes))
+func TestSustainedRateOfBatchesThatFinishTogetherCountsTheirWait(t *testing.T) {
+	// Disks copy 100 bytes a second. The first batches all finish after 40 s, and later ones every 10 s.
+	start := time.Unix(1000, 0)
+	phase := Phase{Interval: Interval{Start: start, End: start.Add(100 * time.Second)}}
+	for seconds := int64(10); seconds <= 100; seconds += 10 {
+		sample := Progress{Time: start.Add(time.Duration(seconds) * time.Second)}
+		if seconds >= 40 {
+			sample.Bytes = 100 * seconds
+		}
+		phase.Samples = append(phase.Samples, sample)
+	}
+	_, byteRate := phase.getSustainedRates()
+	require.InDelta(t, 9000.0/80, byteRate, 0.01)
 }
 
 func TestSummaryOfAKnownMove(t *testing.T) {
@@ -53,12 +56,12 @@ summary                                    rebalance
 versions, GB                            100000, 10.0
 seconds                                        200.0
   predicted by the dry run                     150.0
-versions/s: whole, sustained               500, 1000
-MB/s: whole, sustained                   50.0, 100.0
+versions/s: whole, sustained                500, 625
+MB/s: whole, sustained                    50.0, 62.5
 roofline, MB/s                                 250.0
-  share: whole, sustained                   20%, 40%
+  share: whole, sustained                   20%, 25%
 roofline that clients leave, MB/s              125.0
-  share: whole, sustained                   40%, 80%
+  share: whole, sustained                   40%, 50%
 MB for each seek: source, target          2.00, 7.00
 busy: source, target                        25%, 90%
 CPU us for each version                         70.0
