@@ -51,9 +51,6 @@ func movePartition(t *testing.T, versionCount int64) partitionCost {
 	require.Len(t, document.Phases, 1)
 	phase := document.Phases[0]
 	movedCount := phase.GetMoved().Versions
-	if phase.IsUnfinished { // A batch can take longer than the limit. The status's progress includes unfinished ones.
-		movedCount = max(movedCount, int64(phase.GetMoved().Forecast.Fraction*float64(versionCount)))
-	}
 	return partitionCost{
 		versionCount: versionCount, movedCount: movedCount, seconds: phase.GetSeconds(),
 		microsecondsPerVersion: phase.GetSeconds() * 1e6 / float64(movedCount),
@@ -66,7 +63,7 @@ func TestMoveOfALargePartition(t *testing.T) {
 		t.Skip("a measurement of about an hour; pass -poolbench")
 	}
 	small, large := movePartition(t, *partitionVersions/10), movePartition(t, *partitionVersions)
-	fmt.Printf("\n%10s %10s %8s %11s %11s %9s %10s\n", "versions", "done", "seconds", "versions/s", "us/version", "peak MiB", "B/version")
+	fmt.Printf("\n%10s %10s %8s %11s %11s %9s %10s\n", "versions", "moved", "seconds", "versions/s", "us/version", "peak MiB", "B/version")
 	for _, cost := range []partitionCost{small, large} {
 		fmt.Printf("%10d %10d %8.1f %11.0f %11.1f %9.0f %10.1f\n", cost.versionCount, cost.movedCount, cost.seconds,
 			float64(cost.movedCount)/cost.seconds, cost.microsecondsPerVersion, cost.peakMemoryBytes/(1<<20),

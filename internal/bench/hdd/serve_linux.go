@@ -182,14 +182,17 @@ func Serve(ctx context.Context, config Config, output io.Writer) error {
 	}
 	control.isTimingOn.Store(false)
 	unmountDisks(mountPoints)
-	return errors.Join(err, unmountImages(server))
+	return errors.Join(err, unmountImages(server, imageDirectory))
 }
 
-// unmountImages waits for the loop devices, which detach asynchronously.
-func unmountImages(server *fuse.Server) error {
+// unmountImages waits for the loop devices, which detach asynchronously. A mount namespace that was created
+// meanwhile keeps them attached. A lazy unmount then still leaves no dead mount in this one.
+func unmountImages(server *fuse.Server, directory string) error {
 	for deadline := time.Now().Add(detachTimeout); ; time.Sleep(100 * time.Millisecond) {
-		if err := server.Unmount(); err == nil || time.Now().After(deadline) {
-			return err
+		if server.Unmount() == nil {
+			return nil
+		} else if time.Now().After(deadline) {
+			return unix.Unmount(directory, unix.MNT_DETACH)
 		}
 	}
 }
