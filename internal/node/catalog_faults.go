@@ -95,7 +95,7 @@ func (d *localDrive) failForDeviceError(opened *drive.Drive, cause error) {
 		if working == nil || local != d && !drive.IsDeviceError(probeErr) {
 			continue
 		}
-		local.setCatalogReport(fault.KindCatalogDirectoryFailed, clustermap.SetID(local.set.Load()),
+		local.setCatalogReport(fault.KindCatalogDirectoryFailed, local.getAttachedSet(),
 			fmt.Sprintf("drive %s is out of service because the device of catalog-dir has failed: %v", local.Path,
 				cause),
 			"keep the drive; repair or replace the device of catalog-dir and restart the node, which copies its catalogs from the other voters")

@@ -143,6 +143,7 @@ func (d *localDrive) runReplica(
 	if err != nil {
 		return err
 	}
+	defer context.AfterFunc(d.attachment.Load().ctx, set.Abandon)()
 	d.replica.Store(set)
 	defer d.replica.Store(nil)
 	stopMarkUpdates := mark.startUpdates(set.Group())

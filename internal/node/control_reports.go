@@ -18,7 +18,7 @@ func (n *Node) getShardHealth(ctx context.Context, set clustermap.SetID) (contro
 
 func (n *Node) listReplicas() (replicas []control.LocalReplica) {
 	for _, local := range n.drives {
-		if set := local.replica.Load(); set != nil && local.getWorkingDrive() != nil {
+		if set := local.getReplica(); set != nil && local.getWorkingDrive() != nil {
 			replicas = append(replicas, control.LocalReplica{
 				Set: set.ID(), Status: set.Group().GetStatus(), GetSummary: set.GetSummary, LeaseHolders: set.ListLeaseHolders(),
 			})

@@ -98,15 +98,21 @@ func (d *localDrive) isolateHungDrive() {
 		_, path := d.node.config.CatalogFS.GetPebbleFS(".")
 		device, holdsCatalog = "catalog-dir "+path, true
 	}
+	alternative := "Otherwise move its set to a spare with `poolstore drive replace`, or replace its device and restart the node"
+	if d.isSSDHung() {
+		alternative = "Otherwise replace its device and restart the node"
+	} else if d.node.services.Load() != nil && d.getWorkingDrive() != nil && d.getAssignment() == nil {
+		alternative = "No set uses it, so you can also remove it from --drives before the node's next start"
+	}
 	d.node.faults.SetReport(fault.Report{
-		Kind: fault.DriveHung, Subject: d.Path, Set: d.set.Load(),
+		Kind: fault.DriveHung, Subject: d.Path, Set: uint32(d.getAttachedSet()),
 		Cause: fmt.Sprintf("an operation on %s has not returned in %v", device, drive.HangTimeout),
 		Remedy: "check the kernel log, the cabling and whether the filesystem of " + device + " is frozen; it returns " +
-			"to service by itself when it responds. Otherwise replace its device and restart the node",
+			"to service by itself when it responds. " + alternative,
 	})
 	// A leader that cannot write its log would keep its set from electing one that can. Close blocks
 	// until the device responds, and superviseReplica then opens the replica again.
-	if set := d.replica.Load(); set != nil && holdsCatalog && set.Group().IsLeader() {
+	if set := d.getReplica(); set != nil && holdsCatalog && set.Group().IsLeader() {
 		go func() { _ = set.Close() }() // runReplica reports the error.
 	}
 }

@@ -27,11 +27,11 @@ const driveCheckInterval = 3 * time.Second
 // localDrive supervises one configured path, through the drives that it holds over time.
 type localDrive struct {
 	DriveConfig
-	node    *Node
-	logger  *slog.Logger
-	opened  atomic.Pointer[drive.Drive] // nil if the path has never been opened
-	set     atomic.Uint32               // the set that the drive is attached to, or zero
-	replica atomic.Pointer[catalogserver.Set]
+	node       *Node
+	logger     *slog.Logger
+	opened     atomic.Pointer[drive.Drive]       // nil if the path has never been opened
+	attachment atomic.Pointer[attachment]        // nil unless serveSet runs
+	replica    atomic.Pointer[catalogserver.Set] // see getReplica
 
 	peerMarks      atomic.Pointer[peerMarkFile] // nil unless the drive is attached
 	controlReserve atomic.Pointer[controlReserve]
@@ -152,17 +152,9 @@ func (d *localDrive) isRecovering() bool {
 		) {
 		return false
 	}
-	set := d.replica.Load()
+	set := d.getReplica()
 	return set == nil ||
 		!slices.Contains([]replica.Role{replica.RoleFollower, replica.RoleLeader}, set.Group().GetStatus().Role)
-}
-
-func (n *Node) failSetDrive(set clustermap.SetID, cause error) {
-	for _, local := range n.drives {
-		if opened := local.getWorkingDrive(); opened != nil && local.set.Load() == uint32(set) {
-			opened.MarkFailed(cause)
-		}
-	}
 }
 
 // getAssignment returns the map's entry for the drive, or nil if the drive must not serve.
@@ -258,30 +250,29 @@ func GetStagingDirectory(driveUUID string) string { return "staging-" + driveUUI
 // serveSet runs the drive's shard server, catalog replica and background tasks
 // until the drive loses its assignment.
 func (d *localDrive) serveSet(opened *drive.Drive, assigned clustermap.Drive) {
-	// The services know a drive only by its set, so a spare waits until the drive that it replaces is detached.
-	stored, _ := d.node.attachLocks.LoadOrStore(assigned.Set, make(chan struct{}, 1))
-	lock := stored.(chan struct{})
-	lock <- struct{}{}
-	defer func() { <-lock }()
+	attached := d.beginAttachment(assigned)
+	if attached == nil {
+		return
+	}
+	defer d.endAttachment(attached)
 
-	services := d.node.services.Load()
-	d.set.Store(uint32(assigned.Set))
-	defer d.set.Store(0)
-	config := drivestore.DriveConfig{Set: assigned.Set, Path: d.Path, FS: opened, IsHung: d.isHung}
+	config := drivestore.DriveConfig{Set: assigned.Set, Path: d.Path, FS: opened, IsHung: d.isHung, OnFailure: opened.MarkFailed}
 	if ssd := d.node.config.CatalogFS; ssd != nil {
 		config.Staging = &drivestore.StagingDirectory{FS: ssd, Name: GetStagingDirectory(opened.GetUUID()), Path: "catalog-dir"}
 	}
-	if err := services.ExtentServer.Attach(config); err != nil {
+	detach, err := d.node.services.Load().ExtentServer.AttachUnlessAbandoned(attached.ctx, config)
+	if err != nil {
 		d.logger.Error("cannot attach the drive", "set", assigned.Set, "error", err)
 		return
 	}
-	defer services.ExtentServer.DetachDrive(assigned.Set)
+	defer detach()
 	d.logger.Info("attached the drive", "set", assigned.Set)
 
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(d.node.ctx)
 	defer cancel()
+	defer context.AfterFunc(attached.ctx, cancel)() // this goroutine may be blocked by the drive
 	tasks.Go(func() { d.superviseReplica(ctx, opened, assigned) })
 	for ctx.Err() == nil {
 		changed := d.node.agent.Changed()

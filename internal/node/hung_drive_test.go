@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -12,7 +14,6 @@ import (
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/fault"
-	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
 
@@ -140,15 +141,81 @@ func TestReplacedDriveThatResumesLosesItsControlReplica(t *testing.T) {
 	})
 }
 
-func TestKnownIssueSpareOfAHungDriveDoesNotJoinItsSet(t *testing.T) {
-	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
-		defer replaceHungDrive(c)()
-		var violation error
-		if state := c.GetStatus().Sets[0].State; state != control.Healthy {
-			violation = fmt.Errorf("the set is %s a minute after the replacement", state)
+// requireSpareServes checks that the spare of node-1 has its shards and its vote: without node-2, the set needs both.
+func requireSpareServes(c *nodetest.Cluster) {
+	c.WaitUntil("the set is healthy", func() bool { return c.GetStatus().Sets[0].State == control.Healthy })
+	c.CrashServers(c.Servers[1])
+	time.Sleep(time.Minute)
+	c.RequireObjectsReadable()
+	c.StartServers(c.Servers[1])
+	c.WaitUntil("the set is healthy", func() bool { return c.GetStatus().Sets[0].State == control.Healthy })
+}
+
+func TestSpareOfAHungDriveJoinsItsSet(t *testing.T) {
+	for name, run := range map[string]func(*testing.T, []int, func(*testing.T, *nodetest.Cluster)){
+		"catalog on the drive": nodetest.RunWithCluster, "catalog on an SSD": nodetest.RunWithSSDs,
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+				c.PutObjects(5, 1<<20)
+				defer replaceHungDrive(c)()
+				require.Equal(t, control.Healthy, c.GetStatus().Sets[0].State, "a minute after the replacement")
+				require.Contains(t, c.WaitForProblem(fault.DriveHung).Remedy, "No set uses it")
+				c.PutObjects(5, 1<<20)
+				requireSpareServes(c)
+			})
+		})
+	}
+}
+
+// Each case blocks the drive from its first operation on a file with the prefix, so at another step of its
+// attachment. The empty prefix blocks it while it serves. It resumes after its spare has joined.
+func TestReplacedDriveThatResumesLeavesItsSpareAlone(t *testing.T) {
+	for _, prefix := range []string{"", "extents", "peers.mark", "catalog.created", "catalog/log"} {
+		for _, result := range []error{nil, syscall.EIO} {
+			t.Run(fmt.Sprintf("%q resumes with %v", prefix, result), func(t *testing.T) {
+				nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+					c.PutObjects(5, 1<<20)
+					s, thawed := c.Servers[0], make(chan struct{})
+					thaw := sync.OnceFunc(func() { close(thawed) })
+					defer thaw()
+					var isFrozen atomic.Bool
+					freezeAtPrefix := func(_ drivetest.Operation, name string) error {
+						if strings.HasPrefix(name, "catalog/db/") || !isFrozen.Load() && !strings.HasPrefix(name, prefix) {
+							return nil // Pebble performs its I/O with a mutex held, which would stop the simulated clock
+						}
+						isFrozen.Store(true)
+						<-thawed
+						return result
+					}
+					c.CrashServers(s)
+					s.Drives = append(s.Drives, drivetest.NewFS())
+					if prefix != "" {
+						s.Drives[0].SetFaultHook(freezeAtPrefix)
+					}
+					c.StartServers(s)
+					if prefix == "" {
+						c.WaitUntilHealthy()
+						s.Drives[0].SetFaultHook(freezeAtPrefix)
+						c.PutObjects(5, 1<<20)
+					}
+					c.WaitForProblem(fault.DriveHung)
+					time.Sleep(time.Minute)
+					c.RequireApplied(control.Request{Kind: control.KindDriveReplace, Name: "node-1:/d1"})
+					c.WaitUntil("the set is healthy", func() bool { return c.GetStatus().Sets[0].State == control.Healthy })
+					spareReplica := s.GetServices().CatalogServer.GetSet(1)
+					require.NotNil(t, spareReplica)
+
+					thaw()
+					time.Sleep(time.Minute)
+					require.Same(t, spareReplica, s.GetServices().CatalogServer.GetSet(1))
+					require.Equal(t, control.Healthy, c.GetStatus().Sets[0].State)
+					c.PutObjects(5, 1<<20)
+					requireSpareServes(c)
+				})
+			})
 		}
-		knownissue.ExpectFailure(t, "bug-spare-of-a-hung-drive.md", violation)
-	})
+	}
 }
 
 func TestSpareReplacesAHungDriveOfItsNodeAfterARestart(t *testing.T) {
@@ -156,7 +223,7 @@ func TestSpareReplacesAHungDriveOfItsNodeAfterARestart(t *testing.T) {
 		s := c.Servers[0]
 		thaw := replaceHungDrive(c)
 		defer thaw()
-		require.Contains(t, c.WaitForProblem(fault.DriveHung).Remedy, "restart the node")
+		c.WaitForProblem(fault.DriveHung)
 		require.NotEqual(t, control.Healthy, c.GetStatus().Health)
 
 		time.AfterFunc(time.Second, thaw) // only the crashed node's goroutines still use that filesystem

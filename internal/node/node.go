@@ -75,7 +75,7 @@ type Node struct {
 	services    atomic.Pointer[Services] // nil until the node joins a cluster
 	isStopping  atomic.Bool
 	failed      chan error
-	attachLocks sync.Map // by SetID, a channel that holds a value while a drive serves that set
+	attachments attachments
 
 	ctx     context.Context // ends on Close
 	cancel  context.CancelFunc
@@ -171,7 +171,7 @@ func (n *Node) Resign(ctx context.Context) {
 	n.isStopping.Store(true)
 	resignations := []func(context.Context) error{n.agent.Resign}
 	for _, local := range n.drives {
-		if set := local.replica.Load(); set != nil {
+		if set := local.getReplica(); set != nil {
 			resignations = append(resignations, set.Group().Resign)
 		}
 	}

@@ -151,8 +151,8 @@ type peerMarkRequest struct {
 
 func (n *Node) handleGetPeerMark(_ context.Context, _ clustermap.NodeID, request peerMarkRequest) (recovery.WitnessReply, error) {
 	for _, local := range n.drives {
-		file, set := local.peerMarks.Load(), local.replica.Load()
-		if file == nil || file.set != request.Witness {
+		file, set := local.peerMarks.Load(), local.getReplica()
+		if file == nil || file.set != request.Witness || local.getAttachedSet() != file.set {
 			continue
 		}
 		state := file.state.Load()

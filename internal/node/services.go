@@ -54,7 +54,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 		Transport: transport, View: view, Faults: &n.faults, Logger: logger, Registerer: registry,
 	})
 	s.ExtentServer = drivestore.NewServer(drivestore.ServerConfig{
-		Transport: transport, OnDriveFailure: n.failSetDrive, DriveCount: len(config.Drives), Faults: &n.faults,
+		Transport: transport, DriveCount: len(config.Drives), Faults: &n.faults,
 		Logger: logger, Registerer: registry,
 	})
 	s.Extents = extent.NewClient(extent.ClientConfig{

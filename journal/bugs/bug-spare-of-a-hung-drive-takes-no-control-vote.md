@@ -9,6 +9,6 @@
 **Fix.** If the map no longer has the hung drive, and gives the vote to a working drive of the node, the node stops the replica without waiting for its I/O, and starts an empty one on the spare.
 That joins under a new ID, as after the failure of a drive. The old files are ignored until their replica has closed, and are then deleted with the usual proof.
 
-The spare still [does not join its set](bug-spare-of-a-hung-drive.md) without a restart.
+A [later fix](bug-spare-of-a-hung-drive.md) lets the spare join its set too.
 
 **Tests.** `TestSpareOfAHungDriveTakesItsControlVote`, `TestReplacedDriveThatResumesLosesItsControlReplica`.

@@ -156,12 +156,22 @@ func (s *Set) Group() *replica.Group { return s.group }
 // Close stops the replica and detaches it from its Server.
 func (s *Set) Close() error { return s.close() }
 
-func (s *Set) stop() error {
+// Abandon stops the replica without waiting for its I/O, so that the node can open one on another drive. Close must follow.
+func (s *Set) Abandon() {
+	s.unregisterSet()
+	s.group.Abandon()
+}
+
+func (s *Set) unregisterSet() {
 	s.server.mu.Lock()
+	defer s.server.mu.Unlock()
 	if s.server.sets[s.ID()] == s {
 		delete(s.server.sets, s.ID())
 	}
-	s.server.mu.Unlock()
+}
+
+func (s *Set) stop() error {
+	s.unregisterSet()
 	err := s.group.Close()
 	s.supervisor.Wait()
 	s.writes.close()

@@ -20,8 +20,6 @@ import (
 // ServerConfig configures a Server.
 type ServerConfig struct {
 	Transport *rpc.Transport
-	// OnDriveFailure, if set, is called once after a drive's first write error. It must not block.
-	OnDriveFailure func(set clustermap.SetID, err error)
 	// DriveCount is how many drives share the node's descriptors. Zero counts as one.
 	DriveCount int
 	Faults     *fault.Registry
@@ -37,6 +35,8 @@ type DriveConfig struct {
 	FS   drive.FS
 	// IsHung, if set, makes the drive refuse all requests while it returns true.
 	IsHung func() bool
+	// OnFailure, if set, is called once after the drive's first write error. It must not block.
+	OnFailure func(err error)
 	// Staging, if set, holds the drive's journal instead of FS.
 	Staging *StagingDirectory
 }
@@ -103,16 +103,46 @@ func (s *Server) AttachDrive(set clustermap.SetID, fs drive.FS) error {
 // Attach recovers a drive's tail journal and serves the drive as a member of
 // its set. It replaces a drive that is already attached for that set.
 func (s *Server) Attach(config DriveConfig) error {
-	set := config.Set
-	s.DetachDrive(set)
+	s.DetachDrive(config.Set)
+	_, err := s.AttachUnlessAbandoned(context.Background(), config)
+	return err
+}
+
+// AttachUnlessAbandoned is Attach for a set without a drive. It fails if ctx ends before the drive is open.
+// detach waits for this drive's requests, and leaves any later drive of the set attached.
+func (s *Server) AttachUnlessAbandoned(ctx context.Context, config DriveConfig) (detach func(), err error) {
 	opened, err := openStore(s, config)
 	if err != nil {
-		return fmt.Errorf("open the extents of set %d: %w", set, err)
+		return nil, fmt.Errorf("open the extents of set %d: %w", config.Set, err)
 	}
 	s.mutex.Lock()
+	if err = ctx.Err(); err == nil {
+		s.stores[config.Set] = opened
+	}
+	s.mutex.Unlock()
+	if err != nil {
+		opened.close()
+		return nil, fmt.Errorf("the drive of set %d was replaced while it opened: %w", config.Set, err)
+	}
+	return func() {
+		s.mutex.Lock()
+		if s.stores[config.Set] == opened {
+			delete(s.stores, config.Set)
+		}
+		s.mutex.Unlock()
+		opened.close()
+	}, nil
+}
+
+// AbandonDrive stops serving the drive of set without waiting for its I/O. The
+// ctx of its AttachUnlessAbandoned must have ended, and its detach must follow.
+func (s *Server) AbandonDrive(set clustermap.SetID) {
+	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.stores[set] = opened
-	return nil
+	if abandoned := s.stores[set]; abandoned != nil {
+		abandoned.cancel()
+		delete(s.stores, set)
+	}
 }
 
 // DetachDrive stops serving the drive of set and waits for its requests.

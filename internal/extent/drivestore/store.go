@@ -40,11 +40,12 @@ const (
 
 // store is one drive's shard files and tail journal.
 type store struct {
-	server *Server
-	set    clustermap.SetID
-	fs     drive.FS
-	space  *spaceAccount
-	isHung func() bool // may be nil
+	server    *Server
+	set       clustermap.SetID
+	fs        drive.FS
+	space     *spaceAccount
+	isHung    func() bool // may be nil
+	onFailure func(error) // may be nil
 	// reads and writes track the operations that wait for the drive.
 	reads, writes ageTracker
 	// incarnation changes on every attach, which tells repair to check the drive's files.
@@ -96,7 +97,7 @@ func openStore(server *Server, config DriveConfig) (*store, error) {
 	}
 	s := &store{
 		inventory: inventory,
-		server:    server, set: config.Set, fs: fs, isHung: config.IsHung,
+		server:    server, set: config.Set, fs: fs, isHung: config.IsHung, onFailure: config.OnFailure,
 		space:             newDriveAccount(config, server.config.Faults),
 		incarnation:       rand.Uint64() | 1,
 		files:             newFileCache(fs, server.maxOpenFiles),
@@ -223,8 +224,8 @@ func (s *store) classifyWriteError(err error) error {
 	failure := fmt.Errorf("%w: %w", protocol.ErrNoDrive, err)
 	if s.failure.CompareAndSwap(nil, &failure) {
 		s.server.config.Logger.Error("drive failed", "set", s.set, "error", err)
-		if notify := s.server.config.OnDriveFailure; notify != nil {
-			notify(s.set, err)
+		if s.onFailure != nil {
+			s.onFailure(err)
 		}
 	}
 	return failure
