@@ -20,9 +20,10 @@
 //
 // # Why this is safe
 //
-// A reader merges a slot's sources with its owner and reads the sources first, so it
-// sees a version if, at every instant, a source holds it or the owner holds its
-// equivalent or its tombstone. That invariant survives each step:
+// A reader merges a slot's sources with its owner, and asks them at the same time. A source
+// returns the owner's log position behind its last removal, and an owner that was read before
+// that position is read again (models/sourceread). So the reader sees a version if, at every instant,
+// a source holds it or the owner holds its equivalent or its tombstone. That invariant survives each step:
 //
 //   - A sealed source never gains or changes a record, so a batch stays true without
 //     locks, and one scan finds every record.
