@@ -204,6 +204,9 @@ func runServer(ctx context.Context, options *serverOptions) error {
 		return errors.Join(err, listener.Close())
 	}
 	go certificate.watchCertificate(ctx, reloads, started.GetFaults())
+	if os.Getenv("GOMEMLIMIT") == "" {
+		go limits.adjustMemoryLimit(ctx, host, started.GetAgent())
+	}
 	go governor.Run(ctx, governor.MinNodeProcessors, started.ReleaseCaches)
 	server := httpserver.New(listener.(*net.TCPListener), httpserver.Config{
 		Handler: started, TLS: certificate.getTLSConfig(), MaxConnections: limits.maxConnections, LimitRemedy: limits.connectionRemedy,

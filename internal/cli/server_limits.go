@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io/fs"
 	"math"
 	"os"
 	"path"
+	"runtime/debug"
 	"strconv"
 	"strings"
 	"syscall"
@@ -13,6 +15,7 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"github.com/poolstore/poolstore/internal/s3api"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 // These limits are listed in docs/limits.md.
@@ -26,6 +29,9 @@ const (
 	// live memory, and the limit keeps garbage from doubling it.
 	baseMemoryBytes  = 576 << 20
 	driveMemoryBytes = 128 << 20
+	// settingsMemoryFactor times the settings' encoded size is added too. A control voter holds
+	// them twice, each time encoded and decoded, and the collector needs as much again.
+	settingsMemoryFactor = 10
 	// cgroupMemoryShare leaves the rest of a cgroup's limit for the executable, socket buffers and dirty pages.
 	cgroupMemoryShare = 0.8
 )
@@ -101,4 +107,28 @@ func (o *serverOptions) computeLimits(host hostLimits) serverLimits {
 			host.memoryBytes>>20, math.Ceil(neededBytes/cgroupMemoryShare/(1<<20)))
 	}
 	return limits
+}
+
+// computeSoftMemoryBytes returns the collector's limit for a node whose settings have settingsBytes.
+func (l serverLimits) computeSoftMemoryBytes(host hostLimits, settingsBytes int) int64 {
+	return int64(min(float64(l.softMemoryBytes)+settingsMemoryFactor*float64(settingsBytes), cgroupMemoryShare*float64(host.memoryBytes)))
+}
+
+// adjustMemoryLimit follows the size of view's settings until ctx ends. Below the live heap, the collector would run continuously.
+func (l serverLimits) adjustMemoryLimit(ctx context.Context, host hostLimits, view settings.View) {
+	for limitBytes := l.softMemoryBytes; ; {
+		changed := view.Changed()
+		if current := view.GetSettings(); current != nil {
+			// Setting the limit stops the world, so it moves in steps.
+			if nextBytes := l.computeSoftMemoryBytes(host, current.CountBytes()>>20<<20); nextBytes != limitBytes {
+				limitBytes = nextBytes
+				debug.SetMemoryLimit(limitBytes)
+			}
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
 }

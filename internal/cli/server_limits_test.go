@@ -32,6 +32,14 @@ func TestLimitsFitTheHost(t *testing.T) {
 	}, littleMemory)
 }
 
+func TestMemoryLimitGrowsWithTheSettingsWithinTheCgroup(t *testing.T) {
+	options := serverOptions{Drives: []string{"drive"}, CacheBytes: 192 << 20}
+	for memoryBytes, expected := range map[uint64]int64{math.MaxUint64: 2896 << 20, 2000 << 20: 1600 << 20, 560 << 20: 448 << 20} {
+		host := hostLimits{65536, memoryBytes}
+		require.Equal(t, expected, options.computeLimits(host).computeSoftMemoryBytes(host, 200<<20))
+	}
+}
+
 func TestMemoryHighOfAnyAncestorIsALimit(t *testing.T) {
 	require.Equal(t, uint64(math.MaxUint64), readMemoryHigh(fstest.MapFS{}))
 	require.EqualValues(t, 600_000_000, readMemoryHigh(fstest.MapFS{
