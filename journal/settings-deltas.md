@@ -55,12 +55,12 @@ So each revoked ID is an entry of about 45 bytes. No set holds it, and no other 
 
 The tests in memory passed at once. A profile of one, and creating 10,000 large buckets on real processes, found four faults:
 
-1. **A snapshot encoded all settings before its first byte,** at about 0.05 s for each MiB. Its receiver waits 20 s. The settings now follow the snapshot's document in pages.
+1. **A snapshot encoded all settings before its first byte,** which took 6.5 s for the few snapshots of 40 MiB in that test. So 512 MiB would exceed the 20 s that its receiver waits. The settings now follow the snapshot's document in pages.
 2. **A file was rewritten inside one change,** by all nodes at once, before they acknowledged. I took that for the cause of the first run's 503s, without its logs, and that was wrong: they came back.
    It was still a stall that grew with the settings. Each change now writes two pages of a successor. A model's review found that those pages could take a full drive's reserve from the state file, so room is checked before each.
 3. **A node's history had gaps.** Settings that came in pages, or overtook a concurrent delta, did not descend from those on the drive, so the node wrote everything again. `LinkHistory` adds the missing step.
    Tests show both cases. In the second run, single nodes stalled for a minute from 6,000 buckets on. The third got to 10,000 with 26 retries, so I cannot say how much of that was this fault and how much the next.
-4. **The collector's limit was fixed at 896 MiB.** A voter holds the settings twice, encoded and decoded. At 10,000 buckets each voter used 1.6 cores when idle, and a change appeared to cost 4 s of CPU.
+4. **The collector's limit was fixed at 896 MiB.** A voter holds the settings twice, encoded and decoded. At 10,000 buckets each voter used 1.6 cores under a few requests, and a change appeared to cost 4 s of CPU.
    The limit now grows by ten times the settings. The fourth run created all buckets in 206 s without a retry; the third had taken 428 s.
 
 The first seeds of the new simulation scenario had one failure, which was the scenario's: it switched m nodes off without first scrubbing a flipped bit, as the main scenario does.
