@@ -222,3 +222,5 @@ Read after they were merged.
 | Two known issues of unavailable sets and sources | became regular tests | Stricter. |
 | `TestStoredSettingsSurviveAPowerLossAtAnyOperation` | no power loss before an open; a second run with several pages | Yes, and stricter for rewrites. |
 | The known issue of a hung drive's spare | became a regular test; another no longer expects the advice to restart | Stricter. |
+| `TestDeposedLeaderDoesNotMissAVersionThatMovesAfterItsBarrier` | delays the query by 800 ms, as a source is now silent after 1 s; the leader resigns | Yes, for the present guards: its author saw both mutations fail. It no longer has a leader that is unaware of its successor. |
+| The mutation "full replica deleted without proof" | follows a changed signature | Yes. |
