@@ -169,21 +169,30 @@ func TestDeposedLeaderDoesNotMissAVersionThatMovesAfterItsBarrier(t *testing.T) 
 		runWithFixture(t, 2, func(t *testing.T, f *fixture) {
 			f.putVersion("key", "")
 			f.startDecommission()
+			// The source takes the first leader for the current one, and so sends nothing over the delayed link.
+			require.NoError(t, f.WaitForLeader(2).Set.Group().Resign(t.Context()))
 			deposed := f.WaitForLeader(2)
 			getVersion := func() error {
 				_, err := deposed.Client.GetVersion(t.Context(), &catalog.GetRequest{Target: newTarget("key")})
 				return err
 			}
 			require.NoError(t, getVersion())
-			f.delayRequestsToSource(deposed.ID, 3*time.Second)
-			result := make(chan error)
+			const queryDelay = 800 * time.Millisecond // after a second, the source would count as silent
+			f.delayRequestsToSource(deposed.ID, queryDelay)
+			startTime := time.Now()
+			result := make(chan error, 1)
 			go func() { result <- getVersion() }()
 			time.Sleep(10 * time.Millisecond)
-			f.Network.Partition([]string{rpctest.GetAddress(deposed.ID)},
-				[]string{rpctest.GetAddress(5), rpctest.GetAddress(6)})
+			require.NoError(t, deposed.Set.Group().Resign(t.Context())) // an election would take too long
+			for _, voter := range catalog.GetVoters(f.View.GetMap(), 2) {
+				if voter != deposed.ID {
+					f.Network.Partition([]string{rpctest.GetAddress(deposed.ID)}, []string{rpctest.GetAddress(voter)})
+				}
+			}
 			if fence := f.moveKey("key"); isReleased {
 				f.releaseSlots(fence)
 			}
+			require.Less(t, time.Since(startTime), queryDelay, "the query must arrive after the move, in simulated time")
 			// Through a relay, a retry can get the version from the new leader.
 			if err := <-result; err != nil {
 				require.ErrorIs(t, err, catalog.ErrUnavailable)
