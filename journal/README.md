@@ -14,6 +14,7 @@ of writing; [docs/](../docs) describes the current product.
 | [divergence](divergence.md) | What a set does when its catalogs differ, and why the leader does not log its position |
 | [settings-deltas](settings-deltas.md) | Keyed settings, digests against other histories, and why revoked key IDs stay |
 | [set-budgets](set-budgets.md) | A request that waits for a stalled set moves to that set's budget |
+| [move-benchmarks](move-benchmarks.md) | Benchmarks of long moves, dense partitions and one full-size partition, and their baselines |
 | [tier-executors](tier-executors.md) | Standing executors for lifecycle jobs, size classes and backlog scans |
 | [override-authority](override-authority.md) | Why an override needs the cluster secret and a majority, and why `--powered-off` revokes the admin keys |
 | [kept-replicas](kept-replicas.md) | Renaming a superseded replica, and how it knows the fork |
