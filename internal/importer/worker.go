@@ -72,21 +72,32 @@ func (s *Service) acquireWorker(ctx context.Context, id passID) (*worker, error)
 	if err != nil {
 		return nil, err
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if err := s.ctx.Err(); err != nil {
+	if w, err := s.addStep(id, nil); w != nil || err != nil {
+		return w, err
+	}
+	created, err := s.newWorker(bucket) // waits for the throttle, and so must not hold s.mutex
+	if err != nil {
 		return nil, err
 	}
-	if s.workers[id] == nil {
-		created, err := s.newWorker(bucket)
-		if err != nil {
-			return nil, err
-		}
-		s.workers[id] = created
+	w, err := s.addStep(id, created)
+	if w != created {
+		created.close()
 	}
-	s.workers[id].stepCount.Add(1)
+	return w, err
+}
+
+// addStep counts a step of the pass's worker. If there is none, created becomes it, unless that is nil too.
+func (s *Service) addStep(id passID, created *worker) (*worker, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	w := cmp.Or(s.workers[id], created)
+	if err := s.ctx.Err(); err != nil || w == nil {
+		return nil, err
+	}
+	s.workers[id] = w
+	w.stepCount.Add(1)
 	s.goroutines.Add(1)
-	return s.workers[id], nil
+	return w, nil
 }
 
 func (s *Service) releaseWorker(w *worker) {
