@@ -47,13 +47,26 @@ func TestImportIntoAFullClusterStallsAndSparesItsSource(t *testing.T) {
 		_, err := service.Start(t.Context(), request)
 		require.NoError(t, err)
 
-		time.Sleep(time.Minute)
-		downloadCount.Store(0)
-		for range 60 {
-			time.Sleep(time.Second)
+		requireStalled := func() {
 			status, err := service.GetStatus(t.Context(), importer.StatusQuery{Bucket: request.Bucket})
 			require.NoError(t, err)
 			require.Contains(t, status.Message, "this cluster refuses its writes", "state %s", status.State)
+		}
+		// Repair frees some space as it writes the staged bodies, so single keys still succeed for a while.
+		for storedCount, idleSeconds := 0, 0; idleSeconds < 60; idleSeconds++ {
+			time.Sleep(time.Second)
+			listing := c.GetGateway().SendS3Request(http.MethodGet, "/imported?versions", nil)
+			require.Equal(t, http.StatusOK, listing.Code, listing.Body)
+			if count := strings.Count(listing.Body.String(), "<Version>"); count != storedCount {
+				storedCount, idleSeconds = count, 0
+			} else if idleSeconds >= 25 {
+				requireStalled()
+			}
+		}
+		downloadCount.Store(0)
+		for range 60 {
+			time.Sleep(time.Second)
+			requireStalled()
 		}
 		require.Less(t, downloadCount.Load(), int64(keyCount/2))
 
