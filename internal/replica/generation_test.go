@@ -42,6 +42,7 @@ func TestLaterOverrideOutranksAnEarlierOne(t *testing.T) {
 				c.start(1)
 				c.overrideAndCommit(1, 30, 2, 3)
 				c.crash(1)
+				time.Sleep(clockGenerationStep * time.Millisecond) // Only the clock orders overrides that share no survivor.
 
 				c.start(survivors...)
 				expected := c.overrideAndCommit(2, 7, 1, 3)
