@@ -100,6 +100,7 @@ of writing; [docs/](../docs) describes the current product.
 | Entry | Subject |
 |---|---|
 | [format-5](reviews/format-5.md) | A model's review of each change for format version 5, and of each changed fault test |
+| [format-5-faults](reviews/format-5-faults.md) | A model's check of the promises on real processes, after the changes for format version 5 |
 | [independent-check](independent-check.md) | A second client and checker for the promises, and its runs |
 | [new-user-trial](new-user-trial.md) | The runbook, followed from the docs alone |
 | [review-bodies-and-admission](reviews/review-bodies-and-admission.md) | A model's review of the body paths, admission and relays: seven fixes, and what stays open |
