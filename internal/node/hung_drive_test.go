@@ -14,6 +14,7 @@ import (
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
 
@@ -179,8 +180,11 @@ func TestReplacedDriveThatResumesLeavesItsSpareAlone(t *testing.T) {
 					s, thawed := c.Servers[0], make(chan struct{})
 					thaw := sync.OnceFunc(func() { close(thawed) })
 					defer thaw()
-					var isFrozen atomic.Bool
+					var isFrozen, isControlOpen atomic.Bool
 					freezeAtPrefix := func(_ drivetest.Operation, name string) error {
+						if strings.HasPrefix(name, "control") && !isControlOpen.Load() {
+							return nil // TestKnownIssueSpareLacksTheControlVoteOfADriveThatHungAtTheStart covers that
+						}
 						if strings.HasPrefix(name, "catalog/db/") || !isFrozen.Load() && !strings.HasPrefix(name, prefix) {
 							return nil // Pebble performs its I/O with a mutex held, which would stop the simulated clock
 						}
@@ -194,6 +198,8 @@ func TestReplacedDriveThatResumesLeavesItsSpareAlone(t *testing.T) {
 						s.Drives[0].SetFaultHook(freezeAtPrefix)
 					}
 					c.StartServers(s)
+					time.Sleep(time.Second)
+					isControlOpen.Store(true)
 					if prefix == "" {
 						c.WaitUntilHealthy()
 						s.Drives[0].SetFaultHook(freezeAtPrefix)
@@ -216,6 +222,37 @@ func TestReplacedDriveThatResumesLeavesItsSpareAlone(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestKnownIssueSpareLacksTheControlVoteOfADriveThatHungAtTheStart(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		s, thawed := c.Servers[0], make(chan struct{})
+		thaw := sync.OnceFunc(func() { close(thawed) })
+		defer thaw()
+		var isFrozen atomic.Bool
+		c.CrashServers(s)
+		s.Drives = append(s.Drives, drivetest.NewFS())
+		s.Drives[0].SetFaultHook(func(_ drivetest.Operation, name string) error {
+			if !strings.HasPrefix(name, "catalog/db/") && (isFrozen.Load() || name == "control/voter/state") {
+				isFrozen.Store(true)
+				<-thawed
+			}
+			return nil
+		})
+		c.StartServers(s)
+		c.WaitForProblem(fault.DriveHung)
+		time.Sleep(time.Minute)
+		c.RequireApplied(control.Request{Kind: control.KindDriveReplace, Name: "node-1:/d1"})
+		time.Sleep(2 * time.Minute)
+		var violation error
+		if state := c.GetStatus().Sets[0].State; state != control.Healthy {
+			violation = fmt.Errorf("the set is %s two minutes after the replacement", state)
+		}
+		c.RequireObjectsReadable()
+		thaw()
+		c.WaitUntil("the set is healthy", func() bool { return c.GetStatus().Sets[0].State == control.Healthy })
+		knownissue.ExpectFailure(t, "bug-drive-hangs-while-the-control-replica-opens.md", violation)
+	})
 }
 
 func TestSpareReplacesAHungDriveOfItsNodeAfterARestart(t *testing.T) {
