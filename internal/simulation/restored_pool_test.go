@@ -55,6 +55,9 @@ func (o *operator) restorePool(w *overwriter, seed uint64) {
 	}
 	exchangeDevices := o.copyDevices(pool)
 	o.waitUntil("a write is acknowledged", func() error { return w.putBody("after the copy") })
+	for _, id := range o.getMap().ListPoolSets(o.getMap().GetSet(set).Pool) {
+		o.waitUntil("each set of the pool has logged an entry", func() error { return o.logEmptyEntry(pool, id) })
+	}
 	time.Sleep(witnessDuration)
 
 	o.crash(o.servers...)
@@ -85,6 +88,18 @@ func (o *operator) restorePool(w *overwriter, seed uint64) {
 		}
 		return w.checkBody()
 	})
+}
+
+// logEmptyEntry makes the log of a set longer than its copy. A copy that lacks nothing rightly
+// serves, and its originals are then the ones that are behind.
+func (o *operator) logEmptyEntry(pool []*server, id clustermap.SetID) error {
+	for _, s := range pool {
+		if set := s.process.Load().GetServices().CatalogServer.GetSet(id); set != nil && set.Group().IsLeader() {
+			_, err := set.Relocate(o.ctx, nil)
+			return err
+		}
+	}
+	return fmt.Errorf("set %d has no leader", id)
 }
 
 // putBody returns an error unless the write is acknowledged.
