@@ -225,34 +225,45 @@ func TestReplacedDriveThatResumesLeavesItsSpareAlone(t *testing.T) {
 }
 
 func TestKnownIssueSpareLacksTheControlVoteOfADriveThatHungAtTheStart(t *testing.T) {
-	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
-		s, thawed := c.Servers[0], make(chan struct{})
-		thaw := sync.OnceFunc(func() { close(thawed) })
-		defer thaw()
-		var isFrozen atomic.Bool
-		c.CrashServers(s)
-		s.Drives = append(s.Drives, drivetest.NewFS())
-		s.Drives[0].SetFaultHook(func(_ drivetest.Operation, name string) error {
-			if !strings.HasPrefix(name, "catalog/db/") && (isFrozen.Load() || name == "control/voter/state") {
+	for _, result := range []error{nil, syscall.EIO} {
+		nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+			c.PutObjects(5, 1<<20)
+			s, thawed := c.Servers[0], make(chan struct{})
+			thaw := sync.OnceFunc(func() { close(thawed) })
+			defer thaw()
+			var isFrozen atomic.Bool
+			c.CrashServers(s)
+			s.Drives = append(s.Drives, drivetest.NewFS())
+			s.Drives[0].SetFaultHook(func(_ drivetest.Operation, name string) error {
+				if strings.HasPrefix(name, "catalog/db/") || !isFrozen.Load() && name != "control/voter/state" {
+					return nil
+				}
 				isFrozen.Store(true)
 				<-thawed
+				return result
+			})
+			c.StartServers(s)
+			c.WaitForProblem(fault.DriveHung)
+			time.Sleep(time.Minute)
+			c.RequireApplied(control.Request{Kind: control.KindDriveReplace, Name: "node-1:/d1"})
+			time.Sleep(2 * time.Minute)
+			var violation error
+			for _, drive := range c.GetStatus().Drives {
+				if drive.Path == "/d2" && drive.State == control.HealthRecovering {
+					violation = fmt.Errorf("the spare is %s two minutes after the replacement", drive.State)
+				}
 			}
-			return nil
+			spareReplica := s.GetServices().CatalogServer.GetSet(1)
+			require.NotNil(t, spareReplica)
+
+			thaw()
+			time.Sleep(time.Minute)
+			require.Same(t, spareReplica, s.GetServices().CatalogServer.GetSet(1))
+			c.PutObjects(5, 1<<20)
+			requireSpareServes(c)
+			knownissue.ExpectFailure(t, "bug-drive-hangs-while-the-control-replica-opens.md", violation)
 		})
-		c.StartServers(s)
-		c.WaitForProblem(fault.DriveHung)
-		time.Sleep(time.Minute)
-		c.RequireApplied(control.Request{Kind: control.KindDriveReplace, Name: "node-1:/d1"})
-		time.Sleep(2 * time.Minute)
-		var violation error
-		if state := c.GetStatus().Sets[0].State; state != control.Healthy {
-			violation = fmt.Errorf("the set is %s two minutes after the replacement", state)
-		}
-		c.RequireObjectsReadable()
-		thaw()
-		c.WaitUntil("the set is healthy", func() bool { return c.GetStatus().Sets[0].State == control.Healthy })
-		knownissue.ExpectFailure(t, "bug-drive-hangs-while-the-control-replica-opens.md", violation)
-	})
+	}
 }
 
 func TestSpareReplacesAHungDriveOfItsNodeAfterARestart(t *testing.T) {
