@@ -42,3 +42,23 @@ On an otherwise idle 32-core machine, with seed 1. Three runs of each were plann
 The tables of one voter with 33,003,284 entries have 68.5 MB of index blocks, 13.8 MB of filters and 2.35 GB of data. The two others agree within 1%.
 For 300 million records that is 713 MiB, against a default of 192. The documented memory exceeds the garbage collector's limit by only 128 MiB, so the default stays.
 The indexes are five sixths of it, so larger data blocks would be the first thing to try. I measured sizes, not the latency with a cache that is too small.
+
+## Dense partitions and peak rates: f5cd6ea against 4353478d
+
+Alternating, with fresh seeds, on a 32-core machine that ran nothing else. Each run was `serve list get put --duration 4s --versions 300000 --connections 2048`,
+and the two commands for small versions. **Its host withheld 22% to 45% of the CPU time in the first three runs,** whose moves or audits then
+reached my timeouts (*). It withheld 8% to 10% in the others. Pairs are rebalance / decommission.
+
+| Run | Listed entries/s | GET/s | PUT/s | Idle, versions/s | Idle, CPU us | Loaded, versions/s | Worst p99 ratio |
+|---|---|---|---|---|---|---|---|
+| f5cd6ea * | 104,184 | 17,724 | 11,427 | 133,237 / none | 113 / none | 5,613 / 7,426 | overloaded |
+| 4353478d * | 144,695 | 105,355 | 42,538 | 245,153 / 139,368 | 69 / 97 | 6,810 / 11,244 | overloaded |
+| f5cd6ea * | 61,580 | 41,742 | 28,388 | 308,428 / 244,865 | 54 / 67 | 11,163 / 15,538 | overloaded |
+| 4353478d | 203,202 | 148,537 | 89,938 | 265,650 / 198,034 | 59 / 76 | 13,048 / 17,415 | 1.84 / 2.11 |
+| f5cd6ea | 213,078 | 142,914 | 97,774 | 245,134 / 191,319 | 68 / 78 | 12,936 / 15,171 | 1.84 / 1.76 |
+| 4353478d | 207,926 | 143,417 | 95,905 | 265,740 / 183,859 | 61 / 75 | 13,149 / 15,001 | 2.51 / 1.05 |
+
+One more idle run of f5cd6ea, with seed 1, gave 205,156 / 167,113 versions a second at 63 / 75 us. Both commits' sources read 15 bytes for each byte moved.
+
+The moves and GETs show no cost of the fixes between these commits. PUTs were 2% and 8% slower, and listings 2% and 5%, but against one usable run of f5cd6ea,
+so that is not established. Moves on hard disks were not compared.
