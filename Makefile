@@ -3,7 +3,7 @@ GO_TOOL := go tool -modfile=tools/go.mod
 .PHONY: build test test-race test-clients test-upgrade test-independent simulate test-mutations fuzz format-fixture lint dist clean
 
 build:
-	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
+	. deploy/build-version.sh && CGO_ENABLED=0 go build -trimpath -ldflags "$$linker_flags" -o bin/ ./cmd/...
 
 # gotestsum ends with the tests that were skipped, and their reasons.
 test:

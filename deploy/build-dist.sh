@@ -1,12 +1,11 @@
 #!/usr/bin/env bash
-# Builds static archives and Debian packages in dist/. Needs Go, tar, dpkg-deb, and git unless VERSION is set.
+# Builds static archives and Debian packages in dist/. Needs Go, tar and dpkg-deb.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 umask 022
 export CGO_ENABLED=0
 
-# The commit's time tells the builds apart in `poolstore node list`, and orders their packages.
-version=${VERSION:-0.1.0+$(TZ=UTC git log -1 --format=%cd --date=format-local:%Y%m%d%H%M%S)}
+. deploy/build-version.sh
 rm -rf dist
 mkdir dist
 staging=$(mktemp -d)
@@ -20,7 +19,7 @@ for architecture in ${ARCHITECTURES:-amd64 arm64}; do
   name=poolstore-$version-linux-$architecture
   archive=$staging/$name
   GOOS=linux GOARCH=$architecture go build -trimpath -o "$archive/" \
-    -ldflags "-w -X github.com/poolstore/poolstore/internal/cli.version=$version" ./cmd/...
+    -ldflags "-w $linker_flags" ./cmd/...
   cp -r README.md CHANGELOG.md docs deploy/{monitoring,proxy,poolstore.service,poolstore.yaml} "$archive"
   tar -C "$staging" --owner=0 --group=0 -czf "dist/$name.tar.gz" "$name"
 

@@ -50,6 +50,11 @@ func (c *Client) InitCluster(ctx context.Context, clusterSecret string, pool Poo
 	return c.executeSigned(ctx, newSecretSigner(clusterSecret), routeInit, request)
 }
 
+// ConfirmClusterInit succeeds, and changes nothing, if a cluster with pool exists. It compares no credentials.
+func (c *Client) ConfirmClusterInit(ctx context.Context, clusterSecret string, pool PoolRequest) (control.Operation, error) {
+	return c.executeSigned(ctx, newSecretSigner(clusterSecret), routeInit, control.Request{Kind: control.KindClusterInit, Pool: pool})
+}
+
 // CreateAdminKey makes the client's credentials a new admin key, on the authority of the cluster secret.
 func (c *Client) CreateAdminKey(ctx context.Context, clusterSecret string) (control.Operation, error) {
 	key := clustermap.AccessKey{ID: c.config.AccessKey, Secret: c.config.SecretKey,

@@ -19,7 +19,7 @@ type operationQuery struct {
 
 func (h *Handler) initCluster(ctx context.Context, request control.Request) (control.Operation, error) {
 	request.Actor = request.Key.ID
-	return h.config.Agent.Execute(ctx, request)
+	return h.config.Agent.ExecuteIdempotently(ctx, request)
 }
 
 func (h *Handler) createAdminKey(ctx context.Context, request control.Request) (control.Operation, error) {
@@ -65,7 +65,7 @@ func (h *Handler) executeCommand(
 	if err != nil {
 		return control.Operation{}, err
 	}
-	return h.config.Agent.Execute(ctx, request)
+	return h.config.Agent.ExecuteIdempotently(ctx, request)
 }
 
 func (h *Handler) getStatus(ctx context.Context, _ struct{}) (control.ClusterStatus, error) {

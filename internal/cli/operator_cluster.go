@@ -78,7 +78,9 @@ func newClusterInitCommand() *cobra.Command {
 	command.Long = `Create a cluster whose first pool is the waiting servers: all of them, or those named.
 
 The command proves itself with the cluster secret. POOLSTORE_ACCESS_KEY and POOLSTORE_SECRET_KEY
-become the first admin key. If they are unset, a key is generated and printed once.`
+become the first admin key. If they are unset, a key is generated and printed once.
+
+Repeating the command changes nothing. It fails only if the cluster differs from its arguments.`
 	addPoolFlags(command, &pool)
 	addSecretFlag(command, &secretFile)
 	return command
@@ -102,15 +104,26 @@ func initCluster(s *operatorSession, clusterSecret string, pool admin.PoolReques
 		return err
 	}
 	exports := formatExports(accessKey, secretKey)
-	if result.Operation, err = s.client.InitCluster(s.ctx, clusterSecret, pool); err != nil {
-		if failure, ok := errors.AsType[*admin.Error](err); ok && failure.Code == admin.CodeOutcomeUnknown &&
-			result.SecretKey != "" {
+	result.Operation, err = s.client.InitCluster(s.ctx, clusterSecret, pool)
+	if failure, ok := errors.AsType[*admin.Error](err); ok && result.SecretKey != "" {
+		if failure.Code == admin.CodeOutcomeUnknown {
 			s.printWarning("if the cluster was created, this is its only admin key:\n" + exports)
+		} else if failure.Code == admin.CodeRefused { // An earlier run has generated another key.
+			if operation, confirmErr := s.client.ConfirmClusterInit(s.ctx, clusterSecret, pool); confirmErr == nil {
+				result.Operation, result.SecretKey, err = operation, "", nil
+				s.printWarning("no key was created; if the admin key is lost, run `poolstore cluster create-key`")
+			}
 		}
+	}
+	if err != nil {
 		return err
 	}
 	s.printWarning(result.Message)
 	return s.printResult(result, func() {
+		if result.State == control.OperationUnchanged && result.SecretKey == "" {
+			s.printLine("Cluster %s already exists with %s. Nothing was changed.", result.ID, result.Subject)
+			return
+		}
 		s.printLine("Created cluster %s with %s.", result.ID, result.Subject)
 		s.printNewPool(result.Subject)
 		if result.SecretKey != "" {
@@ -193,10 +206,17 @@ func newPoolAddCommand() *cobra.Command {
 			}
 			operation, err := s.client.AddPool(s.ctx, pool)
 			if err != nil {
+				if operation.State == control.OperationRefused && pool.Name == "" && len(pool.Nodes) == 0 {
+					s.printWarning("the command can be repeated only with --name or the servers' names, which identify the pool")
+				}
 				return err
 			}
 			s.printWarning(operation.Message)
 			return s.printResult(operation, func() {
+				if operation.State == control.OperationUnchanged {
+					s.printLine("%s already exists as requested. Nothing was changed.", operation.Subject)
+					return
+				}
 				s.printLine("Added %s.", operation.Subject)
 				s.printNewPool(operation.Subject)
 				s.printLine(`It receives no data until you run one of these:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -49,6 +50,7 @@ func formatExpiry(expiryTime *time.Time) string {
 // keyOptions holds the flags of `poolstore key create`.
 type keyOptions struct {
 	permission, expires string
+	secretFile          string
 	buckets, prefixes   []string
 }
 
@@ -63,6 +65,8 @@ func newKeyCreateCommand() *cobra.Command {
 		"limit the key to object keys that start with `text`; may be repeated")
 	flags.StringVar(&options.expires, "expires", "",
 		"`lifetime` such as 90d or 12h, or a date or RFC 3339 time (default: never)")
+	flags.StringVar(&options.secretFile, "secret-key-file", "", "`file` that holds the secret key (default: generate one)")
+	command.Long = command.Short + ".\n\nRepeating the command with the same ACCESS_KEY changes nothing. It fails only if the key differs from its arguments."
 	return command
 }
 
@@ -70,6 +74,14 @@ func (o *keyOptions) buildKey(s *operatorSession) (key clustermap.AccessKey, err
 	generatedID, secret := admin.GenerateCredentials()
 	key = clustermap.AccessKey{
 		ID: cmp.Or(s.getArgument(0), generatedID), Secret: secret, Buckets: splitNames(o.buckets), Prefixes: o.prefixes,
+	}
+	if s.command.Flags().Changed("secret-key-file") {
+		if o.secretFile == "" {
+			return key, errors.New("--secret-key-file is empty; leave it out to generate a secret")
+		}
+		if key.Secret, err = readSecretInput(o.secretFile, "secret-key-file", ""); err != nil {
+			return key, err
+		}
 	}
 	if s.command.Flags().Changed("bucket") && len(key.Buckets) == 0 {
 		return key, errors.New("--bucket is empty; leave it out for a key that covers every bucket")
@@ -90,16 +102,27 @@ func (o *keyOptions) createKey(s *operatorSession) error {
 	if err != nil {
 		return operatorUsageError{err}
 	}
+	o.adoptGeneratedValues(s, &key)
 	operation, err := s.client.Execute(s.ctx, control.Request{Kind: control.KindKeyCreate, Key: key})
 	if err != nil {
 		return err
 	}
-	key.CreationTime = operation.Time
+	if key.CreationTime.IsZero() {
+		key.CreationTime = operation.Time
+	}
+	if o.secretFile != "" {
+		key.Secret = "" // must not reach the log of a deployment job
+	}
 	result := struct {
 		admin.KeyInfo
-		SecretKey string `json:"secret_key"`
-	}{admin.DescribeKey(&key), key.Secret}
+		SecretKey string                 `json:"secret_key,omitempty"` // only if this command has generated it
+		Outcome   control.OperationState `json:"outcome"`
+	}{admin.DescribeKey(&key), key.Secret, operation.State}
 	return s.printResult(result, func() {
+		if operation.State == control.OperationUnchanged && key.Secret == "" {
+			s.printLine("Access key %s already exists as requested. Nothing was changed, and its secret is not shown.", key.ID)
+			return
+		}
 		scope := cmp.Or(strings.Join(key.Buckets, ", "), "every bucket")
 		if key.Permission == clustermap.PermissionMetrics {
 			scope = "the cluster"
@@ -107,8 +130,35 @@ func (o *keyOptions) createKey(s *operatorSession) error {
 			scope += ", under " + formatPrefixes(key.Prefixes)
 		}
 		s.printLine("Created a key with %s permission on %s. The secret is not shown again.", key.Permission, scope)
-		s.printLine("Access key: %s\nSecret key: %s\nExpires: %s", key.ID, key.Secret, formatExpiry(result.ExpiryTime))
+		s.printLine("Access key: %s\nSecret key: %s\nExpires: %s", key.ID, cmp.Or(key.Secret, "(in "+o.secretFile+")"),
+			formatExpiry(result.ExpiryTime))
 	})
+}
+
+// maxLifetimeError bounds the clock skew and the delay between a command and its execution, as SigV4 does.
+const maxLifetimeError = 15 * time.Minute
+
+// adoptGeneratedValues replaces the values that differ in each run of a command, if an earlier run has created key:
+// a generated secret, and the expiry time that a lifetime implies. The server compares the rest.
+func (o *keyOptions) adoptGeneratedValues(s *operatorSession, key *clustermap.AccessKey) {
+	if s.getArgument(0) == "" {
+		return
+	}
+	keys, _ := s.client.ListKeys(s.ctx) // Without the list, a repetition may be refused, but a new key is still created.
+	index := slices.IndexFunc(keys, func(existing admin.KeyInfo) bool { return existing.AccessKey == key.ID })
+	if index < 0 {
+		return
+	}
+	existing := keys[index]
+	if key.CreationTime = existing.CreationTime; o.secretFile == "" {
+		key.Secret = ""
+	}
+	// A date gives the same time in each run, and a lifetime the same distance from the creation.
+	firstExpiryTime, err := parseExpiry(o.expires, existing.CreationTime)
+	if err == nil && existing.ExpiryTime != nil && !firstExpiryTime.Equal(key.ExpiryTime) &&
+		firstExpiryTime.Sub(*existing.ExpiryTime).Abs() < min(maxLifetimeError, time.Until(key.ExpiryTime)/10) {
+		key.ExpiryTime = *existing.ExpiryTime
+	}
 }
 
 // dayCountPattern allows at most 99,999 days, which fit a time.Duration.

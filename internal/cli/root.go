@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"syscall"
@@ -25,16 +24,6 @@ const (
 // operatorAnnotation marks the commands whose --json also covers errors.
 const operatorAnnotation = "operator"
 
-// version is set by `make dist`. Other builds report the module version.
-var version string
-
-func getVersion() string {
-	if info, ok := debug.ReadBuildInfo(); ok && version == "" {
-		return info.Main.Version
-	}
-	return version
-}
-
 // Run executes a command line and returns the exit status. The first SIGINT or
 // SIGTERM cancels the command's context, and the second ends the process.
 func Run(arguments []string) int {
@@ -48,7 +37,7 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "poolstore",
 		Short:         "A versioned S3 object store whose pools are added, rebalanced and retired under traffic",
-		Version:       getVersion(),
+		Version:       describeBuild(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}

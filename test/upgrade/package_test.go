@@ -15,7 +15,7 @@ import (
 func TestPackagedVersionDiffersFromTheLastRelease(t *testing.T) {
 	const script = `
 		git clone --quiet ../.. "$1"
-		cp ../../deploy/build-dist.sh "$1/deploy"
+		cp ../../deploy/build-*.sh "$1/deploy"
 		cd "$1"
 		git -c user.name=test -c user.email=test@example.invalid commit --quiet --allow-empty --message test
 		deploy/build-dist.sh >/dev/null
@@ -25,5 +25,5 @@ func TestPackagedVersionDiffersFromTheLastRelease(t *testing.T) {
 	command.Env = append(os.Environ(), "VERSION=", "ARCHITECTURES="+runtime.GOARCH, "GIT_COMMITTER_DATE=2030-01-02T03:04:05Z")
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	require.Contains(t, string(output), "0.1.0+20300102030405")
+	require.Regexp(t, `0\.1\.0\+20300102030405 \(commit [0-9a-f]{12}`, string(output))
 }
