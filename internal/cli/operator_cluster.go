@@ -106,9 +106,10 @@ func initCluster(s *operatorSession, clusterSecret string, pool admin.PoolReques
 	exports := formatExports(accessKey, secretKey)
 	result.Operation, err = s.client.InitCluster(s.ctx, clusterSecret, pool)
 	if failure, ok := errors.AsType[*admin.Error](err); ok && result.SecretKey != "" {
-		if failure.Code == admin.CodeOutcomeUnknown {
+		switch failure.Code {
+		case admin.CodeOutcomeUnknown:
 			s.printWarning("if the cluster was created, this is its only admin key:\n" + exports)
-		} else if failure.Code == admin.CodeRefused { // An earlier run has generated another key.
+		case admin.CodeRefused: // An earlier run has generated another key.
 			if operation, confirmErr := s.client.ConfirmClusterInit(s.ctx, clusterSecret, pool); confirmErr == nil {
 				result.Operation, result.SecretKey, err = operation, "", nil
 				s.printWarning("no key was created; if the admin key is lost, run `poolstore cluster create-key`")
