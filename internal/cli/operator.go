@@ -31,6 +31,7 @@ func newOperatorCommands() []*cobra.Command {
 		newImportCommand(),
 		newNodeCommand(),
 		newDriveCommand(),
+		newSetCommand(),
 		newKeyCommand(),
 		newBucketCommand(), newTierCommand(),
 		newScrubCommand(),

@@ -104,6 +104,7 @@ const (
 	ProblemRackLayout      = clusterhealth.ProblemRackLayout
 	ProblemRunStalled      = clusterhealth.ProblemRunStalled
 	ProblemRunFailed       = clusterhealth.ProblemRunFailed
+	ProblemDeletionsHeld   = clusterhealth.ProblemDeletionsHeld
 	SeverityCritical       = clusterhealth.SeverityCritical
 	SeverityWarning        = clusterhealth.SeverityWarning
 	SeverityAdvice         = clusterhealth.SeverityAdvice

@@ -4,7 +4,10 @@ import "github.com/poolstore/poolstore/internal/catalog"
 
 func getObjectsOperation(op catalog.Opcode) operation {
 	if unguarded := catalog.GetUnguardedOpcode(op); unguarded != op {
-		return newGuardedOperation(buildOperation(unguarded))
+		if op == catalog.OpGuardedCommitTransition || op == catalog.OpGuardedFinishTask {
+			return newGuardedOperation(buildOperation(unguarded))
+		}
+		return newLifecycleOperation(buildOperation(unguarded))
 	}
 	switch op {
 	case catalog.OpListSealed:

@@ -51,6 +51,11 @@ func (k *keyContext) deleteRecord(version *mergedRecord, bypassGovernance bool) 
 	if err := k.checkDeletable(&mutable, bypassGovernance); err != nil {
 		return catalog.WriteResult{}, err
 	}
+	if k.bucket.ObjectLock.Enabled && !version.value.IsMarker() {
+		if err := k.checkNoDeletionHold(); err != nil {
+			return catalog.WriteResult{}, err
+		}
+	}
 	k.remove(version)
 	if mutable.IsTiered() {
 		k.insertPendingDelete(mutable.Remote)

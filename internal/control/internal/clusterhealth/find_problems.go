@@ -41,7 +41,7 @@ func (s *Snapshot) listProblems(sets []*SetHealth) []Problem {
 		findings = append(append(findings, s.findSetProblems(set)...), s.findMemberProblems(set)...)
 	}
 	findings = slices.Concat(findings, s.findNodeFaults(sets), s.findControlProblems(), s.findMissingControlVoters(),
-		s.findRunProblems(sets), s.findRackProblems())
+		s.findRunProblems(sets), s.findRackProblems(), s.findDeletionHolds())
 	var classes []findingClass
 	groups := map[findingClass][]finding{}
 	for _, found := range findings {

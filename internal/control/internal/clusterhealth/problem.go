@@ -27,6 +27,7 @@ const (
 	ProblemRackLayout      fault.Kind = "rack_layout"
 	ProblemRunStalled      fault.Kind = "run_stalled"
 	ProblemRunFailed       fault.Kind = "run_failed"
+	ProblemDeletionsHeld   fault.Kind = "deletions_held"
 )
 
 // Severity says how urgent a Problem is.

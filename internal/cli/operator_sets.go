@@ -1,0 +1,50 @@
+package cli
+
+import (
+	"fmt"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/settings"
+)
+
+func newSetCommand() *cobra.Command {
+	return newParentCommand("set", "Recover from the loss of an erasure set",
+		newReleaseHoldCommand(),
+	)
+}
+
+func parseSetID(text string) (clustermap.SetID, error) {
+	set, err := strconv.ParseUint(text, 10, 32)
+	if err != nil || set == 0 {
+		return 0, operatorUsageError{fmt.Errorf("set %q is invalid: use a set number from `poolstore status`", text)}
+	}
+	return clustermap.SetID(set), nil
+}
+
+func newReleaseHoldCommand() *cobra.Command {
+	command := newOperatorCommand("release-hold SET", "Resume lifecycle rules and deletes in locked buckets after a set has lost changes",
+		func(s *operatorSession) error {
+			set, err := parseSetID(s.getArgument(0))
+			if err != nil {
+				return err
+			}
+			request, err := control.NewSettingsRequest(settings.ReleaseDeletionHold{Set: set})
+			if err != nil {
+				return err
+			}
+			if err := s.askConfirmation("A version whose legal hold, retention period or tags were lost can then be deleted or expire."); err != nil {
+				return err
+			}
+			return s.executeCommand(request, "Released the deletion hold of {subject}. A lifecycle scan has started.")
+		})
+	command.Long = `Resume lifecycle rules and deletes in locked buckets after a set has lost changes.
+
+A set that was restored or abandoned may have lost legal holds, retention periods and tags. For its keys,
+lifecycle rules therefore take no action, and no version in a bucket with Object Lock can be deleted.
+Apply the lost changes again, from your applications' records or the audit log, and then run this command.`
+	return addConfirmationFlag(command)
+}

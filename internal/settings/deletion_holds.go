@@ -1,0 +1,87 @@
+package settings
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+// DeletionHolds has one entry for each set that has lost acknowledged changes. Its name is the set's ID in decimal.
+var DeletionHolds = DefineKind[DeletionHold](
+	Definition{Number: 16, Name: "deletion hold", MinFormat: clustermap.FormatVersion5, IsSentToSets: true}, nil)
+
+// HoldCause says how a set has lost changes.
+type HoldCause string
+
+// The causes of a DeletionHold.
+const (
+	HoldAfterRestore     HoldCause = "restored"
+	HoldAfterAbandonment HoldCause = "abandoned"
+)
+
+// DeletionHold suspends lifecycle actions, and the deletion of versions in buckets with Object Lock. The lost
+// changes may include legal holds, retention periods, tags and newer versions, on which those decisions depend.
+type DeletionHold struct {
+	Set   clustermap.SetID       `json:"set"`
+	Cause HoldCause              `json:"cause"`
+	Slots []clustermap.SlotRange `json:"slots"` // sorted and disjoint
+	Time  time.Time              `json:"time"`
+}
+
+// FindDeletionHold returns a hold that covers slot, or nil.
+func (s *Settings) FindDeletionHold(slot clustermap.Slot) *DeletionHold {
+	if DeletionHolds.Count(s) == 0 {
+		return nil
+	}
+	for _, hold := range DeletionHolds.List(s) {
+		if slices.ContainsFunc(hold.Slots, func(slots clustermap.SlotRange) bool { return slots.Contains(slot) }) {
+			return hold
+		}
+	}
+	return nil
+}
+
+// PlaceDeletionHold creates the hold of Set, or adds Slots to it. It does not wait for a set that is unavailable.
+type PlaceDeletionHold struct {
+	Set   clustermap.SetID       `json:"set"`
+	Cause HoldCause              `json:"cause"`
+	Slots []clustermap.SlotRange `json:"slots"`
+}
+
+// ReleaseDeletionHold deletes the hold of Set, and starts a lifecycle scan for the actions that it has refused.
+type ReleaseDeletionHold struct {
+	Set clustermap.SetID `json:"set"`
+}
+
+func init() {
+	DefineCommand[PlaceDeletionHold]("set hold")
+	DefineCommand[ReleaseDeletionHold]("set release-hold")
+}
+
+// Apply implements Command.
+func (command PlaceDeletionHold) Apply(c *Change) error {
+	c.Subject = fmt.Sprint("set ", command.Set)
+	switch {
+	case command.Cause != HoldAfterRestore && command.Cause != HoldAfterAbandonment:
+		return fmt.Errorf("cause %q of a deletion hold is unknown", command.Cause)
+	case slices.ContainsFunc(command.Slots, func(slots clustermap.SlotRange) bool { return slots.First > slots.Last }):
+		return fmt.Errorf("a slot range of the deletion hold of set %d is reversed", command.Set)
+	}
+	name := fmt.Sprint(command.Set)
+	if slots := clustermap.MergeSlotRanges(DeletionHolds.GetOrZero(c.Settings, name).Slots, command.Slots); len(slots) > 0 {
+		DeletionHolds.Put(c, name, DeletionHold{Set: command.Set, Cause: command.Cause, Slots: slots, Time: c.Time})
+	}
+	return nil
+}
+
+// Apply implements Command.
+func (command ReleaseDeletionHold) Apply(c *Change) error {
+	name := fmt.Sprint(command.Set)
+	if c.Subject = "set " + name; DeletionHolds.Get(c.Settings, name) == nil {
+		return fmt.Errorf("set %d has no deletion hold; `poolstore status` lists the holds", command.Set)
+	}
+	DeletionHolds.Delete(c, name)
+	return StartLifecycleScan{}.Apply(c)
+}
