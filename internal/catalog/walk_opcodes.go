@@ -25,3 +25,6 @@ const (
 	OpHasLostEntries
 	OpSealInGeneration
 )
+
+// OpRemoveUnread is the log entry that a leader derives from a Remove. No request has this opcode.
+const OpRemoveUnread Opcode = 128

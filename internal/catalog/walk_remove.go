@@ -16,9 +16,18 @@ var ErrSpanChanged = rpc.NewError("catalog.span_changed", "source records differ
 // ErrSpanTooSparse means that a Remove must list its keys, because a scan of its span is too long.
 var ErrSpanTooSparse = rpc.NewError("catalog.span_too_sparse", "span of a removal has too many records of other slots")
 
+// ErrScanOutdated refuses an OpRemoveUnread whose span may have changed since the leader's scan.
+var ErrScanOutdated = rpc.NewError("catalog.scan_outdated", "source records have changed since the leader's scan")
+
+// MayRemoveUnread reports whether a leader can compute the effects of a record's removal for the other voters.
+// A later kind of record may have counters of its own.
+func MayRemoveUnread(entry WalkEntry) bool {
+	return entry.Key.Kind() <= record.KindAlias && entry.Value.IsIntact()
+}
+
 // What a Remove does with each record of its span.
 const (
-	outcomeKeep byte = iota
+	OutcomeKeep byte = iota
 	OutcomeMoved
 	OutcomeDeleted
 )

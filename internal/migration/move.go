@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -153,79 +152,6 @@ func (m *mover) checkBodies(g *bodyGroup) {
 		m.written[body.entryIndex] = &g.copier.written
 		start, offset = start+int(body.rangeCount), offset+body.value.StoredSize()
 	}
-}
-
-// commitRecords takes the entries through steps 3 to 5, in log entries of limited size.
-func (m *mover) commitRecords(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(entryConcurrency)
-	for end := 0; end < len(m.entries); {
-		start := end
-		var size batchSize
-		for ; end < len(m.entries) && end-start < maxEntryRecords && size.encodedBytes < maxEntryBytes; end++ {
-			size.add(measureRecord(m.entries[end].Key, m.entries[end].Value))
-		}
-		end := end
-		group.Go(func() error {
-			if err := m.requestCommitPermit(ctx, size); err != nil {
-				return err
-			}
-			return m.commitSpan(ctx, start, end)
-		})
-	}
-	return group.Wait()
-}
-
-// listsKeys reports whether the removals name their records by key, and not by their position in a span.
-func (m *mover) listsKeys() bool { return m.isScattered || catalog.AreSlotsSparse(m.fence.Slots) }
-
-// commitSpan imports, verifies and removes the entries in [start, end).
-func (m *mover) commitSpan(ctx context.Context, start, end int) error {
-	if err := m.gate.waitUntilResumed(ctx); err != nil {
-		return err
-	}
-	startTime := time.Now()
-	imported, err := m.config.Catalog.Import(ctx, m.fence, m.relocateEntries(start, end))
-	if err != nil {
-		return fmt.Errorf("import records: %w", err)
-	}
-	m.metrics.finishStep(stepImport, startTime, end-start)
-
-	startTime = time.Now()
-	receipts := make([]catalog.Receipt, end-start) // an entry that was not imported keeps the zero receipt
-	for i := start; i < end; i++ {
-		if !m.moveFailures[i].isFailure() {
-			receipts[i-start], imported = imported[0], imported[1:]
-			m.moveFailures[i] = newMoveFailure(clustermap.FailureUnverified, receipts[i-start].CheckCovers(&m.entries[i]))
-		}
-	}
-	if err := m.acceptDeletedFailures(ctx, start, receipts); err != nil {
-		return err
-	}
-	m.metrics.finishStep(stepVerifyRecords, startTime, end-start)
-
-	startTime = time.Now()
-	if err := m.removeRecords(ctx, m.entries[start:end], receipts); err != nil {
-		return fmt.Errorf("remove records: %w", err)
-	}
-	m.metrics.finishStep(stepRemove, startTime, end-start)
-	return nil
-}
-
-// removeRecords may need several log entries for one import, because removing a record can cost more than importing it.
-func (m *mover) removeRecords(ctx context.Context, entries []catalog.WalkEntry, receipts []catalog.Receipt) error {
-	remove := m.config.Catalog.Remove
-	if m.listsKeys() {
-		remove = m.config.Catalog.RemoveScattered
-	}
-	var removals errgroup.Group
-	recordCost := catalog.EstimateRecordCost(m.fence.Slots, m.listsKeys())
-	entryCount := (len(entries)*recordCost + maxEntryRecords - 1) / maxEntryRecords
-	for index := range entryCount {
-		start, end := index*len(entries)/entryCount, (index+1)*len(entries)/entryCount
-		removals.Go(func() error { return remove(ctx, m.fence, entries[start:end], receipts[start:end]) })
-	}
-	return removals.Wait()
 }
 
 // relocateEntries returns the entries in [start, end) that have not failed, with the

@@ -70,7 +70,9 @@ const (
 	maxEntryRecords = replica.MaxBackgroundCost
 	maxEntryBytes   = 256 << 10
 	maxEntrySpans   = 256
-	// entryConcurrency lets one batch overlap its imports with its removals.
+	// An unread removal takes the records of importsPerRemoval imports. It costs as much as one if it lists their keys.
+	importsPerRemoval = 4
+	// entryConcurrency is the number of imports that one batch has in flight.
 	entryConcurrency = 4
 )
 

@@ -3,6 +3,7 @@ package catalogserver
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/poolstore/poolstore/internal/admission"
@@ -61,8 +62,18 @@ func (s *Set) proposeImport(
 	return err
 }
 
+// newRemoveHandler logs the request itself only where an unread removal is impossible or outdated.
 func newRemoveHandler(op catalog.Opcode) handlerFunc {
 	return func(ctx context.Context, s *Set, payload []byte) ([]byte, error) {
+		planned, err := s.store.PlanUnreadRemoval(op, payload)
+		if err != nil {
+			return nil, err
+		}
+		if planned.Data != nil {
+			if _, err := s.proposeBackground(ctx, admission.ClassMove, catalog.OpRemoveUnread, planned); !errors.Is(err, catalog.ErrScanOutdated) {
+				return nil, err
+			}
+		}
 		return s.proposeBackground(ctx, admission.ClassMove, op,
 			replica.BackgroundCommand{Data: payload, Cost: s.store.EstimateRemoveCost(op, payload)})
 	}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
@@ -32,16 +31,16 @@ type applyContext struct {
 	retries          *retryFilter // nil until it is used
 	tierChanges      []tierChange
 	usage            usageCounters
-	entryIndex       uint64 // of the present command
-	rangeDeleteCount int    // since the last call of flushRangeDeletes that flushed
+	spanChanges      []spanChange // by ascending position
+	entryIndex       uint64       // of the present command
+	rangeDeleteCount int          // since the last call of flushRangeDeletes that flushed
 
 	// Buffers that are reused between commands.
 	commandReader   codec.Reader
 	key             keyContext
 	carriedPrefetch prefetch
 	ranges          record.Location
-	spanEntries     []catalog.WalkEntry
-	spanArena       []byte
+	span            spanBuffer
 }
 
 // commandResult is what a proposer receives.

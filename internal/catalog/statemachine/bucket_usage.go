@@ -44,21 +44,25 @@ type usageEntry struct {
 
 // countUsage adds a record to its bucket's usage if sign is 1, and subtracts it if sign is -1.
 func (a *applyContext) countUsage(key record.Key, value record.Value, sign int64) {
-	if kind := key.Kind(); !value.Exists() || kind != record.KindVersion && kind != record.KindPart {
-		return
+	if value.Exists() && hasUsage(key.Kind()) {
+		addRecordUsage(a.editUsage(key.Bucket()), key.Kind(), value, a.getTally(key, value), sign)
 	}
-	entry := a.usage.buckets[key.Bucket()]
+}
+
+func hasUsage(kind record.Kind) bool { return kind == record.KindVersion || kind == record.KindPart }
+
+// editUsage returns the usage of a bucket, and marks it as changed by the present command.
+func (a *applyContext) editUsage(bucket clustermap.BucketID) *catalog.BucketUsage {
+	entry := a.usage.buckets[bucket]
 	if entry == nil {
-		entry = &usageEntry{
-			BucketUsage: a.decodeBucketUsage(key.Bucket(), a.getFromDatabase(encodeUsageKey(key.Bucket()))),
-		}
-		a.usage.buckets[key.Bucket()] = entry
+		entry = &usageEntry{BucketUsage: a.decodeBucketUsage(bucket, a.getFromDatabase(encodeUsageKey(bucket)))}
+		a.usage.buckets[bucket] = entry
 	}
 	if !entry.isChanged {
 		entry.isChanged, a.usage.changed = true, append(a.usage.changed, entry)
 	}
 	entry.ChangePosition = a.position
-	addRecordUsage(&entry.BucketUsage, key.Kind(), value, a.getTally(key, value), sign)
+	return &entry.BucketUsage
 }
 
 func addRecordUsage(usage *catalog.BucketUsage, kind record.Kind, value record.Value, tally clustermap.Tally, sign int64) {
@@ -72,14 +76,18 @@ func addRecordUsage(usage *catalog.BucketUsage, kind record.Kind, value record.V
 	if value.IsTiered() {
 		tier = value.TierName()
 	}
+	counted := editTierUsage(usage, tier)
+	counted.Versions += sign
+	counted.Markers += sign * tally.Markers
+	counted.Bytes += sign * value.PlainSize()
+}
+
+func editTierUsage(usage *catalog.BucketUsage, tier []byte) *catalog.TierUsage {
 	index := slices.IndexFunc(usage.Tiers, func(counted catalog.TierUsage) bool { return counted.Tier == string(tier) })
 	if index < 0 {
 		index, usage.Tiers = len(usage.Tiers), append(usage.Tiers, catalog.TierUsage{Tier: string(tier)})
 	}
-	counted := &usage.Tiers[index]
-	counted.Versions += sign
-	counted.Markers += sign * tally.Markers
-	counted.Bytes += sign * value.PlainSize()
+	return &usage.Tiers[index]
 }
 
 func (a *applyContext) writeUsage() {

@@ -67,6 +67,7 @@ func applyStorePlaceholder(a *applyContext, command catalog.PlaceholderCommand) 
 		})
 		// The counters and indexes hold the record as it was written, not its corrupt fields.
 		a.set(key, placeholder.Bytes())
+		a.recordKeyChange(command.Slot, key)
 	}
 	return struct{}{}, nil
 }

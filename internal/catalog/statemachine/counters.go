@@ -156,6 +156,14 @@ func (a *applyContext) getSlotCounters(slot clustermap.Slot) catalog.SlotCounter
 	return a.store.counters.getSlot(slot)
 }
 
+// editSlotCounters returns the batch's copy of a slot's counters. It is valid until the next call.
+func (a *applyContext) editSlotCounters(slot clustermap.Slot) *catalog.SlotCounters {
+	if changed := a.changes.slots.find(slot); changed != nil {
+		return changed
+	}
+	return a.changes.slots.insert(slot, a.store.counters.getSlot(slot))
+}
+
 // sumSlots returns the sum of the counters of slots, this batch included.
 func (a *applyContext) sumSlots(slots clustermap.SlotRange) (sum catalog.SlotCounters) {
 	for slot := int(slots.First); slot <= int(slots.Last); slot++ {
@@ -169,10 +177,7 @@ func (a *applyContext) countRecord(key record.Key, value record.Value, sign int6
 	if !value.Exists() {
 		return
 	}
-	slot := a.changes.slots.find(value.Slot())
-	if slot == nil {
-		slot = a.changes.slots.insert(value.Slot(), a.store.counters.getSlot(value.Slot()))
-	}
+	slot := a.editSlotCounters(value.Slot())
 	slot.Records += sign
 	if value.IsTiered() {
 		a.countTierRecord(value.TierName(), sign)

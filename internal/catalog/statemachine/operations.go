@@ -59,6 +59,8 @@ func buildOperation(op catalog.Opcode) operation {
 		return operation{command: newEntryHandler(decodeSettingsDelta, applySettingsDelta), minFormat: clustermap.FormatVersion5}
 	case op == catalog.OpQuarantineExtents || op == catalog.OpEndDeferrals:
 		return getDeferralOperation(op)
+	case op == catalog.OpRemoveUnread:
+		return getWalkOperation(op)
 	case op >= catalog.OpcodeBaseImport:
 		return getImportOperation(op)
 	case op >= catalog.OpcodeBaseReports:

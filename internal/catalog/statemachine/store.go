@@ -216,7 +216,7 @@ func (s *Store) load() error {
 	s.counters.load(r)
 	r.createUsageCounters()
 	s.applier = newApplyContext(s, loaded, loadCancelledRequests(r))
-	s.applier.history = loadRemovalHistory(r)
+	s.applier.history, s.applier.spanChanges = loadRemovalHistory(r), loadSpanChanges(r)
 	if err := errors.Join(r.err, r.base.Close()); err != nil {
 		return err
 	}

@@ -28,13 +28,17 @@ type tierChange struct {
 }
 
 func (a *applyContext) countTierRecord(tier []byte, sign int64) {
-	for index := range a.tierChanges {
-		if a.tierChanges[index].tier == string(tier) {
-			a.tierChanges[index].delta += sign
-			return
+	a.tierChanges = addTierChange(a.tierChanges, tier, sign)
+}
+
+func addTierChange(changes []tierChange, tier []byte, delta int64) []tierChange {
+	for index := range changes {
+		if changes[index].tier == string(tier) {
+			changes[index].delta += delta
+			return changes
 		}
 	}
-	a.tierChanges = append(a.tierChanges, tierChange{string(tier), sign})
+	return append(changes, tierChange{string(tier), delta})
 }
 
 func (a *applyContext) writeTierCounts() {

@@ -15,8 +15,11 @@ func encodeUncountedKey(key record.Key) []byte { return append([]byte{prefixUnco
 
 // isUncounted reports whether the index lists value, which the set stores under key.
 func (a *applyContext) isUncounted(key record.Key, value record.Value) bool {
-	return a.formatVersion >= clustermap.FormatVersion4 && value.IsLive() && value.Revision().Epoch > key.Sequence().Epoch &&
-		a.get(encodeUncountedKey(key)) != nil
+	return a.formatVersion >= clustermap.FormatVersion4 && a.isListedAsUncounted(key, value)
+}
+
+func (r *reader) isListedAsUncounted(key record.Key, value record.Value) bool {
+	return value.IsLive() && value.Revision().Epoch > key.Sequence().Epoch && r.get(encodeUncountedKey(key)) != nil
 }
 
 // getTally returns what value, which the set stores under key, adds to its counters.

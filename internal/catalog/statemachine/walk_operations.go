@@ -23,6 +23,8 @@ func getWalkOperation(op catalog.Opcode) operation {
 		return operation{
 			command: newEntryHandler(decodeRemoveWithSequence, applyRemove), minFormat: clustermap.FormatVersion3,
 		}
+	case catalog.OpRemoveUnread:
+		return operation{command: newEntryHandler(decodeUnreadRemoval, applyUnreadRemoval), minFormat: clustermap.FormatVersion5}
 	case catalog.OpDropSource:
 		return operation{command: newJSONCommand(applyDropSource)}
 	case catalog.OpRelease:

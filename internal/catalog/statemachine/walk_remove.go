@@ -51,13 +51,16 @@ func decodeRemoveWithSequence(payload []byte) (removeCommand, error) {
 	return command, cmp.Or(r.Err(), err)
 }
 
+func getRemoveDecoder(op catalog.Opcode) func([]byte) (removeCommand, error) {
+	if op == catalog.OpRemoveWithSequence {
+		return decodeRemoveWithSequence
+	}
+	return decodeRemove
+}
+
 // EstimateRemoveCost returns the replica.BackgroundCommand.Cost of a Remove.
 func (s *Store) EstimateRemoveCost(op catalog.Opcode, payload []byte) int {
-	decode := decodeRemove
-	if op == catalog.OpRemoveWithSequence {
-		decode = decodeRemoveWithSequence
-	}
-	command, err := decode(payload)
+	command, err := getRemoveDecoder(op)(payload)
 	if err != nil {
 		return 0 // it will be refused
 	}
@@ -80,56 +83,95 @@ func applyRemove(a *applyContext, command removeCommand) ([]byte, error) {
 	if err := a.state.checkSealed(command.fence); err != nil {
 		return nil, err
 	}
-	entries, hasOtherRecords, err := a.readVerifiedSpan(&command)
+	entries, hasOtherRecords, err := a.readVerifiedSpan(&command, &a.span)
 	if err != nil {
 		return nil, err
 	}
-	var moved, deleted clustermap.Tally
-	var sourceDigest uint64
-	for i, outcome := range command.outcomes {
-		key, value := entries[i].Key, entries[i].Value
-		tally := a.getTally(key, value)
-		if a.state.isKept(value.Slot()) {
-			tally = clustermap.Tally{} // it was never part of the run's total
-		}
-		switch outcome {
-		case catalog.OutcomeMoved:
-			moved.Add(tally)
-			sourceDigest += record.ComputeDigest(key, value)
-		case catalog.OutcomeDeleted:
-			deleted.Add(tally)
-		default:
+	account := removalAccount{targetDigest: command.targetDigest}
+	for i, entry := range entries {
+		if command.outcomes[i] == catalog.OutcomeKeep {
 			continue
 		}
-		a.accountRecord(key, value, record.Value{})
+		account.addRecord(a.state, entry, a.getTally(entry.Key, entry.Value), command.outcomes[i])
+		a.accountRecord(entry.Key, entry.Value, record.Value{})
 		if hasOtherRecords {
-			a.delete(key)
+			a.delete(entry.Key)
 		}
 	}
 	if !hasOtherRecords {
 		a.deleteRange(command.lower, command.upper)
 	}
-	a.recordRemoval(catalog.ReceiptBound{Slots: command.fence.Slots, Sequence: command.receiptSequence},
-		command.lower, command.upper)
-	a.updateWalkReport(func(report *clustermap.WalkReport) {
-		report.Moved.Add(moved)
-		report.Deleted.Add(deleted)
-		report.Remaining.Subtract(moved)
-		report.Remaining.Subtract(deleted)
-		report.SourceDigest += sourceDigest
-		report.TargetDigest += command.targetDigest
-	})
+	a.finishRemoval(catalog.ReceiptBound{Slots: command.fence.Slots, Sequence: command.receiptSequence},
+		command.lower, command.upper, &account)
 	return nil, nil
+}
+
+// removalAccount is what a removal adds to the account of the run.
+type removalAccount struct {
+	moved, deleted             clustermap.Tally
+	sourceDigest, targetDigest uint64
+}
+
+func (c *removalAccount) addRecord(state *setState, entry catalog.WalkEntry, tally clustermap.Tally, outcome byte) {
+	if state.isKept(entry.Value.Slot()) {
+		tally = clustermap.Tally{} // it was never part of the run's total
+	}
+	if outcome == catalog.OutcomeMoved {
+		c.moved.Add(tally)
+		c.sourceDigest += record.ComputeDigest(entry.Key, entry.Value)
+	} else {
+		c.deleted.Add(tally)
+	}
+}
+
+func (c *removalAccount) appendTo(dst []byte) []byte {
+	for _, tally := range [...]clustermap.Tally{c.moved, c.deleted} {
+		dst = codec.AppendUvarint(codec.AppendUvarint(dst, tally.Versions), tally.Markers)
+		dst = codec.AppendUvarint(codec.AppendUvarint(dst, tally.Tiered), tally.Bytes)
+	}
+	return codec.AppendUint64(codec.AppendUint64(dst, c.sourceDigest), c.targetDigest)
+}
+
+func readRemovalAccount(r *codec.Reader) removalAccount {
+	readTally := func() clustermap.Tally {
+		return clustermap.Tally{Versions: r.Size(), Markers: r.Size(), Tiered: r.Size(), Bytes: r.Size()}
+	}
+	return removalAccount{readTally(), readTally(), r.Uint64(), r.Uint64()}
+}
+
+// finishRemoval follows the deletion of records in [lower, upper), for receipts up to bound.
+func (a *applyContext) finishRemoval(bound catalog.ReceiptBound, lower, upper []byte, account *removalAccount) {
+	a.recordSpanChange(bound.Slots, lower, upper)
+	a.recordRemoval(bound, lower, upper)
+	a.updateWalkReport(func(report *clustermap.WalkReport) {
+		report.Moved.Add(account.moved)
+		report.Deleted.Add(account.deleted)
+		report.Remaining.Subtract(account.moved)
+		report.Remaining.Subtract(account.deleted)
+		report.SourceDigest += account.sourceDigest
+		report.TargetDigest += account.targetDigest
+	})
+}
+
+// spanBuffer is the memory of the result of readVerifiedSpan.
+type spanBuffer struct {
+	entries []catalog.WalkEntry
+	arena   []byte
+}
+
+func newSpanBuffer(recordCount int) *spanBuffer {
+	const typicalRecordBytes = 200
+	return &spanBuffer{make([]catalog.WalkEntry, 0, recordCount+1), make([]byte, 0, recordCount*typicalRecordBytes)}
 }
 
 // readVerifiedSpan returns the stored record for each verdict of a command.
 // hasOtherRecords is set if the span may hold a record that must stay.
-func (a *applyContext) readVerifiedSpan(
-	command *removeCommand,
+func (r *reader) readVerifiedSpan(
+	command *removeCommand, buffer *spanBuffer,
 ) (entries []catalog.WalkEntry, hasOtherRecords bool, err error) {
 	var spanDigest uint64
-	entries, arena := a.spanEntries[:0], a.spanArena[:0]
-	defer func() { a.spanEntries, a.spanArena = entries, arena }()
+	entries, arena := buffer.entries[:0], buffer.arena[:0]
+	defer func() { buffer.entries, buffer.arena = entries, arena }()
 	skippedCount := 0
 	visit := func(key record.Key, value record.Value) bool {
 		if !command.fence.Slots.Contains(value.Slot()) {
@@ -144,15 +186,15 @@ func (a *applyContext) readVerifiedSpan(
 		return len(entries) <= len(command.outcomes)
 	}
 	if len(command.keys) == 0 {
-		a.scanStored(command.lower, command.upper, visit)
+		r.scanStored(command.lower, command.upper, visit)
 	} else {
-		a.visitStored(command.keys, visit)
+		r.visitStored(command.keys, visit)
 	}
 	if skippedCount > maxSkippedRecords {
 		return nil, false, catalog.ErrSpanTooSparse
 	}
 	if len(entries) != len(command.outcomes) || spanDigest != command.spanDigest {
-		return nil, false, fmt.Errorf("%w: set %d, %d records verified", catalog.ErrSpanChanged, a.store.set,
+		return nil, false, fmt.Errorf("%w: set %d, %d records verified", catalog.ErrSpanChanged, r.store.set,
 			len(command.outcomes))
 	}
 	hasOtherRecords = skippedCount > 0 || len(command.keys) > 0

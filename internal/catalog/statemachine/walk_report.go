@@ -14,6 +14,7 @@ const (
 	walkKeyFailure
 	walkKeySegment
 	walkKeyReceiptBounds
+	walkKeySpanChange = 0x10
 )
 
 func (r *reader) getWalkReport() (report clustermap.WalkReport) {
@@ -83,6 +84,7 @@ func (a *applyContext) handOffSlots(table catalog.SlotTable) {
 func (a *applyContext) changeWalkedSlots(change func(*setState)) {
 	before, slotCountBefore := a.sumSealed()
 	a.updateState(change)
+	a.invalidateAllScans()
 	a.updateWalkReport(func(report *clustermap.WalkReport) {
 		after, slotCount := a.sumSealed()
 		report.Sealed.Subtract(before.Tally)
