@@ -163,7 +163,7 @@ func listGuardGroups() []guardGroup {
 			{"loadRemovalHistory(r), loadSpanChanges(r)", "loadRemovalHistory(r), nil"},
 			{"isRange: !hasOtherRecords && ", "isRange: (!hasOtherRecords || true) && "},
 			{" && !view.state.hasSlot(record.GetPartition(command.fence.Slots.First).Slots(), catalog.SlotOwned)", ""},
-			{"reached.formatVersion < clustermap.FormatVersion5 || ", ""},
+			{"reached.formatVersion < clustermap.FormatVersion5", "false"},
 			{" || !a.coversTotals(&u.totals)", ""},
 			{" || view.isListedAsUncounted(key, value)", ""},
 			{"!catalog.MayRemoveUnread(entry) || ", ""},
