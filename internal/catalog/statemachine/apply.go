@@ -199,12 +199,16 @@ func (a *applyContext) setJSON(key []byte, value any) {
 // putRecord stores a record or a tombstone. previous is what the set stores under key
 // now, or the zero Value. A new location must have passed checkLocation.
 func (a *applyContext) putRecord(key record.Key, previous, value record.Value) {
+	a.recordKeyChange(value.Slot(), key)
 	a.accountRecord(key, previous, value)
 	a.set(key, value.Bytes())
 }
 
 // deleteRecord removes previous, which the set stores under key, without a trace.
 func (a *applyContext) deleteRecord(key record.Key, previous record.Value) {
+	if previous.Exists() {
+		a.recordKeyChange(previous.Slot(), key)
+	}
 	a.accountRecord(key, previous, record.Value{})
 	a.delete(key)
 }

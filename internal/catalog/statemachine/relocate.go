@@ -23,7 +23,6 @@ func applyRelocate(a *applyContext, relocations []catalog.Relocation) (reply []b
 		matches := stored.HasLocation() && slices.Equal(stored.Location(), relocation.Old) &&
 			a.checkLocation(relocation.New) == nil
 		if matches {
-			a.recordKeyChange(stored.Slot(), relocation.Key)
 			a.putRecord(relocation.Key, stored, stored.WithLocation(relocation.New))
 		}
 		reply = codec.AppendBool(reply, matches)

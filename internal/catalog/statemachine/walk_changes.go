@@ -38,7 +38,7 @@ func loadSpanChanges(r *reader) (changes []spanChange) {
 	return changes
 }
 
-// recordSpanChange must be called by each command that changes or removes a record of a sealed slot.
+// recordSpanChange must be called by each command that changes a record of a sealed slot without putRecord or deleteRecord.
 // The calls of one command are joined.
 func (a *applyContext) recordSpanChange(slots clustermap.SlotRange, lower, upper []byte) {
 	if a.formatVersion < clustermap.FormatVersion5 {

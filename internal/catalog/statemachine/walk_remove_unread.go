@@ -57,7 +57,7 @@ func (s *Store) PlanUnreadRemoval(op catalog.Opcode, payload []byte) (planned re
 		removal := unreadRemoval{
 			fence: command.fence, receiptSequence: command.receiptSequence, scanPosition: reached.position,
 			lower: command.lower, upper: command.upper, account: removalAccount{targetDigest: command.targetDigest},
-			isRange: !hasOtherRecords && !view.state.hasSlot(record.GetPartition(command.fence.Slots.First).Slots(), catalog.SlotOwned),
+			isRange: !hasOtherRecords && !view.state.ownsNeighbour(command.fence.Slots),
 		}
 		if removal.addRecords(view, entries, command.outcomes) {
 			planned = replica.BackgroundCommand{Data: removal.encode(), Cost: removal.estimateCost()}
@@ -155,7 +155,8 @@ func applyUnreadRemoval(a *applyContext, u unreadRemoval) ([]byte, error) {
 		return nil, err
 	}
 	// Totals that exceed the counters come from a record whose location is damaged on the leader.
-	if a.hasSpanChanged(u.scanPosition, u.fence.Slots, u.lower, u.upper) || !a.coversTotals(&u.totals) {
+	if a.hasSpanChanged(u.scanPosition, u.fence.Slots, u.lower, u.upper) || !a.coversTotals(&u.totals) ||
+		u.isRange && a.state.ownsNeighbour(u.fence.Slots) {
 		return nil, fmt.Errorf("%w: set %d, scan at position %d", catalog.ErrScanOutdated, a.store.set, u.scanPosition)
 	}
 	a.subtractTotals(&u.totals)
@@ -167,4 +168,9 @@ func applyUnreadRemoval(a *applyContext, u unreadRemoval) ([]byte, error) {
 	}
 	a.finishRemoval(catalog.ReceiptBound{Slots: u.fence.Slots, Sequence: u.receiptSequence}, u.lower, u.upper, &u.account)
 	return nil, nil
+}
+
+// ownsNeighbour reports whether clients may write between the records of slots.
+func (s *setState) ownsNeighbour(slots clustermap.SlotRange) bool {
+	return s.hasSlot(record.GetPartition(slots.First).Slots(), catalog.SlotOwned)
 }

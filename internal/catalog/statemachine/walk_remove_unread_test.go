@@ -201,6 +201,10 @@ func TestUnreadRemovalSparesALaterWriteOfAnOwnedSlot(t *testing.T) {
 	s.sealSlotZero()
 	planned := s.planRemoval(removeFence, a, c)
 	require.NoError(t, s.importEntries(changeFence(importFence, func(f *catalog.Fence) { f.Slots.First = 1 }), newEntry("b", 1, nil)))
+	removal, err := decodeUnreadRemoval(planned)
+	require.NoError(t, err)
+	removal.isRange = true
+	require.ErrorIs(t, s.applyCurrent(catalog.OpRemoveUnread, removal.encode()).err, catalog.ErrScanOutdated)
 	require.NoError(t, s.applyCurrent(catalog.OpRemoveUnread, planned).err)
 	require.Equal(t, []string{"b"}, s.listObjectKeys())
 }
