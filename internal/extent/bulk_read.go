@@ -13,9 +13,9 @@ import (
 
 // BulkRead is a read of many ranges whose bytes stay in the drives' replies. It is not safe for concurrent use.
 type BulkRead struct {
-	// Ranges are parts of consecutive ranges of the stream. The first is a part of the range with index FirstRange.
+	// Ranges are parts of consecutive ranges of the stream. The first is a part of the range with index firstRange.
 	Ranges     record.Location
-	FirstRange int
+	firstRange int
 	// Errors is nil after a Fetch that has read all of Ranges, and otherwise has one error (or nil) for each.
 	Errors []error
 
@@ -44,7 +44,7 @@ func (c *Client) PlanBulkReads(
 	extents := (&rangeRead{set: target, rangeCount: len(ranges)}).resolveExtents(ctx, ranges)
 	var reads []*BulkRead
 	for index, offset := 0, int64(0); index < len(ranges); {
-		read := &BulkRead{set: target, FirstRange: index}
+		read := &BulkRead{set: target, firstRange: index}
 		read.Ranges, index, offset = cutBulkRead(ranges, extents, index, offset, maxBytes)
 		reads = append(reads, read)
 	}

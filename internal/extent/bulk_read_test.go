@@ -21,11 +21,11 @@ func (c *testCluster) readInBulk(ranges record.Location, maxBytes int64) (data [
 		require.LessOrEqual(c.test, read.Ranges.Size(), maxBytes)
 		read.Fetch(c.test.Context())
 		for index, part := range read.IterateData() {
-			data[read.FirstRange+index] = append(data[read.FirstRange+index], part...)
+			data[read.firstRange+index] = append(data[read.firstRange+index], part...)
 		}
 		for index, err := range read.Errors {
 			if err != nil {
-				failedIndexes = append(failedIndexes, read.FirstRange+index)
+				failedIndexes = append(failedIndexes, read.firstRange+index)
 			}
 		}
 		read.Release()

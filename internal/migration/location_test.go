@@ -17,10 +17,10 @@ func TestVersionWhoseNewLocationIsWrongStaysOnItsSource(t *testing.T) {
 		failedCount int
 	}{
 		"no error":          {func(*mover) {}, 0},
-		"order of ranges":   {func(m *mover) { slices.Reverse(m.copied) }, 2},
-		"another body":      {func(m *mover) { slices.Reverse(m.bodyOffsets) }, 2},
-		"offset of a range": {func(m *mover) { m.copied[0].Offset++ }, 1},
-		"extent of a range": {func(m *mover) { m.copied[0].Extent++ }, 1},
+		"order of ranges":   {func(m *mover) { slices.Reverse(m.copies[0].location); slices.Reverse(m.copies[1].location) }, 2},
+		"another body":      {func(m *mover) { slices.Reverse(m.copies) }, 2},
+		"offset of a range": {func(m *mover) { m.copies[0].location[0].Offset++ }, 1},
+		"extent of a range": {func(m *mover) { m.copies[0].location[0].Extent++ }, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
@@ -32,7 +32,7 @@ func TestVersionWhoseNewLocationIsWrongStaysOnItsSource(t *testing.T) {
 				m := f.services[leader].newMover(leader, 1, batchHeader{fence: fence, groupSlots: 1}, entries)
 				m.reportTime.Store(time.Now().UnixNano()) // it then asks for no permit
 				g := m.groupBodies()[0]
-				g.copier = m.newCopier(t.Context(), fence, g.slots, g.orderRanges(), false)
+				g.copier = m.newCopier(t.Context(), fence, g.slots, g.listRanges(), false)
 				defer g.copier.writer.Close()
 				require.NoError(t, g.copier.copyAndVerify(t.Context(), len(g.bodies)))
 				m.checkBodies(g)

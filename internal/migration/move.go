@@ -14,6 +14,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -23,16 +24,18 @@ type mover struct {
 	batchHeader
 	entries      []catalog.WalkEntry
 	moveFailures []moveFailure // for each entry
-	// The verified copy of the body of entry i is at bodyOffsets[i] of copied.
-	copied      record.Location
-	bodyOffsets []int64
-	// written has, for each entry, the copy against which its new location is checked.
-	written []*writtenRanges
+	copies       []bodyCopy    // for each entry
+}
+
+// bodyCopy is the verified copy of an entry's body.
+type bodyCopy struct {
+	location record.Location
+	// writer is nil if an earlier task has written and checked the bytes at location.
+	writer *extent.Copy
 }
 
 // body is an entry's part of the ranges that a batch copies.
 type body struct {
-	position
 	value      *record.Value
 	entryIndex int32
 	rangeCount int32
@@ -51,8 +54,7 @@ func (s *Service) newMover(
 ) *mover {
 	return &mover{
 		worker: &worker{Service: s, leader: leader, attempt: attempt}, batchHeader: header, entries: entries,
-		moveFailures: make([]moveFailure, len(entries)), bodyOffsets: make([]int64, len(entries)),
-		written: make([]*writtenRanges, len(entries)),
+		moveFailures: make([]moveFailure, len(entries)), copies: make([]bodyCopy, len(entries)),
 	}
 }
 
@@ -74,7 +76,7 @@ func (s *Service) handleMoveBatch(ctx context.Context, from clustermap.NodeID, r
 	groups := m.groupBodies()
 	var copies errgroup.Group
 	for _, g := range groups {
-		g.copier = m.newCopier(ctx, m.fence, g.slots, g.orderRanges(), m.isScattered)
+		g.copier = m.newCopier(ctx, m.fence, g.slots, g.listRanges(), m.isScattered)
 		// The extents stay open, and so cannot be dropped, until the imports reference them.
 		defer g.copier.writer.Close()
 		for _, key := range g.objectKeys {
@@ -111,7 +113,7 @@ func (m *mover) groupBodies() (groups []*bodyGroup) {
 			groups = append(groups, byIndex[index])
 		}
 		g := byIndex[index]
-		g.bodies = append(g.bodies, body{getPosition(location), &entry.Value, int32(i), int32(len(location))})
+		g.bodies = append(g.bodies, body{&entry.Value, int32(i), int32(len(location))})
 		if count := len(g.objectKeys); count == 0 || !bytes.Equal(g.objectKeys[count-1].Prefix(), entry.Key.Prefix()) {
 			g.objectKeys = append(g.objectKeys, entry.Key)
 		}
@@ -119,10 +121,8 @@ func (m *mover) groupBodies() (groups []*bodyGroup) {
 	return groups
 }
 
-// orderRanges sorts the bodies by their position on the source, so that its drives read in
-// ascending order, and returns their concatenation.
-func (g *bodyGroup) orderRanges() record.Location {
-	slices.SortFunc(g.bodies, func(a, b body) int { return a.compare(b.position) })
+// listRanges returns the concatenation of the bodies.
+func (g *bodyGroup) listRanges() record.Location {
 	ranges := make(record.Location, 0, len(g.bodies))
 	for _, body := range g.bodies {
 		ranges = body.value.AppendRanges(ranges)
@@ -141,16 +141,16 @@ func (g *bodyGroup) addRemoteRanges() {
 // checkBodies notes where each copy is, and fails each body that was unreadable,
 // was not stored correctly, or differs from its upload.
 func (m *mover) checkBodies(g *bodyGroup) {
-	start, offset := 0, m.copied.Size()
-	m.copied = append(m.copied, g.copier.location...)
+	start, arena := 0, make(record.Location, 0, len(g.copier.Ranges))
 	for _, body := range g.bodies {
-		crc, failure := g.copier.joinResults(start, start+int(body.rangeCount))
+		end, arenaStart := start+int(body.rangeCount), len(arena)
+		crc, failure := g.copier.joinResults(start, end)
 		if !failure.isFailure() {
 			failure = checkBodyCRC(*body.value, crc)
+			arena = g.copier.AppendLocation(arena, start, end)
 		}
-		m.moveFailures[body.entryIndex], m.bodyOffsets[body.entryIndex] = failure, offset
-		m.written[body.entryIndex] = &g.copier.written
-		start, offset = start+int(body.rangeCount), offset+body.value.StoredSize()
+		m.moveFailures[body.entryIndex], m.copies[body.entryIndex] = failure, bodyCopy{arena[arenaStart:], &g.copier.Copy}
+		start = end
 	}
 }
 
@@ -166,16 +166,24 @@ func (m *mover) relocateEntries(start, end int) []catalog.WalkEntry {
 		}
 		entry := m.entries[i]
 		if entry.Value.HasLocation() {
-			location = m.copied.AppendSlice(location[:0], m.bodyOffsets[i], entry.Value.StoredSize())
-			arena, entry.Value = entry.Value.RelocateInto(arena, location)
+			arena, entry.Value = entry.Value.RelocateInto(arena, m.copies[i].location)
 			location = entry.Value.AppendRanges(location[:0])
-			if m.moveFailures[i] = m.written[i].checkLocation(location, entry.Value.DecodeSummary().BodyCRC); m.moveFailures[i].isFailure() {
+			if m.moveFailures[i] = m.copies[i].checkLocation(location, entry.Value); m.moveFailures[i].isFailure() {
 				continue
 			}
 		}
 		relocated = append(relocated, entry)
 	}
 	return relocated
+}
+
+// checkLocation fails unless location, as it was decoded from the relocated value, holds the body of value.
+func (c *bodyCopy) checkLocation(location record.Location, value record.Value) moveFailure {
+	if !slices.Equal(location, c.location) || location.Size() != value.StoredSize() ||
+		c.writer != nil && !c.writer.HasBody(location, value.DecodeSummary().BodyCRC) {
+		return wrongLocation
+	}
+	return moveFailure{}
 }
 
 // acceptDeletedFailures clears the failure of each entry that a client has deleted,

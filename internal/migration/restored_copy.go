@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -34,43 +33,23 @@ func findRemote(value record.Value) *record.Remote {
 func (c *copier) addRemoteRanges(start, end int, remote *record.Remote, offset int64) {
 	for index := start; index < end && remote != nil; index++ {
 		c.remoteRanges[index] = remoteRange{*remote, offset}
-		offset += c.ranges[index].Length
+		offset += c.Ranges[index].Length
 	}
 }
 
-// fetchRemotePart overwrites the bytes of b.Ranges[partIndex] with those at source.
-func (c *copier) fetchRemotePart(ctx context.Context, b readBuffer, partIndex int, source remoteRange) error {
-	client, err := c.config.Tiers.GetClient(source.Tier)
-	if err != nil {
-		return err
-	}
-	body, err := client.Open(ctx, source.Object, source.offset, b.Ranges[partIndex].Length)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = body.Close() }() // The reads have reported any error.
-	for index, data := range b.IterateData() {
-		if index == partIndex && err == nil {
-			_, err = io.ReadFull(body, data)
-		}
-	}
-	return err
-}
-
-// recoverPart takes a part of b that the source has lost because of cause. Its range is unreadable unless a tier has that part.
-func (c *copier) recoverPart(ctx context.Context, b readBuffer, partIndex int, cause error) error {
-	index := int(c.order[b.FirstRange+partIndex])
+// openRemotePart implements extent.Copy.OpenBackup. A range is unreadable unless a tier has the part that the source has lost.
+func (c *copier) openRemotePart(ctx context.Context, index int, offset, length int64, cause error) (body io.ReadCloser, err error) {
 	source, isRestored := c.remoteRanges[index]
 	if !isRestored {
-		c.unreadable[index] = newMoveFailure(clustermap.FailureUnreadable, cause)
+		return nil, cause
 	}
-	if c.unreadable[index].isFailure() {
-		return nil
+	client, err := c.config.Tiers.GetClient(source.Tier)
+	if err == nil {
+		body, err = client.Open(ctx, source.Object, source.offset+offset, length)
 	}
-	source.offset += b.Ranges[partIndex].Offset - c.ranges[index].Offset
-	if err := c.fetchRemotePart(ctx, b, partIndex, source); err != nil {
-		c.unreadable[index] = newMoveFailure(clustermap.FailureUnreadable,
-			fmt.Errorf("restored copy is damaged beyond its parity, and tier %q did not return its bytes: %w", source.Tier, err))
+	if err != nil {
+		return nil, fmt.Errorf("restored copy is damaged beyond its parity, and tier %q did not return its bytes: %w", source.Tier, err)
 	}
-	return c.reportActivity(ctx)
+	_ = c.reportActivity(ctx) // The next permit fails too if the attempt has ended.
+	return body, nil
 }

@@ -103,13 +103,11 @@ func (l *largeBody) commitIfComplete(a *attempt) (gaps []byteSpan, failures []ca
 	}
 	if !m.moveFailures[0].isFailure() {
 		var crc uint64
-		gaps, m.copied, crc = joinSegments(progress.Segments, value.StoredSize())
+		gaps, m.copies[0].location, crc = joinSegments(progress.Segments, value.StoredSize())
 		if l.setSavedBytes(value.StoredSize() - sumLengths(gaps)); len(gaps) > 0 {
 			return gaps, nil, nil
 		}
 		m.moveFailures[0] = checkBodyCRC(value, crc)
-		m.written[0] = &writtenRanges{stream: m.copied}
-		m.written[0].addData(int(value.StoredSize()), crc, true)
 	}
 	if err := m.commitRecords(a.ctx); err != nil {
 		return nil, nil, err
@@ -202,13 +200,13 @@ func (s *Service) handleCopySegment(
 		return moveFailure{}, err
 	}
 	crc, failure := c.joinResults(0, len(request.Ranges))
-	if !failure.isFailure() {
-		failure = c.written.checkLocation(c.location, crc)
-	}
 	if failure.isFailure() {
 		return failure, nil
 	}
-	segment := catalog.Segment{Offset: request.Offset, CRC: crc, Location: c.location}
+	segment := catalog.Segment{Offset: request.Offset, CRC: crc, Location: c.AppendLocation(nil, 0, len(request.Ranges))}
+	if !c.HasBody(segment.Location, crc) {
+		return wrongLocation, nil
+	}
 	if err := s.config.Catalog.SaveSegment(ctx, request.Fence, request.Body, segment); err != nil {
 		return moveFailure{}, fmt.Errorf("save segment: %w", err)
 	}

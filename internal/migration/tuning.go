@@ -42,6 +42,12 @@ const (
 	maxReadBufferBytes = 12 * maxShardReadBytes
 )
 
+// A copy reads one buffer while it writes another. Small buffers need a third to hide the latency.
+const (
+	streamBufferCount = 2
+	smallBufferCount  = 3
+)
+
 // A source on hard disks starts a further stream only while fewer than maxWaitingRuns wait for its leader's
 // disk: a fifth of a second. The reads of a new stream reach that disk within streamStartInterval.
 const (

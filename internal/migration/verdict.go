@@ -17,7 +17,10 @@ type moveFailure struct {
 	Cause string                 `json:"Cause"`
 }
 
-var wrongChecksum = moveFailure{clustermap.FailureUnreadable, "source body does not match the checksum of its upload"}
+var (
+	wrongChecksum = moveFailure{clustermap.FailureUnreadable, "source body does not match the checksum of its upload"}
+	wrongLocation = moveFailure{clustermap.FailureUnverified, "bytes at the new location do not match the checksum of the source body"}
+)
 
 func newMoveFailure(kind clustermap.FailureKind, cause error) moveFailure {
 	if cause == nil {

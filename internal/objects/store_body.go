@@ -109,7 +109,7 @@ func (s *Service) bufferAndStore(ctx context.Context, target catalog.Target, sou
 
 func (s *Service) streamAndCommit(ctx context.Context, target catalog.Target, source io.Reader, size int64, commit func(storedBody) error) error {
 	_, owner := s.GetOwner(target.Bucket, target.Key)
-	writer, body, err := s.writeExtent(ctx, target, source, size)
+	writer, body, err := s.writeExtent(ctx, target, storedBody{}, source, size)
 	if s.hasLeftFullSet(target, owner, err) { // source is consumed, so the client must send it again
 		err = fmt.Errorf("%w: set %d became full during the upload and has handed the key to another set", catalog.ErrUnavailable, owner)
 	}
@@ -123,22 +123,27 @@ func (s *Service) streamAndCommit(ctx context.Context, target catalog.Target, so
 		if attempt == maxStoreAttempts {
 			return fmt.Errorf("%w: %d attempts to store the body failed: %w", catalog.ErrUnavailable, attempt, err)
 		}
-		rejectedWriter, rejected := writer, body
-		reader := s.extents.NewReader(ctx, rejected.Set, rejected.Location)
-		writer, body, err = s.writeExtent(ctx, target, reader, rejected.size)
-		err = errors.Join(err, reader.Close())
-		rejectedWriter.Close()
-		if err != nil {
-			return fmt.Errorf("%w: copy the body from set %d: %w", catalog.ErrUnavailable, rejected.Set, err)
+		writer, body, err = s.writeExtent(ctx, target, body, bytes.NewReader(nil), body.size)
+		if err != nil && !errors.Is(err, ErrCorruptBody) {
+			return fmt.Errorf("%w: store the body again: %w", catalog.ErrUnavailable, err)
 		}
-		err = checkCRC(body.crc, rejected.crc)
 	}
 	return err
 }
 
-// writeExtent streams source into the owner's extents. The caller closes the writer, also after an error.
-func (s *Service) writeExtent(ctx context.Context, target catalog.Target, source io.Reader, size int64) (writer *extent.Writer, body storedBody, err error) {
+// writeExtent streams prefix, which may be empty, and then source into the owner's extents. size includes both.
+// It closes the writer of prefix. The caller closes the returned one, also after an error.
+func (s *Service) writeExtent(
+	ctx context.Context, target catalog.Target, prefix storedBody, source io.Reader, size int64,
+) (writer *extent.Writer, body storedBody, err error) {
 	writer, owner, err := s.openWriter(ctx, target, size)
+	if prefix.writer != nil {
+		if err == nil {
+			err = copyPrefix(ctx, prefix, writer)
+		}
+		prefix.writer.Close()
+		body.size, body.crc = prefix.size, prefix.crc
+	}
 	if err != nil {
 		return writer, body, err
 	}
@@ -147,8 +152,13 @@ func (s *Service) writeExtent(ctx context.Context, target catalog.Target, source
 	for isEnd, checkTime := false, time.Now(); !isEnd; {
 		if time.Since(checkTime) >= ownerCheckInterval {
 			checkTime = time.Now()
+			// A slow client would otherwise keep an extent open in the old set, and so delay the end of a run without bound.
 			if _, current := s.GetOwner(target.Bucket, target.Key); current != owner {
-				return s.continueAtNewOwner(ctx, target, writer, owner, body, source, size)
+				body.Set, body.writer = owner, writer
+				if body.Location, err = writer.Finish(); err != nil {
+					return writer, body, err
+				}
+				return s.writeExtent(ctx, target, body, source, size)
 			}
 		}
 		length, err := source.Read(buffer)
@@ -186,47 +196,18 @@ func (s *Service) openWriter(ctx context.Context, target catalog.Target, size in
 	return writer, owner, err
 }
 
-// continueAtNewOwner is writeExtent for an upload whose key was handed off after previous took its first bytes.
-// Otherwise a slow client would keep an extent open in the old set, and so delay the end of a run without bound.
-func (s *Service) continueAtNewOwner(
-	ctx context.Context, target catalog.Target, previous *extent.Writer, previousSet clustermap.SetID,
-	written storedBody, source io.Reader, size int64,
-) (*extent.Writer, storedBody, error) {
-	location, err := previous.Finish()
-	if err != nil {
-		return previous, written, err
+// copyPrefix writes the stored bytes of an upload to its next writer.
+func copyPrefix(ctx context.Context, prefix storedBody, writer *extent.Writer) error {
+	timer := getUploadTimer(ctx)
+	copied := &extent.Copy{
+		Source: prefix.Set, Ranges: prefix.Location,
+		AfterWrite: func(_ context.Context, byteCount int64) error { timer.recordProgress(int(byteCount)); return nil },
 	}
-	prefix := &storedPrefix{reader: s.extents.NewReader(ctx, previousSet, location), writer: previous, expectedCRC: written.crc}
-	defer prefix.release()
-	return s.writeExtent(ctx, target, io.MultiReader(prefix, source), size)
-}
-
-// storedPrefix reads the first bytes of an upload back, and closes their extent as soon as it has.
-type storedPrefix struct {
-	reader           *extent.Reader
-	writer           *extent.Writer
-	crc, expectedCRC uint64
-}
-
-func (p *storedPrefix) Read(destination []byte) (int, error) {
-	count, err := p.reader.Read(destination)
-	p.crc = checksum.UpdateCRC64(p.crc, destination[:count])
-	switch {
-	case err == io.EOF:
-		p.release()
-		return count, cmp.Or(checkCRC(p.crc, p.expectedCRC), io.EOF)
-	case err != nil:
-		return count, fmt.Errorf("%w: copy the upload's first bytes to its new owner: %w", catalog.ErrUnavailable, err)
+	if err := copied.AppendTo(ctx, writer); err != nil {
+		return fmt.Errorf("%w: copy the body from set %d: %w", catalog.ErrUnavailable, prefix.Set, err)
 	}
-	return count, nil
-}
-
-func (p *storedPrefix) release() {
-	if p.writer != nil {
-		_ = p.reader.Close() // Read has reported any error.
-		p.writer.Close()
-		p.writer = nil
-	}
+	crc, err := copied.GetCRC(0, len(prefix.Location))
+	return cmp.Or(err, checkCRC(crc, prefix.crc))
 }
 
 // fillBuffer differs from io.ReadFull in that it passes on source's own io.ErrUnexpectedEOF.

@@ -1,9 +1,30 @@
 package record
 
-import "github.com/poolstore/poolstore/internal/codec"
+import (
+	"cmp"
+
+	"github.com/poolstore/poolstore/internal/codec"
+)
 
 // End returns the offset after the range.
 func (r Range) End() int64 { return r.Offset + r.Length }
+
+// Compare orders ranges by the position at which they start.
+func (r Range) Compare(other Range) int {
+	if r.Extent != other.Extent {
+		return cmp.Compare(r.Extent, other.Extent)
+	}
+	return cmp.Compare(r.Offset, other.Offset)
+}
+
+// AppendJoined appends span to l, or extends the last range of l if span continues it.
+func (l Location) AppendJoined(span Range) Location {
+	if last := len(l) - 1; last >= 0 && l[last].Extent == span.Extent && l[last].End() == span.Offset {
+		l[last].Length += span.Length
+		return l
+	}
+	return append(l, span)
+}
 
 // Size returns the total length of the ranges.
 func (l Location) Size() (size int64) {

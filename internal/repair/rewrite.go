@@ -114,15 +114,16 @@ func (r *rewrite) moveRecords(ctx context.Context, relocations []catalog.Relocat
 		}
 		defer writer.Close()
 	}
-	written, offsets := copied.written, copied.offsets
 	r.readErr = cmp.Or(copied.readErr, r.readErr)
-	r.writtenBytes += written.Size()
+	for span := range copied.locations {
+		r.writtenBytes += span.Length
+	}
 
 	for index := range relocations {
 		relocation := &relocations[index]
 		for _, span := range relocation.Old {
-			if offset, isCopied := offsets[span]; isCopied {
-				relocation.New = written.AppendSlice(relocation.New, offset, span.Length)
+			if location, isCopied := copied.locations[span]; isCopied {
+				relocation.New = append(relocation.New, location...)
 			} else {
 				relocation.New = append(relocation.New, span)
 			}

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,9 +31,8 @@ type rangeCopy struct {
 	ranges record.Location // distinct
 	hints  []extent.RecordHint
 
-	// written is the verified copy, and offsets has the offset in it of each range that could be read.
-	written record.Location
-	offsets map[record.Range]int64
+	// locations has the verified copy of each range that could be read.
+	locations map[record.Range]record.Location
 	// readErr is why a range could not be read.
 	readErr error
 }
@@ -45,18 +45,38 @@ func (c *rangeCopy) runLocally(ctx context.Context, extents *extent.Client, pace
 	}
 	writer.AllowReservedSpace()
 	writer.UseLargeIO()
-	err := c.copyRanges(ctx, extents, writer, pace)
-	if err == nil {
-		c.written, err = writer.Finish()
+	copied := &extent.Copy{
+		Source: c.set, Ranges: c.ranges, BufferBytes: rewriteBufferBytes, BufferCount: 1,
+		AfterWrite:  func(ctx context.Context, _ int64) error { return pace(ctx) },
+		IsSkippable: func(error) bool { return true },
 	}
+	err := copied.Store(ctx, writer)
 	if err == nil {
-		err = writer.Verify()
+		err = cmp.Or(writer.Verify(), c.collectLocations(copied))
 	}
 	if err != nil {
 		writer.Close()
 		return nil, err
 	}
 	return writer, nil
+}
+
+// collectLocations sets locations and readErr.
+func (c *rangeCopy) collectLocations(copied *extent.Copy) error {
+	c.locations = make(map[record.Range]record.Location, len(c.ranges))
+	for index, span := range c.ranges {
+		crc, err := copied.GetCRC(index, index+1)
+		if err != nil {
+			if !errors.Is(err, extent.ErrDropped) {
+				c.readErr = err
+			}
+			continue
+		}
+		if c.locations[span] = copied.AppendLocation(nil, index, index+1); !copied.HasBody(c.locations[span], crc) {
+			return fmt.Errorf("%w: location %v does not hold the copy of range %v", extent.ErrVerificationFailed, c.locations[span], span)
+		}
+	}
+	return nil
 }
 
 // runOnNode succeeds only if node has copied and verified every range.
@@ -72,14 +92,13 @@ func (c *rangeCopy) runOnNode(ctx context.Context, transport *rpc.Transport, nod
 		return err
 	}
 	reader := codec.NewReader(reply)
-	c.written, c.offsets = record.ReadLocation(reader), make(map[record.Range]int64, len(c.ranges))
-	var size int64
+	written, size := record.ReadLocation(reader), int64(0)
+	c.locations = make(map[record.Range]record.Location, len(c.ranges))
 	for _, span := range c.ranges {
-		c.offsets[span] = size
-		size += span.Length
+		c.locations[span], size = written.Slice(size, span.Length), size+span.Length
 	}
-	if c.written.Size() != size {
-		reader.Failf("the copy has %d bytes, expected %d", c.written.Size(), size)
+	if written.Size() != size {
+		reader.Failf("the copy has %d bytes, expected %d", written.Size(), size)
 	}
 	return reader.Finish()
 }
@@ -101,12 +120,18 @@ func (s *Service) handleCopyRanges(ctx context.Context, _ clustermap.NodeID, req
 	if err != nil {
 		return nil, err
 	}
-	if len(c.offsets) != len(c.ranges) {
+	if len(c.locations) != len(c.ranges) {
 		writer.Close()
-		return nil, fmt.Errorf("only %d of %d ranges are readable", len(c.offsets), len(c.ranges))
+		return nil, fmt.Errorf("only %d of %d ranges are readable", len(c.locations), len(c.ranges))
 	}
 	time.AfterFunc(copyGracePeriod, writer.Close)
-	return record.AppendLocation(nil, c.written), nil
+	var written record.Location
+	for _, span := range c.ranges {
+		for _, part := range c.locations[span] {
+			written = written.AppendJoined(part)
+		}
+	}
+	return record.AppendLocation(nil, written), nil
 }
 
 // delegateCopy runs c on a member that leads no set, and reports whether that succeeded.
@@ -120,54 +145,4 @@ func (w *setWorker) delegateCopy(ctx context.Context, c *rangeCopy) bool {
 		w.logger.Debug("a member's copy for compaction failed", "node", node, "error", err)
 	}
 	return err == nil
-}
-
-// copyRanges writes the ranges to writer, and sets offsets.
-func (c *rangeCopy) copyRanges(ctx context.Context, extents *extent.Client, writer *extent.Writer, pace extent.Pace) error {
-	ranges, offsets := c.ranges, make(map[record.Range]int64, len(c.ranges))
-	buffer := rpc.GetBuffer(int(min(ranges.Size(), rewriteBufferBytes)))
-	defer rpc.ReleaseBuffer(buffer)
-	var streamOffset, consumed int64 // consumed counts the bytes of ranges[0] that were already read
-	for len(ranges) > 0 {
-		var parts, wholes []record.Range
-		for freeBytes := int64(len(buffer)); freeBytes > 0 && len(ranges) > 0; {
-			whole := ranges[0]
-			length := min(whole.Length-consumed, freeBytes)
-			parts, wholes = append(
-				parts,
-				record.Range{Extent: whole.Extent, Offset: whole.Offset + consumed, Length: length},
-			), append(
-				wholes,
-				whole,
-			)
-			freeBytes, consumed = freeBytes-length, consumed+length
-			if consumed == whole.Length {
-				ranges, consumed = ranges[1:], 0
-			}
-		}
-		readErrors, data := extents.ReadRanges(ctx, c.set, parts, buffer), buffer
-		for index, part := range parts {
-			if part.Offset == wholes[index].Offset {
-				offsets[wholes[index]] = streamOffset
-			}
-			if readErrors != nil && readErrors[index] != nil {
-				delete(offsets, wholes[index])
-				if !errors.Is(readErrors[index], extent.ErrDropped) {
-					c.readErr = readErrors[index]
-				}
-			}
-			if _, isIntact := offsets[wholes[index]]; isIntact {
-				if _, err := writer.Write(data[:part.Length]); err != nil {
-					return err
-				}
-				streamOffset += part.Length
-			}
-			data = data[part.Length:]
-		}
-		if err := pace(ctx); err != nil {
-			return err
-		}
-	}
-	c.offsets = offsets
-	return nil
 }

@@ -1,15 +1,12 @@
-package migration
+package extent
 
 import (
 	"cmp"
 	"slices"
 
 	"github.com/poolstore/poolstore/internal/checksum"
-	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
 )
-
-var wrongLocation = moveFailure{clustermap.FailureUnverified, "bytes at the new location do not match the checksum of the source body"}
 
 // writtenRanges records the CRC of each range of a copy at the offset at which it was written. So the CRC of the
 // bytes at a new location can be computed without the arithmetic that produced the location, and without reading them.
@@ -48,12 +45,8 @@ func (w *writtenRanges) findOffset(span record.Range) int64 {
 	return -1
 }
 
-// checkLocation fails unless location consists of whole written ranges whose bytes have expectedCRC.
-func (w *writtenRanges) checkLocation(location record.Location, expectedCRC uint64) moveFailure {
-	if len(w.ranges) == 1 && w.ranges[0].crc == expectedCRC && slices.Equal(location, w.stream) {
-		return moveFailure{} // the stream of a body's segments has too many ranges for findOffset
-	}
-	var crc uint64
+// computeCRC returns the CRC of the bytes at location, if that consists of whole written ranges.
+func (w *writtenRanges) computeCRC(location record.Location) (crc uint64, isWritten bool) {
 	for index := 0; index < len(location); {
 		start := w.findOffset(location[index])
 		end := start + location[index].Length
@@ -65,11 +58,8 @@ func (w *writtenRanges) checkLocation(location record.Location, expectedCRC uint
 			crc, start = checksum.CombineCRC64(crc, w.ranges[next].crc, w.ranges[next].length), start+w.ranges[next].length
 		}
 		if !isFound || start != end {
-			return wrongLocation
+			return 0, false
 		}
 	}
-	if crc != expectedCRC {
-		return wrongLocation
-	}
-	return moveFailure{}
+	return crc, true
 }
