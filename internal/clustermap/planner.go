@@ -43,6 +43,9 @@ type planner struct {
 	tolerance   float64
 	storedBytes map[SetID]float64 // what each set holds now
 	keptBytes   map[SetID]float64 // the part of that which is in slots that the set has diverted
+	// These are zero unless allowGroupCuts has set them.
+	groupWidth     int
+	groupTolerance float64
 }
 
 func newPlanner(m *Map, measured Measurements) *planner {
@@ -211,6 +214,7 @@ func (p *planner) drainPool(pool *Pool) error {
 	for _, set := range receivers {
 		targets[set] = max(targets[set], owned[set]) // rounding must not turn a receiver into a donor
 	}
+	p.allowGroupCuts(pool.ID, targets, space)
 	p.moveToTargets(targets)
 	return nil
 }

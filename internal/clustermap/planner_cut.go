@@ -11,6 +11,52 @@ import (
 // inside a group leaves extents partly live, which compaction must then rewrite.
 const maxAlignmentBits = 10
 
+const (
+	// minSlotGroupCount lets a small set give up a sixteenth of its slots without splitting an extent.
+	minSlotGroupCount = 16
+	// A drain cuts between slot groups if that is within groupCutTolerance of all data, which covers half a group
+	// in a cluster of three sets, and within setGroupCutTolerance of the average set.
+	groupCutTolerance    = 0.009
+	setGroupCutTolerance = 0.04
+	// maxSlotShareError bounds the difference between such a cut's share of the slots, and so of new writes, and of the bytes.
+	maxSlotShareError = 0.15
+)
+
+// ChooseSlotGroupWidth returns how many neighbouring slots share an extent in a set that owns slotCount slots.
+func ChooseSlotGroupWidth(slotCount int) int {
+	return 1 << min(bits.Len(uint(max(slotCount/minSlotGroupCount, 1)))-1, maxAlignmentBits)
+}
+
+// allowGroupCuts makes cutSlots cut between the slot groups of pool, if each set has room for the error of that
+// beside its target. Each target of a divided group would read all of the group's extents, with gaps.
+func (p *planner) allowGroupCuts(pool PoolID, targets map[SetID]float64, space map[SetID]SetSpace) {
+	tolerance := p.totalWeight * min(groupCutTolerance, setGroupCutTolerance/float64(len(targets)))
+	for set, target := range targets {
+		if (target+2*tolerance-p.storedBytes[set])*(1+fullFraction) > float64(space[set].AvailableBytes) {
+			return
+		}
+	}
+	slotsByOwner := p.groupSlotsByOwner()
+	for _, set := range p.m.ListPoolSets(pool) {
+		p.groupWidth = max(p.groupWidth, ChooseSlotGroupWidth(len(slotsByOwner[set])))
+	}
+	p.groupTolerance = tolerance
+}
+
+// findGroupCut returns the length of the prefix of slots that ends between two slot groups and is nearest to target.
+func (p *planner) findGroupCut(slots []Slot, target float64) (length int, isAcceptable bool) {
+	bestError, sum := target, 0.0
+	for index, slot := range slots {
+		sum += p.weights[slot]
+		isBoundary := index+1 == len(slots) || int(slots[index+1])/p.groupWidth != int(slot)/p.groupWidth
+		if isBoundary && math.Abs(sum-target) < bestError {
+			length, bestError = index+1, math.Abs(sum-target)
+		}
+	}
+	shareError := math.Abs(float64(length)/float64(len(slots)) - min(target/sum, 1))
+	return length, bestError <= p.groupTolerance && shareError <= maxSlotShareError
+}
+
 func (p *planner) sumWeights(slots []Slot) (sum float64) {
 	for _, slot := range slots {
 		sum += p.weights[slot]
@@ -27,6 +73,11 @@ func (p *planner) sumWeights(slots []Slot) (sum float64) {
 func (p *planner) cutSlots(slots []Slot, target float64) (taken, rest []Slot) {
 	if target <= 0 || len(slots) == 0 {
 		return nil, slots
+	}
+	if p.groupWidth > 0 {
+		if length, isAcceptable := p.findGroupCut(slots, target); isAcceptable {
+			return slots[:length], slots[length:]
+		}
 	}
 	var heavy, light []Slot
 	for _, slot := range slots {

@@ -162,6 +162,46 @@ func TestCutsAreAligned(t *testing.T) {
 	}
 }
 
+// countDividedGroups returns the slot groups in which the slots of pool-1 go to several sets.
+func countDividedGroups(before, after *Map) (count int) {
+	oldOwners, newOwners := before.listOwners(), after.listOwners()
+	slotCounts := map[SetID]int{}
+	for _, owner := range oldOwners {
+		slotCounts[owner]++
+	}
+	for slot := 1; slot < SlotCount; slot++ {
+		source := oldOwners[slot]
+		isInGroup := source == oldOwners[slot-1] && slot%ChooseSlotGroupWidth(slotCounts[source]) != 0
+		if isInGroup && before.GetSetPool(source).Name == "pool-1" && newOwners[slot] != newOwners[slot-1] {
+			count++
+		}
+	}
+	return count
+}
+
+func TestDecommissionCutsBetweenSlotGroups(t *testing.T) {
+	shape := poolShape{16, 1, 16, 4, tebibyte}
+	for _, shapes := range [][]poolShape{{shape, shape, shape}, {shape, shape, shape, shape, shape}, clusterShapes["production"]} {
+		m := buildBalancedMap(t, shapes...)
+		for seed := range uint64(3) {
+			drained, plan := decommissionPool(t, m, "pool-1", measureAtRest(m, generateSlotBytes(seed, 300_000, 1.8)))
+			require.Zero(t, countDividedGroups(m, drained), "%d sets, seed %d", len(m.Sets), seed)
+			require.Less(t, getWorstShareError(plan.Fill[1:]), 1.0)
+		}
+	}
+}
+
+func TestDecommissionCutsExactlyIfATargetWillBeNearlyFull(t *testing.T) {
+	m, slotBytes := buildBalancedMap(t, smallPool, smallPool, smallPool), make([]int64, SlotCount)
+	for slot := range slotBytes {
+		slotBytes[slot] = 6 * tebibyte / SlotCount
+	}
+	measured := measureAtRest(m, slotBytes)
+	measured.Space = fillDrives(m, map[PoolID]float64{1: 0.5, 2: 0.27, 3: 0.27})
+	drained, _ := decommissionPool(t, m, "pool-1", measured)
+	require.Equal(t, 1, countDividedGroups(m, drained))
+}
+
 func TestOneHugeObjectDoesNotSkewNewWrites(t *testing.T) {
 	for _, hugeSlot := range []int{0, 40000} {
 		m, slotBytes := addPool(t, buildBalancedMap(t, smallPool), smallPool), make([]int64, SlotCount)

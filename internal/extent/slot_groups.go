@@ -1,17 +1,9 @@
 package extent
 
-import (
-	"math/bits"
+import "github.com/poolstore/poolstore/internal/clustermap"
 
-	"github.com/poolstore/poolstore/internal/clustermap"
-)
-
-const (
-	// maxSlotGroupWidth is one partition, the largest range that a walk releases as a whole.
-	maxSlotGroupWidth = 1024
-	// minSlotGroupCount lets a small set give up a sixteenth of its slots without splitting an extent.
-	minSlotGroupCount = 16
-)
+// maxSlotGroupWidth is one partition, the largest range that a walk releases as a whole.
+const maxSlotGroupWidth = 1024
 
 // GetSlotGroup returns the slots whose bodies share an extent with those of slot in set.
 func GetSlotGroup(clusterMap *clustermap.Map, set clustermap.SetID, slot clustermap.Slot) clustermap.SlotRange {
@@ -19,8 +11,7 @@ func GetSlotGroup(clusterMap *clustermap.Map, set clustermap.SetID, slot cluster
 }
 
 func chooseSlotGroupWidth(clusterMap *clustermap.Map, set clustermap.SetID) int {
-	owned := countOwnedSlots(clusterMap, set, clustermap.SlotRange{Last: clustermap.SlotCount - 1})
-	return min(1<<(bits.Len(uint(max(owned/minSlotGroupCount, 1)))-1), maxSlotGroupWidth)
+	return clustermap.ChooseSlotGroupWidth(countOwnedSlots(clusterMap, set, clustermap.SlotRange{Last: clustermap.SlotCount - 1}))
 }
 
 func alignSlot(slot clustermap.Slot, width int) clustermap.SlotRange {
