@@ -87,14 +87,16 @@ func TestCopySkipsOnlyTheRangesInALostStripe(t *testing.T) {
 		defer writer.Close()
 		require.ErrorIs(t, (&Copy{Source: testSet, Ranges: ranges}).Store(t.Context(), writer), ErrUnrecoverable)
 
-		newCopy := func() *Copy {
+		newCopy := func(bufferBytes int64) *Copy {
 			isLost := func(err error) bool { return errors.Is(err, ErrUnrecoverable) }
-			return &Copy{Source: testSet, Ranges: ranges, BufferBytes: 70_001, BufferCount: 2, IsSkippable: isLost}
+			return &Copy{Source: testSet, Ranges: ranges, BufferBytes: bufferBytes, BufferCount: 2, IsSkippable: isLost}
 		}
-		skippedCount := len(c.storeCopy(newCopy(), parts))
-		require.True(t, skippedCount >= 4 && skippedCount <= 8, "a frame of each data shard is lost, and %d ranges were skipped", skippedCount)
+		for _, bufferBytes := range []int64{999, 70_001} { // The first loses ranges whose first bytes are already written.
+			skippedCount := len(c.storeCopy(newCopy(bufferBytes), parts))
+			require.True(t, skippedCount >= 4 && skippedCount <= 8, "a frame of each data shard is lost, and %d ranges were skipped", skippedCount)
+		}
 
-		restored := newCopy()
+		restored := newCopy(70_001)
 		restored.OpenBackup = func(_ context.Context, index int, offset, length int64, _ error) (io.ReadCloser, error) {
 			return io.NopCloser(bytes.NewReader(parts[index][offset:][:length])), nil
 		}
