@@ -102,6 +102,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The audit log of {{ $labels.instance }} drops entries. `poolstore status` names the cause."
+      - alert: PoolstoreEventBacklogOld
+        expr: max by (target) (poolstore_outbox_backlog_age_seconds) > 300
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Events for {{ $labels.target }} have waited for over 5 minutes. `poolstore target list` shows the last error."
+      - alert: PoolstoreEventBacklogFull
+        expr: max by (target) (poolstore_outbox_backlog_full) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A bucket refuses writes, because its backlog for {{ $labels.target }} is full. See `poolstore target list`."
       - alert: PoolstoreSlowCatalogDisk
         expr: histogram_quantile(0.99, sum by (instance, le) (rate(poolstore_raft_log_write_seconds_bucket[5m]))) > 0.25
         for: 15m

@@ -86,6 +86,7 @@ func NewHandler(config Config) *Handler {
 		routeStatus:       newQueryRoute(h.getStatus),
 		routeKeys:         newQueryRoute(h.listKeys),
 		routeTiers:        newQueryRoute(h.listTiers),
+		routeTargets:      newQueryRoute(h.listTargets),
 		routeCheckNodes:   newQueryRoute(h.checkNodes),
 		routeFailures:     newQueryRoute(h.ListFailures),
 		routeScrub:        newQueryRoute(h.listScrubStatuses),

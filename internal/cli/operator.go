@@ -33,7 +33,7 @@ func newOperatorCommands() []*cobra.Command {
 		newDriveCommand(),
 		newSetCommand(),
 		newKeyCommand(),
-		newBucketCommand(), newTierCommand(),
+		newBucketCommand(), newTierCommand(), newTargetCommand(),
 		newScrubCommand(),
 		newStagingCommand(),
 		newLifecycleCommand(),

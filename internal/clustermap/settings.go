@@ -42,6 +42,8 @@ type Bucket struct {
 	Import       *Import         `json:"Import,omitempty"`
 	// HasMFADeleteSetting is stored once a client has disabled MFA delete. S3 reports it only then.
 	HasMFADeleteSetting bool `json:"HasMFADeleteSetting,omitempty"`
+
+	Notifications []NotificationRule `json:"Notifications,omitempty"` // from format version 5
 }
 
 // ObjectLock is a bucket's Object Lock configuration.

@@ -45,6 +45,7 @@ type Config struct {
 	QuarantineDuration time.Duration        // if not zero, replaces catalogserver.DefaultQuarantineDuration, for tests
 	DayLength          time.Duration        // if not zero, replaces the day of lifecycle rules and restores, for tests
 	LateUploadWindow   time.Duration        // as in lifecycle.Config
+	WebhookTransport   http.RoundTripper    // may be nil
 	TierTransport      http.RoundTripper    // may be nil
 	ImportTransport    http.RoundTripper    // may be nil
 	Now                func() time.Time     // may be nil

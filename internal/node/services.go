@@ -15,12 +15,15 @@ import (
 	"github.com/poolstore/poolstore/internal/lifecycle"
 	"github.com/poolstore/poolstore/internal/migration"
 	"github.com/poolstore/poolstore/internal/objects"
+	"github.com/poolstore/poolstore/internal/outbox"
+	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/repair"
 	"github.com/poolstore/poolstore/internal/replica"
 	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/s3api"
 	"github.com/poolstore/poolstore/internal/throttle"
 	"github.com/poolstore/poolstore/internal/tier"
+	"github.com/poolstore/poolstore/internal/webhook"
 )
 
 // Services are the parts of a node that exist once it has joined a cluster.
@@ -37,7 +40,8 @@ type Services struct {
 	Throttle      *throttle.Service
 	Importer      *importer.Service
 
-	s3 *s3api.Handler
+	s3       *s3api.Handler
+	webhooks *webhook.Sender
 	// leaderTasks run for as long as the local replica leads a set.
 	leaderTasks []func(context.Context, *catalogserver.Set)
 }
@@ -100,6 +104,12 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 		AuditLog: n.auditLog, Faults: &n.faults, Logger: logger, Registerer: registry,
 		SourceTransport: config.ImportTransport,
 	})
+	s.webhooks = webhook.NewSender(webhook.Config{View: view, Region: config.Region, Transport: config.WebhookTransport, Logger: logger})
+	deliverer := outbox.New(outbox.Config{
+		View: view, Catalog: s.Catalog.GetOutboxClient(), Senders: map[record.Kind]outbox.Sender{record.KindEvent: s.webhooks},
+		Faults: &n.faults, Now: config.Now, Logger: logger, Registerer: registry,
+	})
+	s.leaderTasks = append(s.leaderTasks, deliverer.RunSet)
 	s.leaderTasks = append(s.leaderTasks, walker.RunSet, s.Repair.RunSet, scanner.RunSet)
 	n.services.Store(s)
 	rpc.HandleJSON(transport, methodGetPeerMark, n.handleGetPeerMark)
@@ -136,5 +146,6 @@ func (s *Services) closeAll() error {
 	s.Extents.Close()
 	s.ExtentServer.Close()
 	s.Tiers.Close()
+	s.webhooks.Close()
 	return s.CatalogServer.Close()
 }

@@ -21,6 +21,7 @@ const (
 	KindPendingDelete                 // a remote object that must be deleted
 	KindRestore                       // a local copy of a tiered body that must be made or freed
 	KindAlias                         // leads from the foreign ID of an imported version to its sequence
+	KindEvent                         // a notification that awaits its delivery, from format version 5
 	lastKind          = Kind(iota)
 )
 

@@ -49,7 +49,7 @@ var headerRules = func() []headerRule {
 	// A delete creates nothing that could have them.
 	withAttributes := []string{put, form, copyObject, create, part, copyPart, complete, abort, deleteObject, deleteObjects, "DeleteBucket"}
 	bucketPuts := []string{operationCreateBucket, "PutBucketVersioning", "PutBucketTagging", "PutBucketCors",
-		"PutBucketLifecycleConfiguration", "PutObjectLockConfiguration", "PutBucketAcl"}
+		"PutBucketLifecycleConfiguration", "PutObjectLockConfiguration", "PutBucketAcl", "PutBucketNotificationConfiguration"}
 	// A bucket has tags and a lock configuration, but no metadata.
 	withMetadata := slices.Concat(withAttributes, bucketPuts, []string{"DeleteBucketTagging", "DeleteBucketCors", "DeleteBucketLifecycle"})
 	withVerifiedBody := slices.Concat(bucketPuts, []string{put, part, deleteObjects, "PutObjectTagging", "PutObjectRetention",

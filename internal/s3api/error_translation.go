@@ -16,6 +16,7 @@ import (
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/objects"
 	"github.com/poolstore/poolstore/internal/sdkattempt"
+	"github.com/poolstore/poolstore/internal/settings"
 	"github.com/poolstore/poolstore/internal/socket"
 )
 
@@ -30,6 +31,7 @@ var translations = []struct {
 	{catalog.ErrNoSuchVersion, apiError{http.StatusNotFound, "NoSuchVersion", "The specified version does not exist."}},
 	{catalog.ErrPreconditionFailed, errPreconditionFailed},
 	{catalog.ErrOverloaded, errSlowDown},
+	{catalog.ErrBacklogFull, errSlowDown.withMessage("")},
 	{extent.ErrStagingFull, errSlowDown},
 	{catalog.ErrNoSuchBucket, errNoSuchBucket},
 	{catalog.ErrBucketFrozen, errServiceUnavailable.withMessage("A DeleteBucket request is in progress; retry the request.")},
@@ -77,6 +79,7 @@ var translations = []struct {
 	{control.ErrSettingsTooLarge, errInvalidRequest},
 	{control.ErrTooManyBuckets, apiError{status: http.StatusBadRequest, code: "TooManyBuckets"}},
 	{control.ErrNoSuchTier, errInvalidStorageClass},
+	{settings.ErrNoSuchTarget, errInvalidArgument},
 	{control.ErrUnavailable, errServiceUnavailable},
 	{control.ErrOutcomeUnknown, errOutcomeUnknown},
 

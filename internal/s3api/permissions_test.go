@@ -24,7 +24,8 @@ var documentedAccess = []struct{ permission, insidePrefix, anyPrefix, noPrefix s
 	{"read", "GetObject HeadObject GetObjectAttributes GetObjectTagging GetObjectRetention GetObjectLegalHold GetObjectAcl " +
 		"ListParts ListObjects ListObjectsV2 ListObjectVersions ListMultipartUploads",
 		"ListBuckets HeadBucket GetBucketLocation GetBucketVersioning GetObjectLockConfiguration",
-		"GetBucketTagging GetBucketCors GetBucketLifecycleConfiguration GetBucketAcl GetBucketPolicy GetBucketEncryption"},
+		"GetBucketTagging GetBucketCors GetBucketLifecycleConfiguration GetBucketAcl GetBucketPolicy GetBucketEncryption " +
+			"GetBucketNotificationConfiguration"},
 	{"append",
 		"PutObject PostObject CopyObject DeleteObject DeleteObjects CreateMultipartUpload UploadPart UploadPartCopy " +
 			"CompleteMultipartUpload AbortMultipartUpload PutObjectRetention PutObjectLegalHold RestoreObject PutObjectAcl",
@@ -32,7 +33,8 @@ var documentedAccess = []struct{ permission, insidePrefix, anyPrefix, noPrefix s
 	{"write", "PutObjectTagging DeleteObjectTagging", "", ""},
 	{"admin", "", "",
 		"CreateBucket DeleteBucket PutBucketVersioning PutBucketTagging DeleteBucketTagging PutBucketCors " +
-			"DeleteBucketCors PutBucketLifecycleConfiguration DeleteBucketLifecycle PutObjectLockConfiguration PutBucketAcl"},
+			"DeleteBucketCors PutBucketLifecycleConfiguration DeleteBucketLifecycle PutObjectLockConfiguration PutBucketAcl " +
+			"PutBucketNotificationConfiguration"},
 }
 
 var permissionsByRank = []string{"metrics", "read", "append", "write", "admin"}

@@ -89,6 +89,8 @@ func newRouteTable() routeTable {
 		{"GetObjectLockConfiguration", get, "object-lock", probeBucket, applied, (*Handler).getObjectLockConfiguration},
 		{"PutObjectLockConfiguration", put, "object-lock", manageBucket, current,
 			(*Handler).putObjectLockConfiguration},
+		{"GetBucketNotificationConfiguration", get, "notification", readBucket, applied, (*Handler).getBucketNotification},
+		{"PutBucketNotificationConfiguration", put, "notification", manageBucket, current, (*Handler).putBucketNotification},
 		{"GetBucketAcl", get, "acl", readBucket, current, (*Handler).getACL},
 		{"PutBucketAcl", put, "acl", manageBucket, current, (*Handler).putACL},
 		{"GetBucketPolicy", get, "policy", readBucket, current, (*Handler).getBucketPolicy},

@@ -37,6 +37,8 @@ type BucketSummary struct {
 	IsImporting  bool   `json:"IsImporting,omitempty"`
 	ImportPass   uint32 `json:"ImportPass,omitempty"`
 	SequenceBase uint64 `json:"SequenceBase,omitempty"`
+
+	Events *EventRules `json:"Events,omitempty"` // from format version 5
 }
 
 func formatBucketID(id clustermap.BucketID) string { return strconv.FormatUint(uint64(id), 10) }
@@ -51,6 +53,7 @@ func deriveFromBucket(c *Change, previous, next *clustermap.Bucket) {
 	}
 	derived := BucketSummary{Versioning: next.Versioning, Frozen: next.Frozen, ObjectLock: next.ObjectLock,
 		IsImporting: next.IsImporting(), ImportPass: next.GetActivePass()}
+	derived.Events = deriveEventRules(next)
 	if next.Import != nil {
 		derived.SequenceBase = next.Import.SequenceBase
 	}
@@ -131,6 +134,9 @@ func (command UpdateBucket) Apply(c *Change) error {
 		if c.GetTier(name) == nil {
 			return fmt.Errorf("%w: %s", ErrNoSuchTier, name)
 		}
+	}
+	if err := c.checkNotificationTargets(&updated); err != nil {
+		return err
 	}
 	c.PutBucket(updated)
 	c.NeedsEverySet = true

@@ -22,6 +22,7 @@ import (
 	"github.com/poolstore/poolstore/internal/node"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 	"github.com/poolstore/poolstore/internal/tier/tiertest"
+	"github.com/poolstore/poolstore/internal/webhook/webhooktest"
 )
 
 const (
@@ -43,6 +44,7 @@ type cluster struct {
 	tier               *tiertest.Store
 	tierTransport      http.RoundTripper // leads to tier, and to any other store of a scenario
 	tierHang           gate
+	webhooks           webhooktest.Receiver
 	servers            []*server
 	parityShards       int
 	setSizes           map[string]int // by pool
@@ -161,6 +163,7 @@ func (c *cluster) start(servers ...*server) {
 			CacheBytes:         1 << 20,
 			LogBytes:           c.logBytes,
 			TierTransport:      p,
+			WebhookTransport:   webhookTransport{&c.webhooks, p.stopped},
 			LateUploadWindow:   10 * time.Second,
 			QuarantineDuration: c.quarantineDuration,
 			Now:                s.readClock,

@@ -198,6 +198,7 @@ func TestCheckersCatchBrokenBuilds(t *testing.T) {
 	checkMutationsAreCaught(t, "TestSettingsChanges", listSettingsMutations())
 	checkMutationsAreCaught(t, "TestRestoredPool", listRestoreMutations())
 	checkMutationsAreCaught(t, "TestSettingsDeltas", listDeltaMutations())
+	checkMutationsAreCaught(t, "TestEvents", listEventMutations())
 }
 
 // checkMutationsAreCaught requires that a seed of the test named scenario catches each mutation.

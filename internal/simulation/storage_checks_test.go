@@ -36,7 +36,7 @@ func scanCatalog(current *clustermap.Map, set *catalogserver.Set) (catalogScan, 
 		switch kind := key.Kind(); {
 		case current.GetAssignment(value.Slot()).Owner != set.ID():
 			leak = fmt.Errorf("a record of key %q remains in a slot that another set owns", key.ObjectKey())
-		case value.IsTombstone() || kind == record.KindIntent || kind == record.KindPendingDelete:
+		case value.IsTombstone() || kind == record.KindIntent || kind == record.KindPendingDelete || kind.IsOutbox():
 			leak = fmt.Errorf("a temporary record of key %q remains: kind %d, tombstone %t", key.ObjectKey(), kind,
 				value.IsTombstone())
 		}

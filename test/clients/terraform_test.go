@@ -20,9 +20,13 @@ import (
 // newTerraform returns a runner in a directory with testdata/main.tf. It finds the AWS provider
 // where conda-forge installs it, and sends any request for another host to a proxy that fails the test.
 func newTerraform(t *testing.T, target endpoint) commandRunner {
+	return newTerraformWithFile(t, target, "testdata/main.tf")
+}
+
+func newTerraformWithFile(t *testing.T, target endpoint, path string) commandRunner {
 	executable, err := exec.LookPath("terraform")
 	require.NoError(t, err)
-	configuration, err := os.ReadFile("testdata/main.tf")
+	configuration, err := os.ReadFile(path)
 	require.NoError(t, err)
 	directory := t.TempDir()
 	writeFile(t, directory, "main.tf", configuration)

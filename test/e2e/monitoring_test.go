@@ -17,6 +17,7 @@ func TestAlertsAndDashboardUseOnlyExportedMetrics(t *testing.T) {
 	cluster := harness.StartCluster(t, 2, harness.SmallShape)
 	cluster.LoadVersions(bench.Small(), 100)
 	fetchURL(t, cluster.Nodes[0].GetURL(), "", "") // an S3 error
+	cluster.MustRunCLI("target", "add", "unused", "--webhook", cluster.Nodes[0].GetURL())
 	namePattern := regexp.MustCompile(`\bpoolstore_\w+`)
 	var used []string
 	for _, name := range []string{"alerts.yml", "grafana-dashboard.json"} {

@@ -343,10 +343,11 @@ func (c *router) attemptKeyCall(
 	hasConfirmations := c.view.GetMap().GetFormatVersion() >= clustermap.FormatVersion5
 	if hasConfirmations {
 		var attempt sdkattempt.Attempt
+		var origin catalog.Origin
 		if !isRead {
-			attempt = sdkattempt.GetAttempt(ctx)
+			attempt, origin = sdkattempt.GetAttempt(ctx), catalog.GetOrigin(ctx)
 		}
-		request = attempt.AppendTo(request)
+		request = origin.AppendTo(attempt.AppendTo(request))
 		request[0] = catalog.RequestVersionWithConfirmation
 	}
 	request = record.AppendLocation(request, call.body.Location)

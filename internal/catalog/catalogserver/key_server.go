@@ -66,7 +66,7 @@ func (s *Server) handleKeyOperation(_ clustermap.NodeID, request []byte, respond
 	q := &keyRequest{set: set, kind: statemachine.GetOperationKind(op), respond: respond, requestVersion: version}
 	q.Op, q.Header, q.oldestEpoch = op, catalog.ReadKeyHeader(r), clustermap.Epoch(r.Uvarint())
 	if version >= catalog.RequestVersionWithConfirmation {
-		q.Attempt.Attempt = sdkattempt.ReadAttempt(r)
+		q.Attempt.Attempt, q.Origin = sdkattempt.ReadAttempt(r), catalog.ReadOrigin(r)
 	}
 	q.Location, q.data = record.ReadLocation(r), r.Rest()
 	if q.Header.ID.Nonce%stageSampleDivisor == 0 {
@@ -144,7 +144,7 @@ func (q *keyRequest) checkSetState() error {
 	if config.IsSlotUndecided != nil && config.IsSlotUndecided(q.set.ID(), q.Header.Slot) {
 		return fmt.Errorf("%w: the map change that moves slot %d is undecided", catalog.ErrUnavailable, q.Header.Slot)
 	}
-	return nil
+	return q.set.store.CheckBacklogs(&q.KeyOperation, q.set.getAvailableBytes)
 }
 
 func (q *keyRequest) reserveBytes(count int64) bool {

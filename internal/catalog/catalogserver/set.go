@@ -66,6 +66,7 @@ type Set struct {
 	comparison   atomic.Pointer[voterComparison]
 
 	walkObserver     atomic.Pointer[WalkObserver]
+	backlogObserver  atomic.Pointer[func() []catalog.Backlog]
 	moveUrgency      atomic.Pointer[float64]
 	isStagingBlocked atomic.Bool
 	isStagingFull    atomic.Bool

@@ -34,6 +34,8 @@ func getHandler(op catalog.Opcode) (handlerFunc, statemachine.OperationKind) {
 		return newJSONHandler(servePinExtents), statemachine.KindLeaderQuery
 	case catalog.OpListWalkFailures:
 		return newJSONHandler(serveListWalkFailures), statemachine.KindQuery
+	case catalog.OpListBacklogs:
+		return newJSONHandler(serveListBacklogs), statemachine.KindQuery
 	case catalog.OpOpenExtent:
 		return serveOpenExtent, statemachine.KindLeaderQuery
 	case catalog.OpSealInGeneration:

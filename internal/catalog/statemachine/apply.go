@@ -31,6 +31,7 @@ type applyContext struct {
 	retries          *retryFilter // nil until it is used
 	tierChanges      []tierChange
 	usage            usageCounters
+	outbox           outboxChanges
 	spanChanges      []spanChange // by ascending position
 	entryIndex       uint64       // of the present command
 	rangeDeleteCount int          // since the last call of flushRangeDeletes that flushed
@@ -90,6 +91,7 @@ func (s *Store) Apply(commands []replica.Command, lastIndex uint64) (err error) 
 	a.writeRequestJournal()
 	a.writeTierCounts()
 	a.writeUsage()
+	a.writeOutboxCounts()
 	a.writeExtentIndex()
 	isCheckpoint := a.writeCounters()
 	a.set([]byte{prefixProgress}, a.encode())
@@ -151,6 +153,7 @@ func (a *applyContext) commit(isCheckpoint bool) error {
 	a.store.appliedIndex.Store(a.appliedIndex)
 	a.store.state.Store(a.state)
 	a.store.formatVersion.Store(uint32(a.formatVersion)) // after the state, which a new version may have added to
+	a.store.outbox.publishChanges(&a.outbox)
 	return a.flushRangeDeletes()
 }
 
@@ -221,6 +224,9 @@ func (a *applyContext) accountRecord(key record.Key, previous, value record.Valu
 	a.countRecord(key, value, 1)
 	a.countUsage(key, previous, -1)
 	a.countUsage(key, value, 1)
+	if key.Kind().IsOutbox() {
+		a.countOutboxRecord(key, previous, value)
+	}
 	if !value.IsLive() && a.isUncounted(key, previous) {
 		a.delete(encodeUncountedKey(key))
 	}

@@ -99,7 +99,7 @@ func (s *Store) EncodeKeyWrite(buffer []byte, q *KeyOperation, now int64) []byte
 			entry = appendKeyWrite(buffer, q.Op, now, &q.Header, q.Location, &reduced)
 		}
 	}
-	return s.finishEntry(q.Attempt.appendTo(entry))
+	return s.finishEntry(q.appendTrailer(entry))
 }
 
 // SetKeyWriteTime replaces the leader's clock in an entry of EncodeKeyWrite.

@@ -28,6 +28,7 @@ func newGuardedOperation(unguarded operation) operation {
 		if err := k.checkGuard(write.guard); err != nil {
 			return nil, err
 		}
+		k.isLifecycleAction = true
 		return unguarded.keyWrite.apply(k, write.payload)
 	})
 	return guarded

@@ -48,6 +48,10 @@ type keyContext struct {
 
 	formatVersion clustermap.FormatVersion // that the log has reached
 
+	// These decide only the operation's event.
+	origin            catalog.Origin
+	isLifecycleAction bool
+
 	reader        *reader
 	slotState     *catalog.SlotState
 	sourceRecords sourceRecords
@@ -164,7 +168,7 @@ func appendKeyWrite(
 func (a *applyContext) applyKeyWrite(op operation, r *codec.Reader) ([]byte, error) {
 	now, header, location, carried := int64(r.Uint64()), catalog.ReadKeyHeader(r), record.ReadLocation(
 		r), readSourceRecords(r)
-	attempt := readCheckedAttempt(r, a.formatVersion)
+	attempt, origin := readKeyWriteTrailer(r, a.formatVersion)
 	if err := r.Finish(); err != nil {
 		return nil, undecodableError{err}
 	}
@@ -176,7 +180,7 @@ func (a *applyContext) applyKeyWrite(op operation, r *codec.Reader) ([]byte, err
 	k := &a.key
 	*k = keyContext{
 		Target: header.Target, slot: header.Slot, now: a.advanceTime(now), location: location, writes: k.writes[:0],
-		formatVersion: a.formatVersion,
+		formatVersion: a.formatVersion, origin: origin,
 	}
 	if err := k.bind(&a.reader, &header, op, a.position, &carried); err != nil {
 		return nil, err

@@ -6,7 +6,9 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/sdkattempt"
 )
 
 // KeyOperation is a request for a key operation, and what its evaluations have read so far.
@@ -16,6 +18,7 @@ type KeyOperation struct {
 	Header   catalog.KeyHeader
 	Location record.Location // the request's body, in this set's extents
 	Attempt  CheckedAttempt  // zero for a read
+	Origin   catalog.Origin  // likewise
 
 	sourceRecords sourceRecords
 	hasPassedGap  bool
@@ -53,7 +56,7 @@ func (s *Store) CheckAdmission(q *KeyOperation) error {
 		return err
 	case !q.Header.ID.IsValidAt(s.position.Load(), maxRequestAge):
 		return catalog.ErrRequestExpired
-	case !q.Attempt.IsZero() && s.GetFormatVersion() < clustermap.FormatVersion5:
+	case q.hasTrailer() && s.GetFormatVersion() < clustermap.FormatVersion5:
 		return fmt.Errorf("%w: set %d has not reached format version %d", catalog.ErrStaleSettings, s.set, clustermap.FormatVersion5)
 	}
 	return s.checkPayload(q.Op, q.Header.Payload)
@@ -112,4 +115,33 @@ func (s *Store) Evaluate(q *KeyOperation, now int64, isCurrent bool) (KeyOutcome
 	outcome, err := NewKeyOutcome(reply, err)
 	outcome.AttachedBody = k.attachedBody
 	return outcome, err
+}
+
+// appendTrailer ends a log entry with the fields of format version 5. It omits those at the end that are zero.
+func (q *KeyOperation) appendTrailer(dst []byte) []byte {
+	if !q.hasTrailer() {
+		return dst
+	}
+	if dst = codec.AppendUvarint(q.Attempt.AppendTo(dst), q.Attempt.CheckedEpoch); q.Origin.IsZero() {
+		return dst
+	}
+	return q.Origin.AppendTo(dst)
+}
+
+func (q *KeyOperation) hasTrailer() bool { return !q.Attempt.IsZero() || !q.Origin.IsZero() }
+
+func readKeyWriteTrailer(r *codec.Reader, format clustermap.FormatVersion) (attempt CheckedAttempt, origin catalog.Origin) {
+	if format < clustermap.FormatVersion5 || r.Len() == 0 {
+		return attempt, origin
+	}
+	attempt = CheckedAttempt{sdkattempt.ReadAttempt(r), clustermap.Epoch(r.Uvarint())}
+	endsWithZero := attempt.IsZero()
+	if r.Len() > 0 {
+		origin = catalog.ReadOrigin(r)
+		endsWithZero = origin.IsZero()
+	}
+	if endsWithZero {
+		r.Failf("key write ends with an empty attempt or origin")
+	}
+	return attempt, origin
 }

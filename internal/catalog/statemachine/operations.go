@@ -55,6 +55,8 @@ func buildOperation(op catalog.Opcode) operation {
 	switch {
 	case op >= catalog.OpConfirmWrite && op <= catalog.OpPurgeRetries:
 		return getRetryOperation(op)
+	case op >= catalog.OpFinishOutbox && op <= catalog.OpListBacklogs:
+		return getOutboxOperation(op)
 	case op == catalog.OpApplySettingsDelta:
 		return operation{command: newEntryHandler(decodeSettingsDelta, applySettingsDelta), minFormat: clustermap.FormatVersion5}
 	case op == catalog.OpQuarantineExtents || op == catalog.OpEndDeferrals:

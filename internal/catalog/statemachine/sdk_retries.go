@@ -47,23 +47,6 @@ type CheckedAttempt struct {
 	CheckedEpoch clustermap.Epoch
 }
 
-// appendTo appends nothing for a write without an attempt, so it must end the entry.
-func (c *CheckedAttempt) appendTo(dst []byte) []byte {
-	if c.IsZero() {
-		return dst
-	}
-	return codec.AppendUvarint(c.AppendTo(dst), c.CheckedEpoch)
-}
-
-func readCheckedAttempt(r *codec.Reader, format clustermap.FormatVersion) (c CheckedAttempt) {
-	if format >= clustermap.FormatVersion5 && r.Len() > 0 {
-		if c = (CheckedAttempt{sdkattempt.ReadAttempt(r), clustermap.Epoch(r.Uvarint())}); c.IsZero() {
-			r.Failf("key write has the attempt number 0")
-		}
-	}
-	return c
-}
-
 // listUncheckedSources returns the sources of slot that may have a later attempt.
 func (c *CheckedAttempt) listUncheckedSources(slot *catalog.SlotState) (sources []clustermap.Source) {
 	if c.IsZero() || c.CheckedEpoch == slot.Epoch {

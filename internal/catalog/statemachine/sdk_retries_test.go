@@ -32,7 +32,7 @@ func TestRetryCheckAndMergeHoldOnlyForTheirHandoff(t *testing.T) {
 	}}}).err)
 	applyPut := func(checkedEpoch clustermap.Epoch) error {
 		attempt := CheckedAttempt{sdkattempt.Attempt{Number: 1, SigningTime: 100}, checkedEpoch}
-		return s.applyAll(attempt.appendTo(s.encodePut("key")))[0].err
+		return s.applyAll((&KeyOperation{Attempt: attempt}).appendTrailer(s.encodePut("key")))[0].err
 	}
 	finishMerge := func(sealEpoch clustermap.Epoch) {
 		command := catalog.MergeRetriesCommand{Slots: catalog.GetAllSlots(), Source: clustermap.Source{Set: 2, SealEpoch: sealEpoch}, IsLast: true}
@@ -52,7 +52,7 @@ func TestRetryHoldsInAReplicaThatLoadsItFromASnapshot(t *testing.T) {
 	leader, follower := newOwnerStore(t), newOwnerStore(t)
 	applyAttempt := func(s *testStore, number uint16) error {
 		attempt := CheckedAttempt{Attempt: sdkattempt.Attempt{Number: number, SigningTime: 100}}
-		return s.applyAll(attempt.appendTo(s.encodePut("key")))[0].err
+		return s.applyAll((&KeyOperation{Attempt: attempt}).appendTrailer(s.encodePut("key")))[0].err
 	}
 	leader.raiseToFormatVersion5()
 	follower.raiseToFormatVersion5()
@@ -77,7 +77,7 @@ func TestReplicaListsItsRetriesOnlyAfterTheSeal(t *testing.T) {
 func TestRetryInAnEntryStopsAReplicaAtFormatVersion4(t *testing.T) {
 	s, attempt := newOwnerStore(t), CheckedAttempt{Attempt: sdkattempt.Attempt{Number: 2}}
 	require.NoError(t, s.applyPayload(catalog.OpRaiseFormat, []byte{byte(clustermap.FormatVersion4)}).err)
-	require.ErrorContains(t, s.Apply([]replica.Command{{Data: attempt.appendTo(s.encodePut("key"))}}, s.GetAppliedIndex()+1), "trailing")
+	require.ErrorContains(t, s.Apply([]replica.Command{{Data: (&KeyOperation{Attempt: attempt}).appendTrailer(s.encodePut("key"))}}, s.GetAppliedIndex()+1), "trailing")
 }
 
 func FuzzDecodeMergeRetries(f *testing.F) {
@@ -101,7 +101,7 @@ func BenchmarkApplyPutWithAttempt(b *testing.B) {
 				attempt.Number = 2
 			}
 			binary.BigEndian.PutUint64(attempt.Call[:], rand.Uint64())
-			commands[offset].Data = attempt.appendTo(commands[offset].Data)
+			commands[offset].Data = (&KeyOperation{Attempt: attempt}).appendTrailer(commands[offset].Data)
 		}
 		batches = append(batches, commands)
 	}

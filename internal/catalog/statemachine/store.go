@@ -53,6 +53,7 @@ type Store struct {
 	position      atomic.Uint64
 	formatVersion atomic.Uint32
 	counters      counters
+	outbox        outboxState
 
 	history       atomic.Pointer[removalHistory]
 	reportedIndex atomic.Uint64 // the last result of Flush
@@ -214,6 +215,7 @@ func (s *Store) load() error {
 	r.getJSON([]byte{prefixOwnership}, state)
 	state.settings = r.loadSettings()
 	s.counters.load(r)
+	s.outbox.loadCounts(r)
 	r.createUsageCounters()
 	s.applier = newApplyContext(s, loaded, loadCancelledRequests(r))
 	s.applier.history, s.applier.spanChanges = loadRemovalHistory(r), loadSpanChanges(r)

@@ -43,6 +43,9 @@ func evaluateRequestRestore(k *keyContext, request restoreRequest) ([]byte, erro
 	mutable.RestoreOngoing, mutable.RestoreExpiry = !mutable.IsRestored(), expiry
 	k.replaceMutable(version, &mutable, nil)
 	k.insertRestoreTask(version, &mutable)
+	if mutable.RestoreOngoing {
+		k.emitWriteEvent(clustermap.EventRestoreRequested)
+	}
 	return codec.AppendBool(nil, mutable.RestoreOngoing), nil
 }
 
@@ -99,6 +102,7 @@ func evaluateCommitRestore(k *keyContext, task catalog.Task) ([]byte, error) {
 	mutable.RestoreOngoing = false
 	k.replaceMutable(version, &mutable, k.location)
 	k.insertRestoreTask(version, &mutable)
+	k.emitWriteEvent(clustermap.EventRestoreCompleted)
 	return nil, k.checkBodySize(version.value.StoredSize())
 }
 
@@ -111,7 +115,11 @@ func (k *keyContext) endRestore(task *catalog.Task) error {
 	if mutable.RestoreOngoing && mutable.Remote != task.Remote {
 		return fmt.Errorf("%w: the version has moved to tier %q", catalog.ErrPreconditionFailed, mutable.Remote.Tier)
 	}
+	hadCopy := mutable.IsRestored()
 	mutable.RestoreOngoing, mutable.RestoreExpiry = false, 0
 	k.replaceMutable(version, &mutable, nil)
+	if hadCopy {
+		k.emitWriteEvent(clustermap.EventRestoreExpired)
+	}
 	return nil
 }

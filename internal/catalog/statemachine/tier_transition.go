@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
 )
@@ -59,6 +60,7 @@ func evaluateCommitTransition(k *keyContext, transition catalog.Transition) ([]b
 	mutable.Remote = transition.Intent.Remote
 	k.replaceMutable(version, &mutable, nil)
 	k.remove(stored)
+	k.emitWriteEvent(clustermap.EventTransition)
 	return nil, nil
 }
 

@@ -47,6 +47,9 @@ func evaluateCompleteUpload(k *keyContext, request *catalog.CompleteRequest) ([]
 		return nil, catalog.ErrPartNotLocal
 	}
 	result, err := k.insertVersion(&version, &request.Conditions)
+	if err == nil {
+		k.emitWriteEvent(clustermap.EventCompleteUpload)
+	}
 	return encodeCompleted(&version, result), err
 }
 

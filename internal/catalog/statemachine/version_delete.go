@@ -20,6 +20,7 @@ func evaluateDelete(k *keyContext, request catalog.DeleteRequest) ([]byte, error
 	if selector.IsLatest() {
 		if k.bucket.Versioning != clustermap.VersioningOff {
 			result, err := k.insertVersion(&record.Record{Immutable: record.Immutable{Marker: true}}, &conditions)
+			k.emitDeleteEvent(result, true)
 			return result.Encode(), err
 		}
 		selector.Null = true
@@ -28,6 +29,7 @@ func evaluateDelete(k *keyContext, request catalog.DeleteRequest) ([]byte, error
 		return nil, err
 	}
 	result, err := k.deleteVersion(selector, request.BypassGovernance)
+	k.emitDeleteEvent(result, false)
 	return result.Encode(), err
 }
 

@@ -27,6 +27,9 @@ func decodePut(payload []byte) (put putRequest, err error) {
 
 func evaluatePut(k *keyContext, put putRequest) ([]byte, error) {
 	result, err := k.insertEncodedVersion(put.value, k.location, &put.conditions)
+	if err == nil {
+		k.emitWriteEvent(getPutEventType(&k.origin))
+	}
 	return result.Encode(), err
 }
 

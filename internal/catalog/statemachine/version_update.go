@@ -55,5 +55,6 @@ func evaluateUpdate(k *keyContext, update updateRequest) ([]byte, error) {
 		mutable.LegalHold, mutable.IsLegalHoldReleased = *update.LegalHold, update.isLegalHoldReleased
 	}
 	k.replaceMutable(version, &mutable, nil)
+	k.emitWriteEvent(update.getEventType(&k.origin))
 	return k.describeVersion(version).Encode(), nil
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/poolstore/poolstore/internal/node"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 	"github.com/poolstore/poolstore/internal/tier/tiertest"
+	"github.com/poolstore/poolstore/internal/webhook/webhooktest"
 )
 
 // The bucket, the root key, the secret and the lifecycle setting of every Cluster.
@@ -56,6 +57,7 @@ type Cluster struct {
 	T            *testing.T
 	Servers      []*Server
 	Tier         lateTier
+	Webhooks     webhooktest.Receiver
 	ImportSource http.RoundTripper // of the servers that start from now on; may be nil
 	DriveCount   int               // of each new server
 	RackCount    int               // if not zero, new servers go into this many racks in turn
@@ -152,6 +154,7 @@ func (c *Cluster) StartServer(s *Server) (err error) {
 	config := node.Config{Name: s.Name, Rack: s.Rack, Network: c.NewHost(s.Address), Address: s.AdvertisedAddress,
 		Join: ListAddresses(c.Servers), Secret: ClusterSecret, Region: "us-east-1", CacheBytes: 1 << 20,
 		ImportTransport: c.ImportSource, TierTransport: &c.Tier, LateUploadWindow: LateUploadWindow, Logger: slog.New(slog.NewTextHandler(io.MultiWriter(c.T.Output(), &s.Log), nil)).With("node", s.Name)}
+	config.WebhookTransport = &c.Webhooks
 	for index, filesystem := range s.Drives {
 		config.Drives = append(config.Drives, node.DriveConfig{Path: fmt.Sprintf("/d%d", index+1), FS: filesystem})
 	}

@@ -1,0 +1,35 @@
+package outbox
+
+import "time"
+
+const (
+	// batchDelay is how long a new record waits for others to share its request.
+	batchDelay = 20 * time.Millisecond
+	// finishDelay lets the removals of several requests share a log entry. A failed leader repeats the deliveries of that time.
+	finishDelay = 20 * time.Millisecond
+	// maxBufferedRecords take about 2 MB, and are a second of one set's writes. Later ones are read from the database.
+	maxBufferedRecords = 8192
+	// maxUnfinishedRecords stops the deliveries while their removals fail, because each would be repeated.
+	maxUnfinishedRecords = 16384
+
+	// The delay after a failed request doubles between these, so a target that has returned waits at most ten seconds.
+	minRetryDelay = 100 * time.Millisecond
+	maxRetryDelay = 10 * time.Second
+	// maxWindow exceeds every limit of a target.
+	maxWindow = 1 << 10
+
+	// checkTimeout is short, because a check holds one of the target's request slots.
+	checkTimeout = 2 * time.Second
+	// ownerRetryDelay is how long the sealed records of an owner that has failed a check are skipped.
+	ownerRetryDelay = 5 * time.Second
+	// finishTimeout covers a handoff and an election.
+	finishTimeout = 15 * time.Second
+
+	// minSurveyInterval and surveyIdleRatio keep the surveys of a long backlog to a twentieth of one core.
+	minSurveyInterval = 5 * time.Second
+	surveyIdleRatio   = 20
+
+	reportInterval = time.Second
+	// reportedAge is above the longest retry delay plus the default timeout, so one failed request is no problem in `status`.
+	reportedAge = 30 * time.Second
+)
