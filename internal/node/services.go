@@ -104,7 +104,9 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 		AuditLog: n.auditLog, Faults: &n.faults, Logger: logger, Registerer: registry,
 		SourceTransport: config.ImportTransport,
 	})
-	s.webhooks = webhook.NewSender(webhook.Config{View: view, Region: config.Region, Transport: config.WebhookTransport, Logger: logger})
+	s.webhooks = webhook.NewSender(webhook.Config{
+		View: view, Region: config.Region, Transport: config.WebhookTransport, Logger: logger, Registerer: registry,
+	})
 	deliverer := outbox.New(outbox.Config{
 		View: view, Catalog: s.Catalog.GetOutboxClient(), Senders: map[record.Kind]outbox.Sender{record.KindEvent: s.webhooks},
 		Faults: &n.faults, Now: config.Now, Logger: logger, Registerer: registry,

@@ -84,6 +84,7 @@ func (s *Sender) encodeDocument(records []catalog.OutboxRecord) []byte {
 		if err != nil {
 			s.config.Logger.Error("an event is lost, because every copy of its record was corrupt",
 				"bucket_id", stored.Key.Bucket(), "key", stored.Key.OutboxObjectKey(), "target", string(stored.Key.OutboxTarget()), "error", err)
+			s.lostEvents.Inc()
 			continue
 		}
 		document.Records = append(document.Records, s.newMessage(stored, &event))

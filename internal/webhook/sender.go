@@ -16,6 +16,9 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/outbox"
 	"github.com/poolstore/poolstore/internal/settings"
@@ -30,15 +33,17 @@ const (
 
 // Config configures a Sender.
 type Config struct {
-	View      settings.View
-	Region    string
-	Transport http.RoundTripper // replaces the network; may be nil
-	Logger    *slog.Logger      // may be nil
+	View       settings.View
+	Region     string
+	Transport  http.RoundTripper     // replaces the network; may be nil
+	Logger     *slog.Logger          // may be nil
+	Registerer prometheus.Registerer // may be nil
 }
 
 // Sender implements outbox.Sender for events.
 type Sender struct {
-	config Config
+	config     Config
+	lostEvents prometheus.Counter
 
 	mutex   sync.Mutex
 	clients map[string]*client // by target
@@ -52,7 +57,9 @@ type client struct {
 // NewSender returns a Sender.
 func NewSender(config Config) *Sender {
 	config.Region, config.Logger = cmp.Or(config.Region, "us-east-1"), cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	return &Sender{config: config, clients: map[string]*client{}}
+	return &Sender{config: config, clients: map[string]*client{}, lostEvents: promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
+		Name: "poolstore_outbox_lost_events_total", Help: "Events that cannot be sent, because every copy of their record was corrupt.",
+	})}
 }
 
 // Close closes the idle connections.
