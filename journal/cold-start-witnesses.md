@@ -63,7 +63,7 @@ and they started again when one poll of the fifth timed out. So a polling replic
 
 The poll needs n-q+1 others. For an even n, that is one fewer than the quorum which the code asked for, and it is **not safe during a change of membership**. Take voters A, B and C, to which D is added.
 B has the entry but not its commit, wins an election with C's vote in the old membership, and commits. C is rolled back, and polls A, the deposed leader, and D. That is n-q+1 = 2 others, and neither knows B's term.
-So `Evidence.IsMembershipFixed` selects the smaller poll, and nothing sets it yet. Sets with 2m+2 voters need a proof that the last change is applied on a quorum. The model covers four voters with a fixed membership; the example is by reasoning.
+[Even groups](even-voters.md) have the rule that followed from this.
 
 ## Models
 

@@ -16,14 +16,24 @@ const (
 	Gone             // loses its vote to a member that is present
 )
 
-// GetVoters returns the desired voters of a set's catalog: 2*ParityShards+1 members
+// getVoterCount returns how many voters a group needs to run, and to start, with parityShards of them down.
+// A start needs one voter more than a majority of 2*parityShards+1, because any one disk may be an old copy.
+// Format version 4 cannot use that voter.
+func (m *Map) getVoterCount(parityShards int) int {
+	if m.GetFormatVersion() < FormatVersion5 {
+		return 2*parityShards + 1
+	}
+	return 2*parityShards + 2
+}
+
+// GetVoters returns the desired voters of a set's catalog: up to getVoterCount members
 // on nodes that are not evicted, those of VoterIndexes first.
 func (m *Map) GetVoters(id SetID) []Member {
 	set := m.GetSet(id)
 	if set == nil {
 		return nil
 	}
-	voterCount := 2*m.GetPool(set.Pool).ParityShards + 1
+	voterCount := m.getVoterCount(m.GetPool(set.Pool).ParityShards)
 	voters := make([]Member, 0, voterCount)
 	addVoter := func(member Member) {
 		if node := m.GetNode(member.Node); len(voters) < voterCount && node != nil && !node.Evicted {
@@ -58,7 +68,7 @@ func (m *Map) MoveCatalogVotes(id SetID, getPresence func(Member) Presence) bool
 	voters := slices.Clone(before)
 	for index, voter := range before {
 		racks, isGone := m.countByRack(voters), getPresence(voter) == Gone
-		if !isGone && racks[m.getFailureDomain(voter.Node)] <= len(voters)/2 {
+		if !isGone && racks[m.getFailureDomain(voter.Node)] <= (len(voters)-1)/2 {
 			continue
 		}
 		racks[m.getFailureDomain(voter.Node)]--

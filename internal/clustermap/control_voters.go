@@ -125,10 +125,13 @@ func newVoterChoice(m *Map, isHealthy, isVoting func(Member) bool) *voterChoice 
 		} else if candidate.rank < c.candidates[index].rank {
 			c.candidates[index] = candidate
 		}
-		c.voterCount = max(c.voterCount, 2*m.GetPool(candidate.pool).ParityShards+1)
+		c.voterCount = max(c.voterCount, m.getVoterCount(m.GetPool(candidate.pool).ParityShards))
 	}
-	// An even count tolerates no more failures than the odd one below it, but an override needs a second copy of the state.
-	c.voterCount = min(c.voterCount, max((len(c.candidates)-1)|1, min(len(c.candidates), 2)))
+	c.voterCount = min(c.voterCount, len(c.candidates))
+	// In format version 4, an even count tolerates no more than the odd one below it. An override needs a second copy of the state.
+	if m.GetFormatVersion() < FormatVersion5 && c.voterCount > 2 {
+		c.voterCount = (c.voterCount - 1) | 1
+	}
 	return c
 }
 

@@ -51,7 +51,11 @@ type PoolSpec struct {
 
 // New returns the first map of a cluster, in which one pool owns every slot.
 func New(clusterID string, slotHashKey uint64, spec PoolSpec) (*Map, error) {
-	m := &Map{ClusterID: clusterID, Epoch: 1, SlotHashKey: slotHashKey}
+	ranges := []FormatRange{GetSupportedFormats()}
+	for _, node := range spec.Nodes {
+		ranges = append(ranges, node.Formats)
+	}
+	m := &Map{ClusterID: clusterID, Epoch: 1, SlotHashKey: slotHashKey, FormatVersion: FindCommonFormat(ranges)}
 	if _, err := m.AddPool(spec); err != nil {
 		return nil, err
 	}
@@ -98,7 +102,7 @@ func (m *Map) AddPool(spec PoolSpec) (PoolID, error) {
 	for _, chosen := range sets {
 		m.LastIDs.Set++
 		set := Set{ID: m.LastIDs.Set, Pool: pool.ID}
-		chooseFollowers(chosen[1:], 2*spec.Parity)
+		chooseFollowers(chosen[1:], min(m.getVoterCount(spec.Parity), spec.SetSize)-1)
 		for _, node := range chosen {
 			set.Members = append(set.Members, m.addDrive(set.ID, node.id, node.unmappedDrives[0], true))
 			node.unmappedDrives = node.unmappedDrives[1:]

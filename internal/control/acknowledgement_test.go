@@ -131,7 +131,7 @@ func TestDataPathWorksWithoutTheControlGroup(t *testing.T) {
 		c.RequireRunCompletes()
 		c.CrashServers(c.Servers[:5]...)
 		_, err := c.GetAgent().GetStatus(t.Context())
-		require.ErrorContains(t, err, "4 of its 5 voters do not answer")
+		require.ErrorContains(t, err, "5 of its 6 voters do not answer")
 		require.NotContains(t, err.Error(), "restarted")
 		_, err = c.GetAgent().Execute(t.Context(), control.Request{ID: "refused", Kind: control.KindRebalanceStart})
 		require.ErrorIs(t, err, control.ErrUnavailable)

@@ -47,7 +47,6 @@ func (e *enrollment) createCluster(ctx context.Context, request controlstate.Req
 	if err != nil {
 		return err
 	}
-	m.FormatVersion = chooseFirstFormat(spec.Nodes)
 	change := (&settings.Settings{}).BeginChange(m.GetFormatVersion())
 	key.CreationTime = e.config.Now().UTC()
 	change.PutKey(key)

@@ -27,7 +27,7 @@ func TestSetWithItsParityDownSurvivesARestart(t *testing.T) {
 }
 
 func TestOneCatalogVoterKeepsItsVoteThroughAReboot(t *testing.T) {
-	nodetest.RunWithCluster(t, []int{6}, func(t *testing.T, c *nodetest.Cluster) {
+	nodetest.RunWithCluster(t, []int{7}, func(t *testing.T, c *nodetest.Cluster) {
 		voter := c.ListCatalogVoters()[0]
 		c.CrashServers(voter)
 		time.Sleep(9 * time.Minute)

@@ -15,14 +15,14 @@ import (
 func TestWritesAfterAForcedRecoveryDoNotReadLostBodies(t *testing.T) {
 	nodetest.RunWithSSDs(t, []int{6}, func(t *testing.T, c *nodetest.Cluster) {
 		voters := c.ListCatalogVoters()
-		c.CrashServers(voters[3:]...)
+		c.CrashServers(voters[4:]...)
 		surviving := maps.Clone(c.Objects)
 		c.PutObjects(30, 3000)
 		c.PutObjects(30, 103_000)
 		c.Objects = surviving
 
-		c.CrashServers(voters[:3]...)
-		for _, s := range voters[:3] {
+		c.CrashServers(voters[:4]...)
+		for _, s := range voters[:4] {
 			names, err := s.SSD.List(".")
 			require.NoError(t, err)
 			for _, name := range names {

@@ -54,12 +54,3 @@ func applyEntry(s *controlstate.State, encoded []byte) (next *controlstate.State
 	next, isApplied = s.ApplyCommand(decoded)
 	return next, isApplied, checkFormatSupported(next.Map)
 }
-
-// chooseFirstFormat returns the format version of a new cluster.
-func chooseFirstFormat(servers []clustermap.NodeSpec) clustermap.FormatVersion {
-	ranges := []clustermap.FormatRange{clustermap.GetSupportedFormats()}
-	for _, server := range servers {
-		ranges = append(ranges, server.Formats)
-	}
-	return clustermap.FindCommonFormat(ranges)
-}

@@ -22,7 +22,7 @@ import (
 
 // Meanwhile the set elects a leader, the dead nodes' votes move, and repair retries the extents that lack their shards.
 func TestIntactDrivesStayUpWhileParityManyNodesAreDown(t *testing.T) {
-	nodetest.RunWithSSDs(t, []int{6}, func(t *testing.T, c *nodetest.Cluster) {
+	nodetest.RunWithSSDs(t, []int{7}, func(t *testing.T, c *nodetest.Cluster) {
 		c.WaitUntilHealthy()
 		c.SetConditions(rpctest.Conditions{Delay: 2 * time.Millisecond})
 		voters := c.ListCatalogVoters()

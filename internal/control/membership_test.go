@@ -141,13 +141,13 @@ func TestPoolWithDeadNodesIsDecommissionedAfterEviction(t *testing.T) {
 }
 
 func TestVoterThatStaysDownIsReplaced(t *testing.T) {
-	nodetest.RunWithCluster(t, []int{6}, func(t *testing.T, c *nodetest.Cluster) {
+	nodetest.RunWithCluster(t, []int{7}, func(t *testing.T, c *nodetest.Cluster) {
 		voter := c.GetLeader()
 		c.CrashServers(voter)
 		time.Sleep(20 * time.Second)
 		require.Contains(t, listVoterNames(c), voter.Name)
 		c.WaitUntil("the node loses its vote", func() bool { return !slices.Contains(listVoterNames(c), voter.Name) })
-		require.Len(t, listVoterNames(c), 5)
+		require.Len(t, listVoterNames(c), 6)
 		c.StartServers(voter)
 		c.WaitUntil("the node deletes its replica", func() bool {
 			return len(voter.Drives[0].ListFiles("control/voter")) == 0
@@ -262,9 +262,9 @@ func TestForcedRecoveryAfterLosingMostControlVoters(t *testing.T) {
 }
 
 func TestEvictionDoesNotCountADriveUnderRebuild(t *testing.T) {
-	nodetest.RunWithCluster(t, []int{6, 5}, func(t *testing.T, c *nodetest.Cluster) {
+	nodetest.RunWithCluster(t, []int{7, 5}, func(t *testing.T, c *nodetest.Cluster) {
 		c.PutObjects(1, 9<<20)
-		wiped, release := c.Servers[5], make(chan struct{})
+		wiped, release := c.Servers[6], make(chan struct{})
 		defer close(release)
 		c.CrashServers(wiped)
 		wiped.Drives[0] = drivetest.NewFS()

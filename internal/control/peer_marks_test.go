@@ -79,7 +79,7 @@ func TestTargetThatWasCopiedDuringAControlOutageStops(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		target := c.Servers[8:]
 		voters := slices.DeleteFunc(c.ListControlVoters(), func(s *nodetest.Server) bool { return slices.Contains(target, s) })
-		require.Len(t, voters, 3)
+		require.Len(t, voters, 4)
 		c.CrashServers(voters...)
 		swapDrives := clonePoolDrives(target)
 		time.Sleep(time.Minute)

@@ -21,7 +21,7 @@ func TestAdminRequestsFailQuicklyWithoutAControlQuorum(t *testing.T) {
 			require.Less(t, time.Since(startTime), time.Second, route)
 			require.Equal(t, expectedStatus, response.Code, response.Body.String())
 			if expectedStatus != http.StatusOK {
-				require.Regexp(t, `"code":"Unavailable".*3 of its 5 voters do not answer`, response.Body.String())
+				require.Regexp(t, `"code":"Unavailable".*3 of its 6 voters do not answer`, response.Body.String())
 			}
 		}
 	})

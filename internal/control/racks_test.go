@@ -42,7 +42,7 @@ func TestRunSurvivesTheLossOfARack(t *testing.T) {
 }
 
 func TestVotesMoveOnceRacksAreLabelled(t *testing.T) {
-	nodetest.RunWithCluster(t, []int{6, 6}, func(t *testing.T, c *nodetest.Cluster) {
+	nodetest.RunWithCluster(t, []int{7, 6}, func(t *testing.T, c *nodetest.Cluster) {
 		voters := listVoterNames(c)
 		for index, s := range c.Servers {
 			c.CrashServers(s)
@@ -55,7 +55,7 @@ func TestVotesMoveOnceRacksAreLabelled(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		advice := c.WaitForProblem(control.ProblemRackLayout)
 		require.Equal(t, "losing rack rack-1 would take 3 drives of a set of pool-1, whose parity is 2", advice.Cause)
-		require.Contains(t, advice.Remedy, "at least 3 racks")
+		require.Contains(t, advice.Remedy, "at least 4 racks")
 		require.Equal(t, control.Healthy, c.GetStatus().Health)
 
 		c.CrashServers(listRackServers(c, "RACK-1")...)

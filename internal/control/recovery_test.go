@@ -65,7 +65,7 @@ func TestForcedRecoveryFromAnOldLogKeepsTheNewerMapAndSettings(t *testing.T) {
 		c.StartServers(voters[:2]...)
 		time.Sleep(5 * time.Second)
 		require.NoError(t, voters[0].RecoverGroup(0,
-			voters[2].Name, voters[3].Name, voters[4].Name))
+			voters[2].Name, voters[3].Name, voters[4].Name, voters[5].Name))
 		for _, s := range voters[2:] {
 			require.NoError(t, s.Drives[0].RemoveAll("control/voter"))
 		}

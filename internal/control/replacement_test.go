@@ -20,13 +20,13 @@ import (
 func TestUnmountedDrivesOfASetWithTooFewShardsAreReplacedOnlyByForce(t *testing.T) {
 	nodetest.RunWithNetwork(t, func(t *testing.T, c *nodetest.Cluster) {
 		c.DriveCount = 2
-		c.CreateCluster(6)
+		c.CreateCluster(7)
 		c.WaitUntilHealthy()
 		before := c.GetAgent().GetMap()
 		set := before.Sets[1]
 		voters := before.GetVoters(set.ID)
 		members := slices.DeleteFunc(slices.Clone(set.Members), func(member clustermap.Member) bool {
-			return slices.Contains(voters[:3], member)
+			return slices.Contains(voters[:4], member)
 		})
 		for _, member := range members {
 			server, path := c.Servers[member.Node-1], before.GetDrive(member.Drive).Path

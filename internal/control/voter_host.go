@@ -194,6 +194,7 @@ func (h *voterHost) startVoter(local LocalDrive) error {
 		// Only the view that `cluster init` installed has version 0.
 		MayBootstrap:    h.agent.view.Load().stamp.Version == 0,
 		GetVoters:       func() []clustermap.NodeID { return h.listDesiredVoters(machine) },
+		GetFormat:       func() clustermap.FormatVersion { return h.agent.GetMap().GetFormatVersion() },
 		ListFencedNodes: func() []clustermap.NodeID { return h.listEvictedNodes(machine) },
 		Lead: func(ctx context.Context) {
 			<-started

@@ -46,7 +46,7 @@ func TestDeviceErrorOnTheCatalogDirectoryFailsItsDrives(t *testing.T) {
 }
 
 func TestReplicaWhoseVoteHasMovedIsDeleted(t *testing.T) {
-	nodetest.RunWithCluster(t, []int{6}, func(t *testing.T, c *nodetest.Cluster) {
+	nodetest.RunWithCluster(t, []int{7}, func(t *testing.T, c *nodetest.Cluster) {
 		former := c.ListCatalogVoters()[1]
 		getLogSegments := func() []string { return former.Drives[0].ListFiles("catalog/log") }
 		c.CrashServers(former)

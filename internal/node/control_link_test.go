@@ -72,7 +72,7 @@ func TestStatusShowsOnlyTheFailedLinkOfTheControlLeader(t *testing.T) {
 }
 
 func TestControlVoteLeavesANodeWithoutItsLinkToTheControlLeader(t *testing.T) {
-	nodetest.RunWithCluster(t, []int{6}, func(t *testing.T, c *nodetest.Cluster) {
+	nodetest.RunWithCluster(t, []int{7}, func(t *testing.T, c *nodetest.Cluster) {
 		time.Sleep(10 * time.Second)
 		leader := c.GetLeader()
 		index := slices.IndexFunc(c.GetStatus().Nodes, func(node control.NodeStatus) bool {

@@ -252,11 +252,11 @@ func TestSetFromFormat3WaitsForEveryVoter(t *testing.T) {
 // The set has a member without a vote. The only intact voter stays down for longer than a vote does, and then reports damage.
 func TestLossOfAVoterEndsNeitherADisputeNorAWait(t *testing.T) {
 	for _, version := range []clustermap.FormatVersion{3, 4} {
-		nodetest.RunWithSSDs(t, []int{6}, func(t *testing.T, c *nodetest.Cluster) {
+		nodetest.RunWithSSDs(t, []int{7}, func(t *testing.T, c *nodetest.Cluster) {
 			voters := c.ListCatalogVoters()
-			require.Len(t, voters, 5)
-			intact := voters[4]
-			crashAsEarlierRelease(c, version, voters[:4]...)
+			require.Len(t, voters, 6)
+			intact := voters[5]
+			crashAsEarlierRelease(c, version, voters[:5]...)
 			c.StartServers(slices.DeleteFunc(slices.Clone(c.Servers), func(s *nodetest.Server) bool { return s == intact && version == 3 })...)
 			time.Sleep(20 * time.Second)
 			c.CrashServers(intact)

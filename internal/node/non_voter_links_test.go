@@ -17,16 +17,16 @@ import (
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
 
-// runWithoutLinksToNonVoters runs test on a 4+1 set whose leader has begun its term without those links.
+// runWithoutLinksToNonVoters runs test on a 5+1 set whose leader has begun its term without those links.
 func runWithoutLinksToNonVoters(t *testing.T, test func(*testing.T, *nodetest.Cluster)) {
 	nodetest.RunWithNetwork(t, func(t *testing.T, c *nodetest.Cluster) {
-		c.AddServers(5)
+		c.AddServers(6)
 		c.RequireApplied(control.Request{
-			Kind: control.KindClusterInit, Pool: control.PoolRequest{NodeCount: 5, Parity: 1},
+			Kind: control.KindClusterInit, Pool: control.PoolRequest{NodeCount: 6, Parity: 1},
 			Key: clustermap.AccessKey{ID: nodetest.AccessKey, Secret: nodetest.SecretKey},
 		})
 		voters := c.ListCatalogVoters()
-		require.Len(t, voters, 3)
+		require.Len(t, voters, 4)
 		leader, gateway := voters[0], voters[1]
 		requireS3Success(t, gateway, http.MethodPut, "/data", "")
 		c.WaitUntilHealthy()

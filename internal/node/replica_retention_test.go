@@ -134,10 +134,12 @@ func TestRolledBackVoterWaitsForAFullOne(t *testing.T) {
 }
 
 func TestStoppedReplicaIsDeletedOnlyAfterAnIdleMemberHasItsVote(t *testing.T) {
-	for _, nodeCount := range []int{3, 4} {
+	for _, nodeCount := range []int{3, 4, 5} {
 		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) {
-			nodetest.RunWithSSDs(t, []int{nodeCount}, func(t *testing.T, c *nodetest.Cluster) {
-				full, hasIdleMember := c.ListCatalogVoters()[1], nodeCount > 3
+			nodetest.RunWithNetwork(t, func(t *testing.T, c *nodetest.Cluster) {
+				c.HasSSDs, c.Parity = true, 1
+				c.CreateCluster(nodeCount)
+				full, hasIdleMember := c.ListCatalogVoters()[1], nodeCount > 4
 				c.CrashServers(full)
 				denyWrites(full.SSD)
 				c.StartServers(full)

@@ -46,7 +46,8 @@ func startRealGroup(b *testing.B) (leader *Group) {
 		require.NoError(b, err)
 		group, err := NewHost(HostConfig{Transport: transports[node]}).StartGroup(GroupConfig{
 			Node: node, FS: disk, Directory: "log", StateMachine: &discardingMachine{chainMachine{fs: disk}},
-			MayBootstrap: true, GetVoters: func() []nodeID { return voters },
+			MayBootstrap: true, GetFormat: func() clustermap.FormatVersion { return clustermap.NewestFormatVersion },
+			GetVoters: func() []nodeID { return voters },
 		})
 		require.NoError(b, err)
 		b.Cleanup(func() {

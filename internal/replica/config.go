@@ -68,6 +68,8 @@ type GroupConfig struct {
 	// empty result changes nothing. A replica on any other node stays idle. It
 	// must not block.
 	GetVoters func() []clustermap.NodeID
+	// GetFormat returns the cluster's format version. It is called only after GetVoters has returned nodes, and must not block.
+	GetFormat func() clustermap.FormatVersion
 	// ListFencedNodes, if set, returns the nodes that the transport refuses or soon will.
 	// Their voters count as unhealthy although they have just answered. It must not block.
 	ListFencedNodes func() []clustermap.NodeID

@@ -28,7 +28,7 @@ func IsCountedOverride(generation uint64) bool {
 // that the commit marks of lost entries no longer apply, and above those in the log, which an absent voter may have applied.
 func (l *raftLoop) getNextGeneration(markedGeneration uint64) uint64 {
 	highest := max(l.state.membership.Generation, markedGeneration)
-	for _, logged := range l.listUnappliedMemberships() {
+	for _, logged := range l.storage.listMemberships(l.dispatchedIndex) {
 		highest = max(highest, logged.Generation)
 	}
 	return max(highest+clockGenerationStep, uint64(max(l.now.UnixMilli(), 0))) / clockGenerationStep * clockGenerationStep
@@ -103,7 +103,7 @@ func (l *raftLoop) observeGeneration(generation uint64, p poll) (isReached bool)
 	if generation <= l.state.membership.Generation {
 		return true
 	}
-	for _, logged := range l.listUnappliedMemberships() {
+	for _, logged := range l.storage.listMemberships(l.dispatchedIndex) {
 		if logged.Generation == generation { // from advanceGeneration, so it repeats committed voters
 			l.restartRaft(func() { l.adoptMembership(logged) })
 			return true
@@ -135,19 +135,4 @@ func mayFormQuorum(p poll, logged membership) bool {
 		return p.Reports[node].Membership.Generation > p.Self.Membership.Generation || slices.Contains(p.NodesWithoutDrive, node)
 	})
 	return len(remaining) >= logged.GetQuorum()
-}
-
-// listUnappliedMemberships returns the memberships of the entries that are not applied yet, in log order.
-func (l *raftLoop) listUnappliedMemberships() (logged []membership) {
-	for index := max(l.dispatchedIndex, l.storage.base.Index) + 1; index <= l.storage.getLast().Index; index++ {
-		if l.storage.getSlot(index).kind == raftpb.EntryNormal {
-			continue
-		}
-		entries, err := l.storage.Entries(index, index+1, 0)
-		if err != nil {
-			panic(fmt.Errorf("read the membership at index %d: %w", index, err))
-		}
-		logged = append(logged, decodeMembershipEntry(entries[0]))
-	}
-	return logged
 }

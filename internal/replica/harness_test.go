@@ -167,8 +167,9 @@ type testCluster struct {
 	restoreCount         atomic.Int64
 	snapshotPaddingBytes int
 	initialVoterCount    int
-	keepsSuperseded      bool  // of the replicas that start from now on
-	logBytes             int64 // of the replicas that start from now on, unless zero
+	format               atomic.Uint32 // the newest, unless set
+	keepsSuperseded      bool          // of the replicas that start from now on
+	logBytes             int64         // of the replicas that start from now on, unless zero
 }
 
 // runCluster runs body in a synctest bubble, with nodes 1 to voterCount as the voters.
@@ -218,7 +219,10 @@ func (c *testCluster) start(nodes ...nodeID) {
 		group, err := NewHost(config).StartGroup(GroupConfig{
 			ID: 7, Node: node, FS: c.disks[node], Directory: "log", StateMachine: machine,
 			MayBootstrap: int(node) <= c.initialVoterCount, LogBytes: cmp.Or(c.logBytes, 256<<10),
-			GetVoters:   func() []nodeID { return *c.voters.Load() },
+			GetVoters: func() []nodeID { return *c.voters.Load() },
+			GetFormat: func() clustermap.FormatVersion {
+				return cmp.Or(clustermap.FormatVersion(c.format.Load()), clustermap.NewestFormatVersion)
+			},
 			HasConflict: bytes.Equal, KeepsSuperseded: c.keepsSuperseded,
 			Witness: testWitness{c, node},
 		})

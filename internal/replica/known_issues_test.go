@@ -18,16 +18,6 @@ func (c *testCluster) checkCommitAfterMinute() error {
 	return c.proposeAt(leader)
 }
 
-func TestIntactMajorityCommitsAfterOneOfItRestarts(t *testing.T) {
-	runCluster(t, 3, 3, func(t *testing.T, c *testCluster) {
-		c.crash(3)
-		c.commitCommands(5)
-		c.crash(2)
-		c.start(2)
-		knownissue.ExpectFailure(t, "bug-restart-stops-bare-majority.md", c.checkCommitAfterMinute())
-	})
-}
-
 func TestKnownIssueColdStartWaitsForAStoppedLogThatCannotBeCopied(t *testing.T) {
 	runCluster(t, 3, 3, func(t *testing.T, c *testCluster) {
 		c.crash(3)

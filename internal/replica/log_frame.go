@@ -12,7 +12,9 @@ import (
 
 const (
 	logFormatVersion = 1
-	frameHeaderBytes = 12 // body length and checksum
+	// settledLogFormatVersion is that of a frame whose membership is settled.
+	settledLogFormatVersion = 2
+	frameHeaderBytes        = 12 // body length and checksum
 )
 
 // durableState is everything that a replica stores besides its entries. Every
@@ -60,6 +62,9 @@ func (f *frame) getMaxSize() int {
 func (f *frame) encode(buffer []byte, segment uint64, offset int64) ([]byte, []entryLocation) {
 	dst := append(buffer[:frameHeaderBytes], logFormatVersion)
 	state := &f.state
+	if state.membership.IsSettled {
+		dst[frameHeaderBytes] = settledLogFormatVersion
+	}
 	for _, value := range []uint64{
 		state.id, state.term, state.vote, state.commit,
 		state.restoring.Term, state.restoring.Index, f.previous.Term, f.previous.Index,
@@ -98,7 +103,10 @@ func findFrameBody(contents []byte, segment uint64, offset int) []byte {
 
 func decodeFrame(body []byte, segment uint64, offset int) (frame, []entryLocation, error) {
 	reader := codec.NewReader(body)
-	reader.ExpectVersion("Raft log", logFormatVersion)
+	version := reader.Byte()
+	if version != logFormatVersion && version != settledLogFormatVersion {
+		reader.Failf("Raft log format version %d is not supported; this build reads versions %d and %d", version, logFormatVersion, settledLogFormatVersion)
+	}
 	var f frame
 	state := &f.state
 	for _, value := range []*uint64{
@@ -108,6 +116,7 @@ func decodeFrame(body []byte, segment uint64, offset int) (frame, []entryLocatio
 		*value = reader.Uvarint()
 	}
 	state.membership = readMembership(reader)
+	state.membership.IsSettled = version == settledLogFormatVersion && reader.Bool()
 	locations := make([]entryLocation, reader.Count())
 	for i := range locations {
 		entry := readEntry(reader, f.previous.Index+1+uint64(i))

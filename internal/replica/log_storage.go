@@ -22,6 +22,11 @@ type entrySlot struct {
 	cached   *raftpb.Entry // set at least until the entry is written
 }
 
+type loggedMembership struct {
+	index   uint64
+	members membership
+}
+
 // logStorage is the in-memory index of the log. It implements raft.Storage and
 // belongs to the Raft loop. It includes entries whose write is still in flight.
 type logStorage struct {
@@ -30,6 +35,8 @@ type logStorage struct {
 	base      position // the entry before slots[0]
 	slots     []entrySlot
 	segments  []uint64 // written and not released, ascending
+	// memberships has the entries of slots that hold one, in log order.
+	memberships []loggedMembership
 
 	appliedIndex uint64
 	evictedIndex uint64 // no entry up to this index is cached
@@ -125,12 +132,36 @@ func (s *logStorage) appendEntries(previous position, entries []*raftpb.Entry) {
 	s.clearSlots(s.slots[keptCount:])
 	s.slots = s.slots[:keptCount]
 	s.evictedIndex = min(s.evictedIndex, previous.Index)
+	s.memberships = slices.DeleteFunc(s.memberships, func(m loggedMembership) bool { return m.index <= s.base.Index || m.index > previous.Index })
 	for _, entry := range entries {
+		if entry.GetType() != raftpb.EntryNormal {
+			if members, err := decodeMembershipEntry(entry); err == nil { // Applying it reports the error.
+				s.memberships = append(s.memberships, loggedMembership{entry.GetIndex(), members})
+			}
+		}
 		s.slots = append(s.slots, entrySlot{
 			term: entry.GetTerm(), kind: entry.GetType(), length: len(entry.Data), cached: entry,
 		})
 		s.cachedBytes += len(entry.Data)
 	}
+}
+
+// listMemberships returns the memberships of the entries after index, in log order.
+func (s *logStorage) listMemberships(index uint64) (logged []membership) {
+	for _, entry := range s.memberships {
+		if entry.index > index {
+			logged = append(logged, entry.members)
+		}
+	}
+	return logged
+}
+
+// getLoggedVersion returns recovery.Report.LoggedVersion.
+func (s *logStorage) getLoggedVersion() uint64 {
+	if count := len(s.memberships); count > 0 && s.memberships[count-1].members.IsNewerThan(s.state.membership) {
+		return s.memberships[count-1].members.Version
+	}
+	return 0
 }
 
 func (s *logStorage) clearSlots(slots []entrySlot) {

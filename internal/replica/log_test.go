@@ -78,7 +78,7 @@ func TestUnknownLogVersionIsRefused(t *testing.T) {
 	_, err := writer.writeFrame(&frame{})
 	require.NoError(t, err)
 	body := findFrameBody(writer.buffer, 1, 0)
-	body[0] = logFormatVersion + 1
+	body[0] = settledLogFormatVersion + 1
 	binary.BigEndian.PutUint64(writer.buffer[4:], computeFrameChecksum(body, 1, 0))
 	_, err = writer.file.WriteAt(writer.buffer, 0)
 	require.NoError(t, err)

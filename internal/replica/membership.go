@@ -38,12 +38,14 @@ func applyMembershipChange(m membership, kind raftpb.ConfChangeType, id uint64) 
 		}
 		return ids
 	}
+	voters := update(m.Voters, kind == raftpb.ConfChangeAddNode)
 	m.Version++
-	m.Voters = update(m.Voters, kind == raftpb.ConfChangeAddNode)
+	m.Voters, m.IsSettled = voters, m.IsSettled && slices.Equal(voters, m.Voters)
 	m.Learners = update(m.Learners, kind == raftpb.ConfChangeAddLearnerNode)
 	return m
 }
 
+// appendMembership ends a settled membership with a byte that format version 4 does not define.
 func appendMembership(dst []byte, m membership) []byte {
 	dst = codec.AppendUvarint(dst, m.Generation)
 	dst = codec.AppendUvarint(dst, m.Version)
@@ -53,9 +55,21 @@ func appendMembership(dst []byte, m membership) []byte {
 			dst = codec.AppendUint64(dst, id)
 		}
 	}
+	if m.IsSettled {
+		dst = codec.AppendBool(dst, true)
+	}
 	return dst
 }
 
+// decodeMembership is for data that holds nothing else.
+func decodeMembership(data []byte) (membership, error) {
+	reader := codec.NewReader(data)
+	m := readMembership(reader)
+	m.IsSettled = reader.Len() > 0 && reader.Bool()
+	return m, reader.Finish()
+}
+
+// readMembership stops before the byte of IsSettled.
 func readMembership(reader *codec.Reader) membership {
 	m := membership{Generation: reader.Uvarint(), Version: reader.Uvarint()}
 	for _, ids := range []*[]uint64{&m.Voters, &m.Learners} {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/codec"
 )
 
 // preferredTransferInterval is the least time between an election, or a failed
@@ -24,7 +22,9 @@ func (s *supervisor) reconcileMembership(self report) {
 	if len(nodes) == 0 || g.config.IsMembershipFrozen != nil && g.config.IsMembershipFrozen() {
 		return
 	}
-	target := membershipTarget{nodes: nodes, currentIDs: make(map[clustermap.NodeID]uint64)}
+	target := membershipTarget{
+		nodes: nodes, currentIDs: make(map[clustermap.NodeID]uint64), maySettle: g.config.GetFormat() >= clustermap.FormatVersion5,
+	}
 	if g.config.ListFencedNodes != nil {
 		target.fencedNodes = g.config.ListFencedNodes() // after nodes, so that it is no older
 	}
@@ -46,7 +46,7 @@ func (s *supervisor) reconcileMembership(self report) {
 		target.corruptNodes = p.CorruptNodes
 	}
 	if nodes[0] == g.config.Node && len(unresponsive) == 0 && len(self.Membership.Learners) == 0 &&
-		len(self.Membership.Voters) == len(nodes) {
+		len(self.Membership.Voters) == len(nodes) && !target.mustSettle(self.Membership) {
 		return
 	}
 	mayTransfer := time.Since(s.roleTime) > preferredTransferInterval && time.Now().After(s.nextTransferTime)
@@ -66,6 +66,12 @@ type membershipTarget struct {
 	currentIDs   map[clustermap.NodeID]uint64
 	corruptNodes []clustermap.NodeID
 	fencedNodes  []clustermap.NodeID
+	maySettle    bool
+}
+
+// mustSettle reports whether an entry that repeats members would let a restarted replica poll one voter fewer.
+func (t membershipTarget) mustSettle(members membership) bool {
+	return t.maySettle && !members.IsSettled && len(members.Voters)%2 == 0
 }
 
 // isObsolete reports whether the node of id is not desired or now has another replica, or a corrupt one.
@@ -161,7 +167,10 @@ func (l *raftLoop) changeMembership(target membershipTarget) bool {
 	kind, id := target.planChange(l.state.membership, l.state.id, l.followers.listResponsiveMembers(minimumIndex, l.now))
 	switch id {
 	case 0:
-		return false
+		next := l.state.membership
+		next.Version, next.IsSettled = next.Version+1, true
+		return target.mustSettle(l.state.membership) && l.storage.appliedIndex >= s.firstIndex &&
+			l.proposeMembership(raftpb.ConfChangeUpdateNode, l.state.id, next)
 	case l.state.id:
 		return l.startOptionalTransfer(target.currentIDs[target.nodes[0]]) || l.transferToBestVoter()
 	}
@@ -182,20 +191,21 @@ func (l *raftLoop) proposeMembership(kind raftpb.ConfChangeType, id uint64, next
 	return true
 }
 
-func decodeMembershipEntry(entry *raftpb.Entry) membership {
+func decodeMembershipEntry(entry *raftpb.Entry) (membership, error) {
 	var change raftpb.ConfChange
-	err := proto.Unmarshal(entry.Data, &change)
-	reader := codec.NewReader(change.Context)
-	members := readMembership(reader)
-	if err := errors.Join(err, reader.Finish()); err != nil {
-		panic(fmt.Errorf("decode the membership at index %d: %w", entry.GetIndex(), err))
+	if err := proto.Unmarshal(entry.Data, &change); err != nil {
+		return membership{}, err
 	}
-	return members
+	return decodeMembership(change.Context)
 }
 
 // applyMembershipEntry switches to the membership in a committed entry, unless it is an old one.
 func (l *raftLoop) applyMembershipEntry(entry *raftpb.Entry) {
-	previous, next := l.state.membership, decodeMembershipEntry(entry)
+	previous := l.state.membership
+	next, err := decodeMembershipEntry(entry)
+	if err != nil {
+		panic(fmt.Errorf("decode the membership at index %d: %w", entry.GetIndex(), err))
+	}
 	if !next.IsNewerThan(previous) {
 		return
 	}

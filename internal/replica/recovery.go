@@ -155,8 +155,8 @@ func (l *raftLoop) getReport() report {
 	}
 	return report{
 		ID: l.state.id, Term: l.state.term, Last: l.storage.getLast(),
-		Commit:      max(l.state.commit, l.group.appliedIndex.Load()),
-		Membership:  l.state.membership,
+		Commit:     max(l.state.commit, l.group.appliedIndex.Load()),
+		Membership: l.state.membership, LoggedVersion: l.storage.getLoggedVersion(),
 		IsRecovered: l.isRecovered(), IsLeader: l.getRole() == RoleLeader,
 		IsOverridden: l.now.Before(l.recovery.overrideDeadline), Fenced: l.recovery.fenced,
 		Fork:        l.group.host.getFork(l.group.config.ID),

@@ -9,7 +9,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
@@ -23,7 +22,7 @@ func (l *raftLoop) receiveSnapshotOffer(m *raftpb.Message) {
 	isStateMachineEmpty := !l.hasDispatched && g.appliedIndex.Load() == 0
 	if base.Index == bootstrapIndex && l.storage.getLast().Index == 0 && isStateMachineEmpty {
 		// Only a founding voter replays the log from its start. A state machine that an operator has chosen may not follow from it.
-		if members := readMembership(codec.NewReader(m.Context)); members.IsVoter(l.state.id) {
+		if members, err := decodeMembership(m.Context); err == nil && members.IsVoter(l.state.id) {
 			l.installSnapshot(snapshotHeader{Position: base, Membership: members})
 		}
 	}

@@ -30,7 +30,7 @@ func (h *Host) MarkStopped(group GroupID, filesystem drive.FS, directory string)
 		state := storage.state
 		reply = stoppedReply{log: &stoppedLog{storage: storage}, report: report{
 			ID: state.id, Term: state.term, Last: storage.getLast(), Commit: state.commit,
-			Membership: state.membership, IsStopped: true,
+			Membership: state.membership, LoggedVersion: storage.getLoggedVersion(), IsStopped: true,
 		}}
 	}
 	h.stoppedReplies.Store(group, reply)

@@ -221,7 +221,9 @@ func listGuardGroups() []guardGroup {
 			{"firstGeneration, leader.History, ", "firstGeneration, "},
 			{"assumedGeneration, p.Self.History)", "assumedGeneration)"},
 			{"len(set.Replies) <= set.VoterCount/2", "len(set.Replies) == 0"},
-			{"if !e.IsMembershipFixed {", "if false {"},
+			{"members.IsSettled && !p.isChanging()", "!p.isChanging()"},
+			{"members.IsSettled && !p.isChanging()", "members.IsSettled"},
+			{"len(members.Voters) == 2 && p.isChanging()", "false"},
 		}},
 		{"replica/recovery", "replica ReturnsLate", [][2]string{{"term != 0 && term != entry.Term", "false && term != 0"}}},
 		{"repair", "ShortRollback|Quarantine", [][2]string{

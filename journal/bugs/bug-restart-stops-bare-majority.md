@@ -1,6 +1,6 @@
 # A set without a spare voter stops when one more restarts
 
-**Found by** models reviewing [voters](../racks-and-voters.md) and [deletions](../replica-deletion.md). **Open.** Neither case loses data. A third, [the best log on a full filesystem](bug-cold-start-waits-for-full-replica.md), has its own file.
+**Found by** models reviewing [voters](../racks-and-voters.md) and [deletions](../replica-deletion.md). **Fixed** for sets with [2m+2 drives](../even-voters.md), and a documented limit of the others. Neither case loses data. A third, [the best log on a full filesystem](bug-cold-start-waits-for-full-replica.md), has its own file.
 
 ## m voters are down and another restarts
 
@@ -9,7 +9,7 @@ was rolled back and A is now cut off. The second has one bad disk, so its write 
 `TestEachRuleIsNecessary` in `models/recovery` finds the loss without this rule, and `TestRolledBackVotersDoNotFormAQuorumWithAStaleOne` runs it.
 So no fix inside the group is safe. A witness outside it would have to store every acknowledgement.
 
-**Expected failure:** `TestIntactMajorityCommitsAfterOneOfItRestarts`.
+**Test:** `TestBareMajorityOfAnOddGroupWaitsAfterOneOfItRestarts`.
 
 ## One vote is missing while another moves
 

@@ -120,7 +120,7 @@ func getLastPosition(log uint8) recovery.Position {
 func getReplicaID(voterIndex int) uint64 { return uint64(voterIndex+1) << 32 }
 
 func (m *Model) collectEvidence(key pollKey, outcome pollOutcome) recovery.Evidence {
-	members := recovery.Membership{Generation: 1}
+	members := recovery.Membership{Generation: 1, IsSettled: true}
 	for j := range m.VoterCount {
 		isAbsent := (outcome.runningMask|outcome.stoppedMask)&(1<<j) == 0
 		if !isAbsent || !slices.Contains([]Rule{PollQuorum, PollQuorumCold}, m.Disabled) {
@@ -144,5 +144,5 @@ func (m *Model) collectEvidence(key pollKey, outcome pollOutcome) recovery.Evide
 		}
 	}
 	p.Self = p.Reports[recovery.GetNode(getReplicaID(key.self))]
-	return recovery.Evidence{Poll: p, FenceTerm: uint64(outcome.fenceTerm), IsGracePeriodOver: true, IsMembershipFixed: true}
+	return recovery.Evidence{Poll: p, FenceTerm: uint64(outcome.fenceTerm), IsGracePeriodOver: true}
 }

@@ -1,10 +1,10 @@
-// Package recovery explores recovery.Decide of internal/replica in two models. A rule
+// Package recovery explores recovery.Decide of internal/replica in three models. A rule
 // is disabled by falsifying the evidence that Decide checks, so the function has no switch for it.
 //
 // Model shows how a restarted Raft replica, whose disk may have been rolled back, rejoins its group.
 // Each leader appends one entry, so a log is a set of terms. A vote or an
 // acknowledgement is one step, and its receiver may count it arbitrarily late. A
-// poll reads its respondents in one step. Membership changes are not modelled.
+// poll reads its respondents in one step. MembershipModel adds changes of the voters.
 // At most one voter is rolled back, or fewer than a quorum are rolled back or absent from a cold start.
 //
 // MarkModel shows what the commit marks detect when all voters are rolled back.

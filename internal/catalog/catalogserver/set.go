@@ -117,6 +117,7 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 		IsMembershipFrozen:  set.needsEveryVoter,
 		CheckSnapshotSource: set.checkUndisputed,
 		GetVoters:           func() []clustermap.NodeID { return catalog.GetVoters(s.config.View.GetMap(), config.ID) },
+		GetFormat:           func() clustermap.FormatVersion { return s.config.View.GetMap().GetFormatVersion() },
 		MayBootstrap:        config.MayBootstrap,
 		Witness:             config.Witness,
 		RecordOverride:      set.override.recordOverride,

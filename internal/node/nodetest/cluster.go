@@ -61,7 +61,8 @@ type Cluster struct {
 	ImportSource http.RoundTripper // of the servers that start from now on; may be nil
 	DriveCount   int               // of each new server
 	RackCount    int               // if not zero, new servers go into this many racks in turn
-	hasSSDs      bool
+	Parity       int               // of the pools of CreateCluster, unless zero
+	HasSSDs      bool              // of the servers that are added from now on
 	JoinServers  []*Server         // if not nil, --join names only these
 	Objects      map[string][]byte // the acknowledged writes
 }
@@ -78,7 +79,7 @@ func RunWithCluster(t *testing.T, poolSizes []int, test func(*testing.T, *Cluste
 // RunWithSSDs is RunWithCluster with each node's catalog on a filesystem of its own.
 func RunWithSSDs(t *testing.T, poolSizes []int, test func(*testing.T, *Cluster)) {
 	RunWithNetwork(t, func(t *testing.T, c *Cluster) {
-		c.hasSSDs = true
+		c.HasSSDs = true
 		c.CreateCluster(poolSizes...)
 		test(t, c)
 	})
@@ -87,7 +88,7 @@ func RunWithSSDs(t *testing.T, poolSizes []int, test func(*testing.T, *Cluster))
 // CreateCluster adds pools of the given node counts, and a bucket with a few objects.
 func (c *Cluster) CreateCluster(poolSizes ...int) {
 	for index, nodeCount := range poolSizes {
-		request := control.Request{Kind: control.KindPoolAdd, Pool: control.PoolRequest{NodeCount: nodeCount}}
+		request := control.Request{Kind: control.KindPoolAdd, Pool: control.PoolRequest{NodeCount: nodeCount, Parity: c.Parity}}
 		if index == 0 {
 			request.Kind, request.Key = control.KindClusterInit, clustermap.AccessKey{ID: AccessKey, Secret: SecretKey}
 		}
@@ -126,7 +127,7 @@ func (c *Cluster) AddServers(count int) []*Server {
 		if c.RackCount > 0 {
 			added.Rack = fmt.Sprint("rack-", len(c.Servers)%c.RackCount+1)
 		}
-		if c.hasSSDs {
+		if c.HasSSDs {
 			added.SSD = drivetest.NewFS()
 		}
 		c.Servers = append(c.Servers, added)

@@ -24,8 +24,6 @@ type Evidence struct {
 	FenceTerm uint64
 	// IsGracePeriodOver means that the voters have had their time to start, and to elect a leader.
 	IsGracePeriodOver bool
-	// IsMembershipFixed means that no voter can still act in a membership with one voter fewer. See getPollSize.
-	IsMembershipFixed bool
 
 	// HasWitnesses is false for the control group.
 	HasWitnesses bool
@@ -94,7 +92,7 @@ type Decision struct {
 func Decide(e Evidence) Decision {
 	p, members := e.Poll, e.Poll.GetMembership()
 	e.Marks = slices.Concat(e.Marks, e.Witnesses.ListMarks())
-	leader, hasLeader := p.findLeader(e.getPollSize())
+	leader, hasLeader := p.FindConfirmedLeader()
 	switch {
 	case members.Generation > p.Self.Membership.Generation:
 		return newWait(AwaitVoters, fmt.Sprintf("joining generation %d, which an override has started", members.Generation))
@@ -106,7 +104,7 @@ func Decide(e Evidence) Decision {
 		return newWait(AwaitOverride, "")
 	case p.Self.IsRecovered:
 		return e.decideLeaderless()
-	case len(p.GetRecoveredVoters()) >= max(e.getPollSize(), members.GetQuorum()) && !e.IsGracePeriodOver:
+	case len(p.GetRecoveredVoters()) >= members.GetQuorum() && !e.IsGracePeriodOver:
 		return newWait(AwaitElection, "waiting for the other voters to elect a leader")
 	}
 	return e.decideCold()
@@ -114,19 +112,6 @@ func Decide(e Evidence) Decision {
 
 func newWait(awaited Awaited, reason string) Decision {
 	return Decision{Action: Wait, Awaited: awaited, Reason: reason}
-}
-
-// getPollSize returns n-q+1, the number of other voters that include one of every quorum that the local replica was in.
-//
-// Raft changes one voter at a time, and a voter that has not applied the change counts in the previous membership.
-// So q is the quorum of n-1 voters unless IsMembershipFixed. The two differ only for an even n.
-func (e Evidence) getPollSize() int {
-	members := e.Poll.GetMembership()
-	voterCount, quorum := len(members.Voters), members.GetQuorum()
-	if !e.IsMembershipFixed {
-		quorum = (voterCount-1)/2 + 1
-	}
-	return voterCount - quorum + 1
 }
 
 func (e Evidence) decideWarm(leader Report) Decision {
@@ -168,7 +153,7 @@ func (e Evidence) decideCold() Decision {
 	summary.AddMarks(e.Marks, assumedGeneration, p.Self.History)
 	summary.compareEntry(e.MissingEntry, p.Reports[GetNode(summary.BestID)])
 	otherCount := summary.RunningCount + len(summary.Stopped) - 1
-	lacksVoters := len(summary.Absent) > 0 && (!e.IsGracePeriodOver || otherCount < e.getPollSize())
+	lacksVoters := len(summary.Absent) > 0 && (!e.IsGracePeriodOver || otherCount < p.getRequiredCount())
 	if summary.IsRolledBack() || summary.RunningCount < summary.Quorum || lacksVoters {
 		return summary.newRefusal()
 	}
@@ -178,7 +163,7 @@ func (e Evidence) decideCold() Decision {
 		return decision
 	}
 	confirmed := slices.DeleteFunc(p.GetRecoveredVoters(), func(r Report) bool { return r.IsLogUnconfirmed })
-	if decision, mustWait := e.awaitWitnesses(); mustWait && len(confirmed) < e.getPollSize() {
+	if decision, mustWait := e.awaitWitnesses(); mustWait && len(confirmed) < p.getRequiredCount() {
 		return decision
 	}
 	if e.FenceTerm == 0 {

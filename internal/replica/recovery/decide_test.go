@@ -113,11 +113,14 @@ func TestDecideComparesEveryMarkAndAwaitsTheWitnesses(t *testing.T) {
 func TestRestartedReplicaPollsOneOfEveryQuorum(t *testing.T) {
 	for _, test := range []struct {
 		voterCount, pollSize int
-		isMembershipFixed    bool
-	}{{3, 2, true}, {3, 2, false}, {4, 2, true}, {4, 3, false}, {5, 3, true}, {5, 3, false}, {6, 3, true}, {6, 4, false}} {
+		isSettled            bool
+		loggedVersion        uint64
+	}{{3, 2, false, 0}, {4, 2, true, 0}, {4, 3, false, 0}, {5, 3, false, 0}, {5, 3, false, 8}, {6, 3, true, 0}, {6, 3, true, 7}, {6, 4, true, 8}, {6, 4, false, 0}} {
 		for _, otherCount := range []int{test.pollSize - 1, test.pollSize} {
 			e := newColdEvidence(test.voterCount)
-			e.IsMembershipFixed = test.isMembershipFixed
+			e.changeReports(func(r *Report) {
+				r.Membership.Version, r.Membership.IsSettled, r.LoggedVersion = 7, test.isSettled, test.loggedVersion
+			}, 2)
 			e.joinRunningGroup([]clustermap.NodeID{2, 3, 4, 5}[:otherCount]...)
 			require.Equal(t, otherCount == test.pollSize, decideOnFirstNode(e).Action == Serve, "%+v with %d others", test, otherCount)
 		}

@@ -15,6 +15,8 @@
 // unless q voters are lost, rolled back or absent. A lost voter, a failed drive and an evicted node count
 // against that limit, and are not waited for. A replica that only lacks a resource answers from its log, or is absent.
 //
+// While an even number of voters is changing, both rules need one more answer, as Poll.getRequiredCount explains.
+//
 // # Detection outside the fault model
 //
 // If q voters were rolled back, they agree with each other, and only a commit mark can reveal it. A mark is a position that

@@ -38,6 +38,9 @@ type Membership struct {
 	Version    uint64   `json:"Version"`
 	Voters     []uint64 `json:"Voters"`   // sorted
 	Learners   []uint64 `json:"Learners"` // sorted
+	// IsSettled means that the previous version had the same voters, so no replica can still lead with others.
+	// It is stored from format version 5 on, and only for an even number of voters. See Poll.getRequiredCount.
+	IsSettled bool `json:"IsSettled,omitempty"`
 }
 
 // IsNewerThan orders memberships by generation, and then by version.

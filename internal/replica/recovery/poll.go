@@ -17,6 +17,8 @@ type Report struct {
 	IsRecovered  bool       `json:"IsRecovered"`
 	IsLeader     bool       `json:"IsLeader"`
 	IsOverridden bool       `json:"IsOverridden"`
+	// LoggedVersion is the version of the log's last membership entry if that is newer than Membership, or else zero.
+	LoggedVersion uint64 `json:"LoggedVersion,omitempty"`
 	// IsRestoring means that Membership comes from a snapshot which the replica has not stored yet.
 	IsRestoring bool `json:"IsRestoring,omitempty"`
 	// IsStopped means that the replica does not run. The report is from its log, and its term was not raised.
@@ -112,19 +114,34 @@ func (p Poll) GetRecoveredVoters() []Report {
 	return recovered
 }
 
-// FindConfirmedLeader applies the warm rule.
-func (p Poll) FindConfirmedLeader() (leader Report, found bool) {
-	return p.findLeader(Evidence{Poll: p}.getPollSize())
+// getRequiredCount returns the number of other voters that include one of every quorum that the local replica was in.
+//
+// That is n-q+1 for the quorums of the newest membership. A replica may also act in the previous or the next one, which has
+// one voter more or fewer. For an odd n the same number covers both. For an even n it takes one more, unless both are ruled out:
+// the previous one by IsSettled, and the next one because a quorum, and so a respondent, would have logged it.
+func (p Poll) getRequiredCount() int {
+	members := p.GetMembership()
+	if members.IsSettled && !p.isChanging() {
+		return len(members.Voters) - members.GetQuorum() + 1
+	}
+	return members.GetQuorum()
 }
 
-func (p Poll) findLeader(pollSize int) (leader Report, found bool) {
+// isChanging reports whether a log has a later membership than any replica has applied.
+func (p Poll) isChanging() bool {
+	version := p.GetMembership().Version
+	return slices.ContainsFunc(p.listAllReports(), func(r Report) bool { return r.LoggedVersion > version })
+}
+
+// FindConfirmedLeader applies the warm rule.
+func (p Poll) FindConfirmedLeader() (leader Report, found bool) {
 	recovered := p.GetRecoveredVoters()
 	for _, r := range recovered {
 		if r.Term > leader.Term || r.Term == leader.Term && r.IsLeader {
 			leader = r
 		}
 	}
-	return leader, leader.IsLeader && len(recovered) >= pollSize
+	return leader, leader.IsLeader && len(recovered) >= p.getRequiredCount()
 }
 
 // ListHistories returns the History of every replica that runs.

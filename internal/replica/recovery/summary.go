@@ -74,6 +74,16 @@ func (p Poll) SummarizeColdStart() Summary {
 	for _, r := range p.listAllReports() {
 		summary.compareEntry(r.getCommittedEntry(), p.Reports[GetNode(summary.BestID)])
 	}
+	// Two voters cannot give the further answer that getRequiredCount asks for. One of them may have committed with a learner that it has promoted.
+	if len(members.Voters) == 2 && p.isChanging() {
+		for _, id := range members.Learners {
+			if r := p.Reports[GetNode(id)]; r.ID != id {
+				summary.Absent = append(summary.Absent, GetNode(id))
+			} else if summary.Floor.Last.IsBehind(r.Last) {
+				summary.isContradicted = true
+			}
+		}
+	}
 	summary.Unknown = slices.DeleteFunc(slices.Clone(p.PossibleVoters), func(node clustermap.NodeID) bool {
 		return slices.Contains(GetNodes(members.Voters), node) || slices.Contains(p.CorruptNodes, node) ||
 			p.Reports[node].ID != 0 || p.StoppedReports[node].IsStopped
