@@ -16,7 +16,7 @@ func (a *Agent) isOtherProcessRunning(ctx context.Context, m *clustermap.Map, no
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout+2*driveCallTimeout)
 	defer cancel()
 	// An empty publication changes nothing. Other nodes refuse it, and a waiting server reports no map.
-	report, err := callWithFallback[clusterhealth.NodeReport](ctx, a.config.Transport, node.Address, methodPublish,
+	report, err := callNode[clusterhealth.NodeReport](ctx, a.config.Transport, node.Address, methodPublish,
 		&publication{ClusterID: m.ClusterID, Recipient: node.ID})
 	return err == nil && report.Stamp.MapEpoch != 0 && report.Incarnation != incarnation
 }

@@ -160,25 +160,10 @@ func writeDocumentFile(filesystem drive.FS, name string, value any) error {
 func callNode[Reply any](
 	ctx context.Context, transport *rpc.Transport, address string, method rpc.Method, request any,
 ) (Reply, error) {
-	return exchangeMessages[Reply](request, func(encoded []byte) ([]byte, error) {
-		return transport.CallAddress(ctx, address, rpc.ClassInteractive, method, encoded)
-	})
-}
-
-// callWithFallback is callNode between the control leader and a node, which goes through a third while their link is down.
-func callWithFallback[Reply any](
-	ctx context.Context, transport *rpc.Transport, address string, method rpc.Method, request any,
-) (Reply, error) {
-	return exchangeMessages[Reply](request, func(encoded []byte) ([]byte, error) {
-		return transport.CallAddressWithFallback(ctx, address, rpc.ClassInteractive, method, encoded)
-	})
-}
-
-func exchangeMessages[Reply any](request any, call func([]byte) ([]byte, error)) (Reply, error) {
 	var reply Reply
 	encoded, err := encodeMessage(request)
 	if err == nil {
-		encoded, err = call(encoded)
+		encoded, err = transport.CallAddress(ctx, address, rpc.ClassInteractive, method, encoded)
 	}
 	if err == nil {
 		err = decodeReply(encoded, &reply)

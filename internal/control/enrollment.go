@@ -120,7 +120,7 @@ func (e *enrollment) handleAnnounce(ctx context.Context, address string) (bool, 
 	}
 	ctx, cancel := context.WithTimeout(ctx, announceInterval*3/4) // The caller must get the error before its own timeout.
 	defer cancel()
-	if _, err := callWithFallback[bool](ctx, e.config.Transport, *leader, methodRegisterWaiting, address); err != nil {
+	if _, err := callNode[bool](ctx, e.config.Transport, *leader, methodRegisterWaiting, address); err != nil {
 		return false, fmt.Errorf("%w: %w", errMemberWithoutLeader, err)
 	}
 	return true, nil

@@ -95,7 +95,7 @@ func (h *healthMonitor) recordNodeReport(
 	if h.ctx.Err() != nil {
 		return
 	}
-	isRelayed := h.agent.config.Transport.IsForwarded(h.agent.addresses.resolveAddress(node))
+	isRelayed := h.agent.config.Transport.IsTunnelled(h.agent.addresses.resolveAddress(node))
 	h.mutex.Lock()
 	observation := h.nodes[node.ID]
 	observation.RecordRoute(startTime, isRelayed && err == nil)

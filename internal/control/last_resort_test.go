@@ -88,6 +88,10 @@ func TestOverrideIsRefusedWhileAnyNodeReachesAFencedOne(t *testing.T) {
 		gateway, hidden := c.Servers[2], c.Servers[1]
 		c.Partition([]string{hidden.Address}, nodetest.ListAddresses(c.Servers[2:5]))
 		time.Sleep(10 * time.Second)
+		require.ErrorContains(t, gateway.RecoverGroup(1, "node-1", "node-2"), "--fence names node-2, whose replicas run")
+		c.RefuseTunnels()
+		c.ResetConnections(hidden.Address)
+		time.Sleep(10 * time.Second)
 		for _, isPoweredOff := range []bool{false, true} {
 			_, err := sendRecovery(t, gateway, control.RecoveryRequest{Set: 1, Fence: []string{"node-1", "node-2"},
 				LastResortOptions: control.LastResortOptions{IsPoweredOff: isPoweredOff}})

@@ -71,7 +71,7 @@ func (a *Agent) findLeader(ctx context.Context) (string, error) {
 	results := make(chan probeResult, len(namesByAddress))
 	for address, name := range namesByAddress {
 		go func() {
-			reply, err := callWithFallback[probeReply](ctx, a.config.Transport, address, methodProbeLeader, struct{}{})
+			reply, err := callNode[probeReply](ctx, a.config.Transport, address, methodProbeLeader, struct{}{})
 			results <- probeResult{reply, name, address, err}
 		}()
 	}
@@ -212,13 +212,13 @@ func callWhileLeading[Reply any](
 			}
 		}
 	}()
-	reply, err := callWithFallback[Reply](callCtx, a.config.Transport, address, method, request)
+	reply, err := callNode[Reply](callCtx, a.config.Transport, address, method, request)
 	if err == nil || errors.Is(err, rpc.ErrNotSent) {
 		return reply, err
 	}
 	if method == methodExecute && errors.Is(err, rpc.ErrRelayFailed) {
 		// The refusal of a bucket change is not recorded, so the relay's copy must expire before a retry can be refused.
-		waitForSignal(ctx, nil, rpc.MaxForwardingDelay)
+		waitForSignal(ctx, nil, rpc.MaxTunnelDelay)
 	}
 	if callCtx.Err() != nil {
 		err = errInterrupted

@@ -73,9 +73,9 @@ func (p *nodePublisher) publishToNode(node *clustermap.Node, view *viewState, he
 	ctx, cancel := context.WithTimeout(p.ctx, policy.AcknowledgementTimeout)
 	defer cancel()
 	transport, address := p.agent.config.Transport, p.agent.addresses.resolveAddress(node)
-	report, err := callWithFallback[clusterhealth.NodeReport](ctx, transport, address, methodPublish, p.buildPublication(view, node.ID, held))
+	report, err := callNode[clusterhealth.NodeReport](ctx, transport, address, methodPublish, p.buildPublication(view, node.ID, held))
 	if err == nil && report.Stamp.Version < view.stamp.Version {
-		return callWithFallback[clusterhealth.NodeReport](ctx, transport, address, methodPublish,
+		return callNode[clusterhealth.NodeReport](ctx, transport, address, methodPublish,
 			p.buildPublication(view, node.ID, report.Stamp))
 	}
 	return report, err

@@ -116,6 +116,7 @@ func TestGatewayBringsItsSettingsToASetThatLacksThem(t *testing.T) {
 			c.RequireApplied(control.Request{Kind: control.KindRebalanceStart})
 			c.RequireRunCompletes()
 			c.PutObjects(20, 1)
+			c.RefuseTunnels()
 			for _, member := range c.Servers[5:] {
 				c.Block(leader.Address, member.Address)
 				c.Block(member.Address, leader.Address)

@@ -48,7 +48,7 @@ func (r *groupRecoverer) fetchViewFromNode(ctx context.Context, node clustermap.
 	p, err := r.agent.pullView(ctx, func(held controlstate.Stamp) (*publication, error) {
 		ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 		defer cancel()
-		return callWithFallback[*publication](ctx, r.config.Transport, r.agent.addresses.resolveAddress(&node), methodGetView,
+		return callNode[*publication](ctx, r.config.Transport, r.agent.addresses.resolveAddress(&node), methodGetView,
 			syncRequest{Node: r.agent.GetNodeID(), Held: held})
 	})
 	if err == nil && p != nil {

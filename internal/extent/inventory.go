@@ -2,7 +2,6 @@ package extent
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -18,8 +17,6 @@ import (
 const (
 	// inventoryTimeout allows for the smallest share of a saturated hard disk.
 	inventoryTimeout = 5 * time.Minute
-	// relayedQueryTimeout covers the search for a relay and two directory listings. No probe ends that call if the drive hangs.
-	relayedQueryTimeout = 3 * time.Second
 )
 
 // DriveInventory is the reply to an InventoryQuery.
@@ -58,19 +55,11 @@ func (m *Maintainer) GetInventory(
 // acknowledged byte is on at least m+1 drives, so it does not wait for the last m.
 // It fails if more do not answer, unless all of those have been evicted and can never be read again.
 // Before it fails, it repeats the query with relays, because only this node's links may be down.
-func (c *Client) FindHighestStoredID(ctx context.Context, set clustermap.SetID) (record.ExtentID, error) {
+func (c *Client) FindHighestStoredID(ctx context.Context, set clustermap.SetID) (highest record.ExtentID, err error) {
 	target, err := c.awaitSet(ctx, set)
 	if err != nil {
 		return 0, err
 	}
-	highest, err := queryHighestID(ctx, target, false)
-	if errors.Is(err, ErrUnavailable) {
-		return queryHighestID(ctx, target, true)
-	}
-	return highest, err
-}
-
-func queryHighestID(ctx context.Context, target *setClient, mayRelay bool) (highest record.ExtentID, err error) {
 	calls, cancel := context.WithCancel(ctx)
 	defer cancel()
 	drives, replies := &Maintainer{target}, make(chan []byte, len(target.health))
@@ -79,7 +68,10 @@ func queryHighestID(ctx context.Context, target *setClient, mayRelay bool) (high
 		if target.getNode(uint8(member)) == 0 {
 			evictedCount++
 		}
-		go func() { replies <- drives.requestHighestID(calls, member, mayRelay) }()
+		go func() {
+			reply, _ := drives.callMember(calls, member, operationTimeout, protocol.MethodGetHighestID, nil)
+			replies <- reply
+		}()
 	}
 	for pending := len(target.health); pending > 0 && missing > target.parityShards; pending-- {
 		reader := codec.NewReader(<-replies)
@@ -92,17 +84,6 @@ func queryHighestID(ctx context.Context, target *setClient, mayRelay bool) (high
 			ErrUnavailable, missing, target.id, target.parityShards)
 	}
 	return highest, ctx.Err()
-}
-
-// requestHighestID returns the reply of member, or nil.
-func (m *Maintainer) requestHighestID(ctx context.Context, member int, mayRelay bool) []byte {
-	reply, err := m.callMember(ctx, member, operationTimeout, protocol.MethodGetHighestID, nil)
-	if node := m.set.getNode(uint8(member)); err != nil && mayRelay && node != 0 && ctx.Err() == nil {
-		ctx, cancel := context.WithTimeout(ctx, relayedQueryTimeout)
-		defer cancel()
-		reply, _ = m.set.client.config.Transport.CallThroughAnyRelay(ctx, node, protocol.MethodGetHighestID, m.set.getRequestSuffix(ctx))
-	}
-	return reply
 }
 
 // ListShards is QueryShards for the IDs from first to last. It opens every file.

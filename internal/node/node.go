@@ -112,7 +112,7 @@ func (n *Node) startAgent() (err error) {
 	}
 	n.transport, err = rpc.NewTransport(rpc.Config{
 		Network: config.Network, ListenAddress: config.ListenAddress, Address: config.Address,
-		Logger: config.Logger, Registerer: config.Registry,
+		Faults: &n.faults, Logger: config.Logger, Registerer: config.Registry,
 	})
 	if err != nil {
 		return err

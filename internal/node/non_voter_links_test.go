@@ -3,7 +3,6 @@ package node_test
 import (
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/fault"
-	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
 
@@ -52,28 +50,24 @@ func TestNewLeaderWithoutItsLinksToTheNonVotersOpensExtents(t *testing.T) {
 	})
 }
 
-func TestKnownIssueStatusNamesNoLinkFromALeaderToANonVoter(t *testing.T) {
+func TestStatusNamesTheLinkFromALeaderToANonVoter(t *testing.T) {
 	runWithoutLinksToNonVoters(t, func(t *testing.T, c *nodetest.Cluster) {
 		time.Sleep(time.Minute)
-		var violation error
-		problems := c.GetStatus().ProblemDetails
-		if !slices.ContainsFunc(problems, func(problem control.Problem) bool { return problem.Kind == fault.LinkDown }) {
-			violation = fmt.Errorf("no problem names a failed link: %v", problems)
+		status := c.GetStatus()
+		require.NotEmpty(t, status.ProblemDetails)
+		for _, problem := range status.ProblemDetails {
+			require.Equal(t, fault.LinkDown, problem.Kind, problem)
 		}
+		require.Equal(t, control.Healthy, status.Sets[0].State)
 		c.Heal()
 		c.WaitUntilHealthy()
-		knownissue.ExpectFailure(t, "bug-status-names-no-link-from-a-leader-to-a-non-voter.md", violation)
 	})
 }
 
-func TestKnownIssueLargePutFailsThroughANodeThatIsCutFromDrives(t *testing.T) {
+func TestLargePutSucceedsThroughANodeThatIsCutFromDrives(t *testing.T) {
 	runWithoutLinksToNonVoters(t, func(t *testing.T, c *nodetest.Cluster) {
-		var violation error
-		response := c.ListCatalogVoters()[0].SendS3Request(http.MethodPut, "/data/large", make([]byte, 65<<20))
-		if response.Code != http.StatusOK {
-			require.Equal(t, http.StatusServiceUnavailable, response.Code)
-			violation = fmt.Errorf("PUT returned status %d", response.Code)
-		}
-		knownissue.ExpectFailure(t, "bug-node-cut-from-drives-keeps-serving.md", violation)
+		gateway, body := c.ListCatalogVoters()[0], strings.Repeat("0123456789", 7<<20)
+		requireS3Success(t, gateway, http.MethodPut, "/data/large", body)
+		require.True(t, body == gateway.SendS3Request(http.MethodGet, "/data/large", nil).Body.String(), "the body differs")
 	})
 }

@@ -3,6 +3,7 @@ package node_test
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -48,4 +49,26 @@ func TestRunContinuesAfterItsSourcesLeaderRestartsWithoutALinkToTheControlLeader
 		}
 		require.Less(t, getMovedCount(), getMovedCount())
 	})
+}
+
+func TestCutLinkStallsNoRequestForTwoSeconds(t *testing.T) {
+	for _, peerIndex := range []int{0, 1, 5} { // the leader and two followers, each with a drive
+		for _, size := range []int{100, 300_000, 9 << 20} {
+			t.Run(fmt.Sprint("voter ", peerIndex, ", ", size, " bytes"), func(t *testing.T) {
+				nodetest.RunWithSSDs(t, []int{6, 3}, func(t *testing.T, c *nodetest.Cluster) {
+					time.Sleep(10 * time.Second)
+					gateway, body := c.Servers[8], strings.Repeat("x", size)
+					for index := range 8 {
+						if index == 2 {
+							cutLink(c, gateway, c.ListCatalogVoters()[peerIndex])
+						}
+						startTime, path := time.Now(), fmt.Sprint("/archive/cut-", index)
+						requireS3Success(t, gateway, http.MethodPut, path, body)
+						require.True(t, body == gateway.SendS3Request(http.MethodGet, path, nil).Body.String(), "the body differs")
+						require.Less(t, time.Since(startTime), 2*time.Second, "PUT and GET %d", index)
+					}
+				})
+			})
+		}
+	}
 }

@@ -55,7 +55,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 		Transport: transport, Logger: logger, Registerer: registry, IsDriveLost: n.isReplicaDriveLost,
 	})
 	s.Catalog = catalogclient.NewClient(catalogclient.ClientConfig{
-		Transport: transport, View: view, Faults: &n.faults, Logger: logger, Registerer: registry,
+		Transport: transport, View: view, Logger: logger, Registerer: registry,
 	})
 	s.ExtentServer = drivestore.NewServer(drivestore.ServerConfig{
 		Transport: transport, DriveCount: len(config.Drives), Faults: &n.faults,

@@ -162,7 +162,7 @@ func (s *Service) sendToLeader(ctx context.Context, id clustermap.SetID, method 
 	for _, member := range set.Members {
 		calls.Go(func() {
 			for {
-				status, err := rpc.CallJSONWithFallback[Status](ctx, s.config.Transport, member.Node, method, request)
+				status, err := rpc.CallJSON[Status](ctx, s.config.Transport, member.Node, rpc.ClassInteractive, method, request)
 				if err == nil {
 					replies <- status
 				} else if errors.Is(err, catalog.ErrAccessKeyRevoked) {

@@ -139,8 +139,9 @@ func (l *raftLoop) isFitToLead() bool {
 		l.state.commit < l.storage.appliedIndex+maxApplyLag/4
 }
 
+// wasStarvedWithin reports whether the node has lacked CPU time within period, or loses packets.
 func (l *raftLoop) wasStarvedWithin(period time.Duration) bool {
-	return l.group.host.starvation.wasStarvedSince(l.now.Add(-period))
+	return l.group.host.starvation.wasStarvedSince(l.now.Add(-period)) || l.group.host.transport.HasLostPackets()
 }
 
 func (l *raftLoop) transferToBestVoter() bool {

@@ -23,7 +23,7 @@ func (t *Transport) Call(ctx context.Context, node clustermap.NodeID, class Clas
 	if class == ClassBulk {
 		target.workClass = admission.GetClass(ctx)
 	}
-	client, err := t.connectNode(target)
+	client, err := t.connectNode(target, method)
 	if err != nil {
 		return nil, err
 	}
@@ -35,7 +35,7 @@ func (t *Transport) CallAddress(ctx context.Context, address string, class Class
 	if address == t.address {
 		return t.callClient(ctx, nil, method, parts)
 	}
-	client, err := t.getClient(destination{address: address, class: class})
+	client, err := t.connectAddress(destination{address: address, class: class}, method)
 	if err != nil {
 		return nil, err
 	}
@@ -47,7 +47,7 @@ func (t *Transport) CallAddress(ctx context.Context, address string, class Class
 // goroutine. A peer that stops responding fails the call after about 5 seconds;
 // a slow handler on a live peer does not.
 func (t *Transport) CallAsync(node clustermap.NodeID, class Class, method Method, callback Callback, parts ...[]byte) {
-	client, err := t.connectWithoutWaiting(node, class, parts)
+	client, err := t.connectWithoutWaiting(node, class, method, parts)
 	if err == nil && client != nil {
 		var header frame.Header
 		if header, err = client.registerCall(method, callback); err == nil {
@@ -66,7 +66,7 @@ func (t *Transport) CallAsync(node clustermap.NodeID, class Class, method Method
 // false if the message was dropped because the peer is down or the queue is full.
 // A queued message can be lost too.
 func (t *Transport) Send(node clustermap.NodeID, class Class, method Method, parts ...[]byte) bool {
-	client, err := t.connectWithoutWaiting(node, class, parts)
+	client, err := t.connectWithoutWaiting(node, class, method, parts)
 	if err != nil {
 		return false
 	}
@@ -200,12 +200,12 @@ func (t *Transport) startLocalCall(ctx context.Context, method Method, callback 
 func (t *Transport) NeedsDial(node clustermap.NodeID) bool {
 	self := t.identity.Load()
 	address, err := self.resolveAddress(node)
-	client := t.loadClient(destination{address: address, node: node, class: ClassInteractive})
+	client := t.loadClient(destination{address: address, node: node, tunnel: t.getTunnelRoute(address)})
 	return node != self.node && (err != nil || client == nil || client.failure.Load() != nil)
 }
 
 // connectNode returns the connection to the node of target, or nil if that is this node.
-func (t *Transport) connectNode(target destination) (client *clientConn, err error) {
+func (t *Transport) connectNode(target destination, method Method) (client *clientConn, err error) {
 	self := t.identity.Load()
 	if target.node == self.node && target.node != 0 {
 		return nil, nil
@@ -213,14 +213,29 @@ func (t *Transport) connectNode(target destination) (client *clientConn, err err
 	if target.address, err = self.resolveAddress(target.node); err != nil {
 		return nil, err
 	}
-	return t.getClient(target)
+	return t.connectAddress(target, method)
 }
 
-func (t *Transport) connectWithoutWaiting(node clustermap.NodeID, class Class, parts [][]byte) (*clientConn, error) {
+// connectAddress is getClient, through a tunnel if the link has failed.
+func (t *Transport) connectAddress(target destination, method Method) (*clientConn, error) {
+	if isDirectOnly(target.class, method) {
+		return t.getClient(target)
+	}
+	target.tunnel = t.getTunnelRoute(target.address)
+	client, err := t.getClient(target)
+	if err != nil {
+		t.requestLinkCheck(target.address)
+	} else if !client.mayTunnel.Load() {
+		client.mayTunnel.Store(true)
+	}
+	return client, err
+}
+
+func (t *Transport) connectWithoutWaiting(node clustermap.NodeID, class Class, method Method, parts [][]byte) (*clientConn, error) {
 	if err := checkPayloadSize(sumLengths(parts)); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
 	}
-	client, err := t.connectNode(destination{node: node, class: class})
+	client, err := t.connectNode(destination{node: node, class: class}, method)
 	if client != nil && client.isFull() {
 		return nil, client.wrapError(ErrNotSent, ErrOverloaded)
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,7 @@ type destination struct {
 	node      clustermap.NodeID
 	class     Class
 	workClass admission.Class
+	tunnel    tunnelRoute
 }
 
 // clientConn is one attempt to connect and, if that succeeds, the connection.
@@ -38,6 +40,7 @@ type clientConn struct {
 	unreachable   atomic.Pointer[connFailure]
 	failure       atomic.Pointer[connFailure] // set under callMutex; final
 	asksForRelays atomic.Bool                 // as of the last reply
+	mayTunnel     atomic.Bool                 // it has had a call that a tunnel could carry. Probes alone must not cause further probes.
 	used          atomic.Bool                 // a frame was queued since the last monitor tick
 
 	callMutex  sync.Mutex
@@ -46,8 +49,8 @@ type clientConn struct {
 
 	minRoundTrip time.Duration // of the Link's probes; belongs to the read loop
 
-	lastReadCount              uint64 // these belong to the monitor
-	unansweredTicks, idleTicks int
+	lastReadCount, silenceReadCount             uint64 // these belong to the monitor
+	unansweredTicks, idleTicks, silentIntervals int
 }
 
 type connFailure struct {
@@ -57,13 +60,13 @@ type connFailure struct {
 	timedOut   bool
 }
 
-func (t *Transport) encodeHello(to clustermap.NodeID) []byte {
+func (t *Transport) getHello(to clustermap.NodeID) hello {
 	self := t.identity.Load()
 	h := hello{from: self.node, to: to, formats: clustermap.GetSupportedFormats(), clusterID: self.clusterID}
 	if current := self.getMap(); current != nil {
 		h.activeFormat = current.GetFormatVersion()
 	}
-	return h.encode()
+	return h
 }
 
 func (c *clientConn) runConnection() {
@@ -110,7 +113,8 @@ func (c *clientConn) checkProcesses() error {
 func (c *clientConn) exchangeHellos(incarnation uint64, timeout time.Duration) (uint64, error) {
 	ctx, cancel := context.WithTimeout(c.transport.ctx, timeout)
 	defer cancel()
-	conn, err := c.transport.network.Dial(ctx, c.destination.address)
+	defer context.AfterFunc(c.ctx, cancel)()
+	conn, err := c.dialDestination(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -118,7 +122,7 @@ func (c *clientConn) exchangeHellos(incarnation uint64, timeout time.Duration) (
 	c.limitSocketBuffers()
 	defer context.AfterFunc(ctx, func() { _ = c.closeWithCause(errPeerUnresponsive) })()
 	header := frame.Header{Kind: frame.Hello, Hint: uint8(c.destination.workClass), CallID: incarnation}
-	if err := c.writeFrame(header, c.transport.encodeHello(c.destination.node)); err != nil {
+	if err := writeFrame(conn, header, c.transport.getHello(c.destination.node).encode()); err != nil {
 		return 0, err
 	}
 	header, payload, err := c.readFrame()
@@ -126,6 +130,13 @@ func (c *clientConn) exchangeHellos(incarnation uint64, timeout time.Duration) (
 		return 0, decodeError(payload)
 	}
 	return header.CallID, err
+}
+
+func (c *clientConn) dialDestination(ctx context.Context) (net.Conn, error) {
+	if c.destination.tunnel.relay != 0 {
+		return c.transport.dialTunnel(ctx, c.destination.tunnel)
+	}
+	return c.transport.network.Dial(ctx, c.destination.address)
 }
 
 func (c *clientConn) readReplies() error {
@@ -171,6 +182,9 @@ func (c *clientConn) wrapError(outcome, cause error) error {
 	if _, coded := errors.AsType[*codedError](cause); !coded && !errors.Is(cause, ErrWrongSecret) {
 		cause = errors.New(cause.Error())
 	}
+	if c.destination.tunnel.relay != 0 {
+		outcome = fmt.Errorf("%w: %w", outcome, ErrRelayFailed)
+	}
 	return fmt.Errorf("%w: %s: %w", outcome, c.destination.address, cause)
 }
 
@@ -187,6 +201,9 @@ func (c *clientConn) failCalls(cause error, failure connFailure) {
 		err = c.wrapError(ErrConnectionLost, cause)
 	}
 	c.transport.logger.Debug("outgoing connection ended", "address", c.destination.address, "cause", cause)
+	if len(pending) > 0 && c.mayTunnel.Load() {
+		c.transport.requestLinkCheck(c.destination.address)
+	}
 	for _, callback := range pending {
 		callback(nil, err)
 	}

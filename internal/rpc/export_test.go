@@ -4,6 +4,6 @@ import "time"
 
 // BackdateLastTick gives the transport the state that it has after a pause of its process for duration.
 func (t *Transport) BackdateLastTick(duration time.Duration) {
-	lastTickTime := &t.fanIn.stalls.lastTickTime
+	lastTickTime := &t.stalls.lastTickTime
 	lastTickTime.Store(new(lastTickTime.Load().Add(-duration)))
 }

@@ -42,7 +42,7 @@ func (t *Transport) SetIdentity(clusterID string, node clustermap.NodeID, direct
 	defer t.mutex.Unlock()
 	t.identity.Store(&identity{clusterID: clusterID, node: node, directory: directory})
 	for client := range t.iterateClients {
-		client.queueFrame(frame.Header{Kind: frame.Hello}, t.encodeHello(client.destination.node))
+		client.queueFrame(frame.Header{Kind: frame.Hello}, t.getHello(client.destination.node).encode())
 	}
 }
 

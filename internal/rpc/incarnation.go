@@ -81,11 +81,12 @@ func (t *processTable) admitProcess(node clustermap.NodeID, incarnation, startSe
 	return t.current[node], nil
 }
 
-// admitDialler is admitProcess for a process that has dialled this one. An unknown one must first answer at the node's address.
-func (t *Transport) admitDialler(node clustermap.NodeID, incarnation, startSequence uint64) (*peerProcess, error) {
+// admitDialler is admitProcess for a process that has dialled this one. An unknown one must first answer at the node's address,
+// through the relay by which it came, if any.
+func (t *Transport) admitDialler(node, relay clustermap.NodeID, incarnation, startSequence uint64) (*peerProcess, error) {
 	if incarnation != 0 && !t.processes.isKnown(node, incarnation) {
-		_, err, _ := t.processes.probes.Do(fmt.Sprint(node, incarnation), func() (any, error) {
-			return nil, t.probeIncarnation(node, incarnation)
+		_, err, _ := t.processes.probes.Do(fmt.Sprint(node, relay, incarnation), func() (any, error) {
+			return nil, t.probeIncarnation(node, relay, incarnation)
 		})
 		if err != nil {
 			return nil, err
@@ -95,13 +96,16 @@ func (t *Transport) admitDialler(node clustermap.NodeID, incarnation, startSeque
 }
 
 // probeIncarnation returns an error unless incarnation answers at the address of node.
-func (t *Transport) probeIncarnation(node clustermap.NodeID, incarnation uint64) error {
+func (t *Transport) probeIncarnation(node, relay clustermap.NodeID, incarnation uint64) error {
 	self := t.identity.Load()
 	address, err := self.resolveAddress(node)
 	if err != nil {
 		return fmt.Errorf("%s cannot dial the calling node back: %v", t.address, err)
 	}
 	probe := &clientConn{stream: newStream(t), transport: t, destination: destination{address: address, node: node}}
+	if relay != 0 {
+		probe.destination.tunnel = tunnelRoute{relay, node}
+	}
 	running, err := probe.exchangeHellos(0, incarnationProbeTimeout) // zero causes no probe in return
 	_ = probe.closeWithCause(errIdle)
 	if err != nil {

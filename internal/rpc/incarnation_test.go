@@ -17,7 +17,7 @@ func TestOnlyTheProcessAtTheAddressOfANodeIsAdmitted(t *testing.T) {
 		require.NoError(t, err)
 		defer func() { require.NoError(t, clone.Close()) }()
 		directory := &testDirectory{}
-		directory.Store(&clustermap.Map{Nodes: []clustermap.Node{{ID: 2, Address: rpctest.GetAddress(2)}}})
+		directory.Store(&clustermap.Map{Pools: []clustermap.Pool{{ID: 1}}, Nodes: []clustermap.Node{{ID: 2, Pool: 1, Address: rpctest.GetAddress(2)}}})
 		clone.SetIdentity(rpctest.ClusterID, 1, directory)
 		callFromClone := func() error {
 			_, err := clone.Call(t.Context(), 2, rpc.ClassInteractive, testMethod)
@@ -33,7 +33,8 @@ func TestOnlyTheProcessAtTheAddressOfANodeIsAdmitted(t *testing.T) {
 
 		cluster.Heal()
 		time.Sleep(time.Minute)
-		require.ErrorIs(t, callFromClone(), rpc.ErrDuplicateNode)
+		require.ErrorIs(t, callFromClone(), rpc.ErrNotSent)
+		require.ErrorIs(t, clone.GetDuplicateError(), rpc.ErrDuplicateNode)
 		require.NoError(t, callFromOriginal())
 	})
 }

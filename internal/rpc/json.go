@@ -26,23 +26,12 @@ func HandleJSON[Request, Reply any](t *Transport, method Method, handler func(co
 }
 
 // CallJSON calls a handler that HandleJSON registered on node.
-func CallJSON[Reply any](ctx context.Context, t *Transport, node clustermap.NodeID, class Class, method Method, request any) (Reply, error) {
-	return exchangeJSON[Reply](request, func(encoded []byte) ([]byte, error) { return t.Call(ctx, node, class, method, encoded) })
-}
-
-// CallJSONWithFallback is an interactive CallJSON with the fallback of CallAddressWithFallback.
-func CallJSONWithFallback[Reply any](ctx context.Context, t *Transport, node clustermap.NodeID, method Method, request any) (Reply, error) {
-	return exchangeJSON[Reply](request, func(encoded []byte) ([]byte, error) {
-		return t.callWithFallback(ctx, node, ClassInteractive, method, encoded)
-	})
-}
-
-func exchangeJSON[Reply any](request any, call func([]byte) ([]byte, error)) (reply Reply, err error) {
+func CallJSON[Reply any](ctx context.Context, t *Transport, node clustermap.NodeID, class Class, method Method, request any) (reply Reply, err error) {
 	encoded, err := json.Marshal(request)
 	if err != nil {
 		return reply, fmt.Errorf("%w: %w", ErrNotSent, err)
 	}
-	if encoded, err = call(encoded); err != nil {
+	if encoded, err = t.Call(ctx, node, class, method, encoded); err != nil {
 		return reply, err
 	}
 	err = json.Unmarshal(encoded, &reply)

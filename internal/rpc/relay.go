@@ -29,8 +29,7 @@ const (
 
 	// methodRelay has the request | node u32 | method u16 | request |, and the reply of that method.
 	methodRelay Method = 2
-	// methodRelayAroundLink is methodRelay for a caller that has no direct link, which a slow relay does not decline.
-	methodRelayAroundLink Method = 6
+	// Format version 4 used the methods 3 to 6.
 
 	// relayHeaderBytes precede the relayed request.
 	relayHeaderBytes = 6
@@ -49,17 +48,11 @@ type fanIn struct {
 	// These count since the last tick of the monitor. requestCount covers the methods that allow relays.
 	requestCount, relayedCount atomic.Int64
 	asksForRelays, isForced    atomic.Bool
-	stalls                     stallDetector
 }
 
 // HandleRelayable is HandleAsync for a method that may be called with CallThroughRelay. Its handler gets the relay as from.
 func (t *Transport) HandleRelayable(method Method, handler AsyncHandler) {
-	t.handlers[method].Store(&registration{async: handler, isRelayable: true, allowsRelay: true})
-}
-
-// HandleWithFallbackRelay is Handle for a method that is relayed only when a link has failed. Its handler then gets the relay as from.
-func (t *Transport) HandleWithFallbackRelay(method Method, handler Handler) {
-	t.handlers[method].Store(&registration{blocking: handler, allowsRelay: true})
+	t.handlers[method].Store(&registration{async: handler, isRelayable: true})
 }
 
 // AlwaysAskForRelays lets tests use relays under any load.
@@ -78,18 +71,9 @@ func (t *Transport) AsksForRelays(node clustermap.NodeID) bool {
 // CallThroughRelay is CallAsync through relay, which may be this node. Its errors have the same meaning,
 // and the relay sends the request at most once.
 func (t *Transport) CallThroughRelay(relay, node clustermap.NodeID, method Method, callback Callback, parts ...[]byte) {
-	t.startRelayedCall(methodRelay, relay, node, method, callback, parts)
-}
-
-// CallAroundFailedLink is CallThroughRelay for a caller that cannot reach node directly.
-func (t *Transport) CallAroundFailedLink(relay, node clustermap.NodeID, method Method, callback Callback, parts ...[]byte) {
-	t.startRelayedCall(methodRelayAroundLink, relay, node, method, callback, parts)
-}
-
-func (t *Transport) startRelayedCall(relayMethod Method, relay, node clustermap.NodeID, method Method, callback Callback, parts [][]byte) {
 	header := binary.LittleEndian.AppendUint32(make([]byte, 0, relayHeaderBytes), uint32(node))
 	header = binary.LittleEndian.AppendUint16(header, uint16(method))
-	t.CallAsync(relay, ClassInteractive, relayMethod, func(reply []byte, err error) {
+	t.CallAsync(relay, ClassInteractive, methodRelay, func(reply []byte, err error) {
 		switch {
 		case errors.Is(err, ErrConnectionLost), errors.Is(err, errRelayReplyLost):
 			err = fmt.Errorf("%w: %w: %v", ErrConnectionLost, ErrRelayFailed, err)
@@ -108,22 +92,14 @@ func (t *Transport) PingThroughRelay(relay, node clustermap.NodeID) <-chan error
 }
 
 func (t *Transport) handleRelay(from clustermap.NodeID, request []byte, respond func([]byte, error)) {
-	t.relayRequest(from, request, t.link.isSlowerThanPeers(), respond)
-}
-
-func (t *Transport) handleRelayAroundLink(from clustermap.NodeID, request []byte, respond func([]byte, error)) {
-	t.relayRequest(from, request, false, respond)
-}
-
-func (t *Transport) relayRequest(from clustermap.NodeID, request []byte, isTooSlow bool, respond func([]byte, error)) {
 	if len(request) < relayHeaderBytes {
 		respond(nil, fmt.Errorf("%w: %w", errNotRelayed, errMalformedFrame))
 		return
 	}
 	node, method := clustermap.NodeID(binary.LittleEndian.Uint32(request)), Method(binary.LittleEndian.Uint16(request[4:]))
 	t.fanIn.relayedCount.Add(1)
-	if method != methodProbe && (!t.getHandler(method).allowsRelay ||
-		from != t.GetNodeID() && (isTooSlow || t.mayHoldAbandonedWrites())) {
+	if method != methodProbe && (!t.getHandler(method).isRelayable ||
+		from != t.GetNodeID() && (t.link.isSlowerThanPeers() || t.mayHoldAbandonedWrites())) {
 		respond(nil, errNotRelayed)
 		return
 	}
@@ -141,7 +117,6 @@ func (t *Transport) relayRequest(from clustermap.NodeID, request []byte, isTooSl
 // updateFanIn runs once in each monitorInterval. callerCount connections have carried its requests.
 func (t *Transport) updateFanIn(callerCount int) {
 	f := &t.fanIn
-	f.stalls.recordTick()
 	requestCount, relayedCount := f.requestCount.Swap(0), f.relayedCount.Swap(0)
 	if requestCount+relayedCount >= minProbedRate || t.link.HasClients() || t.link.isSlowerThanPeers() {
 		for index := range time.Duration(probesPerTick) {

@@ -110,7 +110,7 @@ func dialWithConfig(ctx context.Context, address string, config *tls.Config) (ne
 	if err != nil {
 		return nil, err
 	}
-	batching := &batchingSocket{Conn: socket.NewConn(raw.(*net.TCPConn))}
+	batching := newBatchingSocket(raw.(*net.TCPConn))
 	conn := &secureConn{Conn: tls.Client(batching, config), socket: batching}
 	if err := conn.HandshakeContext(ctx); err != nil {
 		_ = raw.Close()
@@ -129,7 +129,7 @@ func (l *secureListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	batching := &batchingSocket{Conn: socket.NewConn(raw.(*net.TCPConn))}
+	batching := newBatchingSocket(raw.(*net.TCPConn))
 	return &secureConn{Conn: tls.Server(batching, l.config), socket: batching}, nil
 }
 
@@ -157,6 +157,11 @@ type batchingSocket struct {
 
 	writeMutex sync.Mutex // crypto/tls also writes alerts from Read
 	batch      []byte     // nil outside a batch
+}
+
+func newBatchingSocket(raw *net.TCPConn) *batchingSocket {
+	useLinearTimeouts(raw)
+	return &batchingSocket{Conn: socket.NewConn(raw)}
 }
 
 func (s *batchingSocket) Read(destination []byte) (int, error) {

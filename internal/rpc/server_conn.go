@@ -27,8 +27,9 @@ const (
 type serverConn struct {
 	*stream
 	transport    *Transport
-	activeCount  atomic.Int64 // requests without a reply
-	hasRelayable atomic.Bool  // such a request has arrived since the last monitor tick
+	admittedNode clustermap.NodeID // of the first hello
+	activeCount  atomic.Int64      // requests without a reply
+	hasRelayable atomic.Bool       // such a request has arrived since the last monitor tick
 
 	// The read loop checks the peer again whenever the identity or the map changes.
 	peer            hello
@@ -48,13 +49,18 @@ func (t *Transport) serveConn(conn net.Conn, endHandshake func()) {
 	c := &serverConn{stream: newStream(t), transport: t, cancels: map[uint64]context.CancelFunc{}}
 	c.attachConn(conn)
 	defer context.AfterFunc(t.ctx, func() { _ = c.closeWithCause(errClosed) })()
-	err := c.acceptHello(endHandshake)
+	tunnel, err := c.acceptHello(endHandshake)
 	endHandshake()
+	if err == nil && tunnel.relay != 0 && tunnel.relay == t.GetNodeID() {
+		t.logger.Debug("stopped relaying a connection", "target", tunnel.target, "cause", c.closeWithCause(t.relayTunnel(c.stream, tunnel)))
+		return
+	}
 	if err != nil {
 		t.metrics.refusedConnections.Inc()
 		t.logger.Debug("refused a node-to-node connection", "remote", conn.RemoteAddr().String(), "cause", c.closeWithCause(err))
 		return
 	}
+	c.admittedNode = c.peer.from
 	t.servers.Store(c, nil)
 	defer t.servers.Delete(c)
 	t.metrics.connections.Inc()
@@ -71,30 +77,44 @@ func (t *Transport) serveConn(conn net.Conn, endHandshake func()) {
 	}
 }
 
-func (c *serverConn) acceptHello(endHandshake func()) error {
+// acceptHello reads no hello if the connection is a tunnel through this node.
+func (c *serverConn) acceptHello(endHandshake func()) (tunnel tunnelRequest, err error) {
 	defer time.AfterFunc(handshakeTimeout, func() { _ = c.closeWithCause(errPeerUnresponsive) }).Stop()
 	startSequence := c.transport.processes.sequence.Load() // The TLS handshake proves that the peer runs after this.
 	header, payload, err := c.readFrame()
-	if err != nil {
-		return err
+	if err == nil && header.Kind == frame.Tunnel {
+		if tunnel, err = decodeTunnelRequest(payload); err != nil || tunnel.relay == c.transport.GetNodeID() {
+			return tunnel, err
+		}
+		if tunnel.target != c.transport.GetNodeID() {
+			return tunnel, fmt.Errorf("%w: a tunnel through node %d to node %d", ErrWrongNode, tunnel.relay, tunnel.target)
+		}
+		header, payload, err = c.readFrame()
 	}
+	if err != nil {
+		return tunnel, err
+	}
+	endHandshake() // The peer has the secret, so its admission must not count against anonymous connections.
+	return tunnel, c.admitPeer(header, payload, tunnel.relay, startSequence)
+}
+
+func (c *serverConn) admitPeer(header frame.Header, payload []byte, relay clustermap.NodeID, startSequence uint64) (err error) {
 	if header.Kind != frame.Hello || admission.Class(header.Hint) >= admission.ClassCount {
 		return fmt.Errorf("%w: first frame has kind %d and work class %d", errMalformedFrame, header.Kind, header.Hint)
 	}
-	endHandshake() // The peer has the secret, so its admission must not count against anonymous connections.
 	c.setWorkClass(admission.Class(header.Hint))
 	c.limitSocketBuffers()
 	if c.peer, err = decodeHello(payload); err == nil {
 		err = cmp.Or(c.checkPeer(), c.checkProcesses())
 	}
 	if err == nil && c.peer.to != 0 {
-		c.process, err = c.transport.admitDialler(c.peer.from, header.CallID, startSequence)
+		c.process, err = c.transport.admitDialler(c.peer.from, relay, header.CallID, startSequence)
 	}
 	if err != nil {
-		_ = c.writeFrame(frame.Header{Kind: frame.Refusal}, encodeError(err)) // the connection closes in any case
+		_ = writeFrame(c.conn, frame.Header{Kind: frame.Refusal}, encodeError(err)) // the connection closes in any case
 		return err
 	}
-	return c.writeFrame(frame.Header{Kind: frame.Reply, CallID: c.transport.incarnation}, nil)
+	return writeFrame(c.conn, frame.Header{Kind: frame.Reply, CallID: c.transport.incarnation}, nil)
 }
 
 func (c *serverConn) checkProcesses() error {

@@ -9,7 +9,7 @@ import (
 
 const (
 	// maxTickInterval is the shortest pause of the process that is always detected. Scheduling delays are far shorter.
-	maxTickInterval = monitorInterval + 500*time.Millisecond
+	maxTickInterval = silenceInterval + time.Second
 	// stallDrainDuration suffices to read what has waited in the sockets.
 	stallDrainDuration = 2 * time.Second
 )
@@ -42,8 +42,7 @@ func (d *stallDetector) hasRecentStall() bool {
 }
 
 // mayHoldAbandonedWrites is false from format version 5, at which a leader has a late write confirmed by its gateway.
-// This file is needed only while format version 4 can be active.
 func (t *Transport) mayHoldAbandonedWrites() bool {
 	current := t.identity.Load().getMap()
-	return (current == nil || current.GetFormatVersion() < clustermap.FormatVersion5) && t.fanIn.stalls.hasRecentStall()
+	return (current == nil || current.GetFormatVersion() < clustermap.FormatVersion5) && t.stalls.hasRecentStall()
 }

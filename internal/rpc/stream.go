@@ -37,6 +37,7 @@ type stream struct {
 	writeInterval time.Duration // the pause after each write
 	pause         writePause
 	isBackground  bool
+	segments      segmentSample // belongs to the monitor
 	// The read loop and the write loop each hold the rest of the last piece that the link has admitted.
 	readCredit, writeCredit int
 
@@ -85,7 +86,9 @@ func (s *stream) closeWithCause(cause error) error {
 		s.closeCause = cause
 		s.cancel()
 		s.queue.releaseChunks()
-		if s.conn != nil {
+		if s.conn != nil && (errors.Is(cause, errPeerUnresponsive) || errors.Is(cause, errLinkFailed)) {
+			abortConn(s.conn)
+		} else if s.conn != nil {
 			_ = s.conn.Close()
 		}
 	}
@@ -157,10 +160,10 @@ func appendFrame(chunks *chunkList, header frame.Header, parts [][]byte) {
 }
 
 // writeFrame bypasses the queue. Only the handshake uses it.
-func (s *stream) writeFrame(header frame.Header, payload []byte) error {
+func writeFrame(conn net.Conn, header frame.Header, payload []byte) error {
 	header.Length = len(payload)
 	encoded := header.Encode()
-	_, err := s.conn.Write(append(encoded[:], payload...))
+	_, err := conn.Write(append(encoded[:], payload...))
 	return err
 }
 
@@ -253,7 +256,9 @@ func (s *stream) Read(destination []byte) (int, error) {
 	}
 	count, err := s.conn.Read(destination)
 	s.readCredit -= count
-	s.readCount.Add(1)
+	if count > 0 {
+		s.readCount.Add(1)
+	}
 	s.wroteLast.Store(false)
 	return count, err
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/fault"
 )
 
 const (
@@ -46,6 +47,7 @@ type Config struct {
 	ListenAddress string
 	// Address is the host:port at which peers reach this node. It defaults to the listener's.
 	Address    string
+	Faults     *fault.Registry // gets the failed links; may be nil
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -59,6 +61,9 @@ type Transport struct {
 	metrics  *metrics
 	link     Link
 	fanIn    fanIn
+	stalls   stallDetector
+	losses   lossDetector
+	faults   *fault.Registry
 
 	startTime      time.Time
 	incarnation    uint64 // random, and never zero
@@ -79,8 +84,9 @@ type Transport struct {
 	clients sync.Map   // destination to *clientConn
 	servers sync.Map   // keys are *serverConn
 
-	responseConns  sync.Map // messageOrigin to *serverConn
-	fallbackRelays sync.Map // the address of each link check to the clustermap.NodeID of its relay, or zero
+	responseConns   sync.Map     // messageOrigin to *serverConn
+	linkChecks      sync.Map     // an address to its *linkCheck
+	failedLinkCount atomic.Int32 // of those with a relay
 }
 
 type messageOrigin struct {
@@ -94,7 +100,6 @@ type registration struct {
 	async       AsyncHandler
 	message     MessageHandler
 	isRelayable bool // the node asks for relays if it gets many such requests
-	allowsRelay bool
 }
 
 // NewTransport starts listening. Handlers may be registered at any time; until
@@ -110,6 +115,7 @@ func NewTransport(config Config) (*Transport, error) {
 		address:  cmp.Or(config.Address, listener.Addr().String()),
 		logger:   cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		metrics:  newMetrics(config.Registerer),
+		faults:   config.Faults,
 		tasks:    make(chan func()),
 	}
 	t.startTime, t.incarnation = time.Now(), rand.Uint64()|1
@@ -117,10 +123,6 @@ func NewTransport(config Config) (*Transport, error) {
 	registerLinkMetrics(config.Registerer, &t.link)
 	t.HandleAsync(methodProbe, t.link.handleProbe)
 	t.HandleAsync(methodRelay, t.handleRelay)
-	t.HandleAsync(methodRelayAroundLink, t.handleRelayAroundLink)
-	t.Handle(methodForward, t.handleForward)
-	t.HandleAsync(methodGetTimestamp, t.handleGetTimestamp)
-	t.Handle(methodDeliver, t.handleDeliver)
 	t.identity.Store(&identity{})
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.goroutines.Go(t.acceptConnections)
@@ -236,17 +238,25 @@ func (t *Transport) iterateClients(yield func(*clientConn) bool) {
 }
 
 func (t *Transport) monitorConnections() {
-	ticker := time.NewTicker(monitorInterval)
+	ticker := time.NewTicker(silenceInterval)
 	defer ticker.Stop()
-	for {
+	for elapsed := silenceInterval; ; elapsed += silenceInterval {
 		select {
 		case <-ticker.C:
 		case <-t.ctx.Done():
 			return
 		}
+		t.stalls.recordTick()
+		for client := range t.iterateClients {
+			client.checkSilence()
+		}
+		if elapsed%monitorInterval != 0 {
+			continue
+		}
 		for client := range t.iterateClients {
 			if failure := client.failure.Load(); failure == nil {
 				client.checkLiveness()
+				client.sampleLosses(&t.losses, client.destination.node)
 			} else if time.Since(failure.time) > failureLifetime {
 				t.clients.CompareAndDelete(client.destination, client)
 			}
@@ -254,10 +264,12 @@ func (t *Transport) monitorConnections() {
 		callerCount := 0
 		for key := range t.servers.Range {
 			server := key.(*serverConn)
+			server.sampleLosses(&t.losses, server.admittedNode)
 			if server.checkLiveness(); server.hasRelayable.Swap(false) {
 				callerCount++
 			}
 		}
 		t.updateFanIn(callerCount)
+		t.losses.finishTick()
 	}
 }

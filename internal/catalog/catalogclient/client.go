@@ -18,7 +18,6 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog/listing"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
-	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/replica"
 	"github.com/poolstore/poolstore/internal/rpc"
@@ -43,7 +42,6 @@ const (
 type ClientConfig struct {
 	Transport  *rpc.Transport
 	View       settings.View
-	Faults     *fault.Registry       // may be nil
 	Logger     *slog.Logger          // may be nil
 	Registerer prometheus.Registerer // may be nil
 }
@@ -89,9 +87,6 @@ type router struct {
 
 	reportedRevision atomic.Uint64 // the highest settings revision in any set's reply
 
-	failedLinks sync.Map // of *failedLink by clustermap.NodeID
-	faults      *fault.Registry
-
 	keyHedge, listHedge hedgeEstimator // for the sealed reads of one key, and of a page
 	majorityHedge       hedgeEstimator
 
@@ -111,7 +106,6 @@ func NewClient(config ClientConfig) *Client {
 		transport: config.Transport,
 		view:      config.View,
 		logger:    config.Logger,
-		faults:    config.Faults,
 		retries: catalog.NewCounter(config.Registerer, "retries_total",
 			"Catalog requests sent again after a transient failure."),
 		resolvedRequests: catalog.NewCounter(config.Registerer, "resolved_requests_total",

@@ -138,7 +138,7 @@ func (r *route) callLeader(ctx context.Context, call leaderCall, parts ...[]byte
 
 func (r *route) awaitReply(ctx context.Context, hint *leaderHint, call leaderCall, parts [][]byte) callResult {
 	node, results := hint.node, make(chan callResult, 2)
-	if _, mayBeRelayed := r.client.failedLinks.Load(node); mayBeRelayed {
+	if r.client.transport.HasTunnels() {
 		r.relayedCallCount.Add(1)
 	}
 	if call.method != catalog.MethodKeyOperation || !r.sendThroughRelay(results, node, parts) {
@@ -174,6 +174,11 @@ func (r *route) awaitReply(ctx context.Context, hint *leaderHint, call leaderCal
 			return callResult{err: fmt.Errorf("%w: set %d: %w", catalog.ErrUnavailable, r.set, errReadTimeout)}
 		}
 	}
+}
+
+// send starts a call. results must have room for its result.
+func (r *route) send(results chan<- callResult, node clustermap.NodeID, class rpc.Class, method rpc.Method, parts ...[]byte) {
+	r.client.transport.CallAsync(node, class, method, func(reply []byte, err error) { results <- callResult{node, reply, err} }, parts...)
 }
 
 func (r *route) startWatchdog() {
@@ -319,9 +324,8 @@ func (r *route) storePosition(position uint64) {
 // positions. No write may be sent after an error.
 func (r *route) refreshPosition(ctx context.Context) error {
 	hint, transport := r.leader.Load(), r.client.transport
-	isRelayed := r.client.getLinkRelay(hint.node) != 0
 	if r.position.Load() == 0 || r.getPositionAge() > maxPositionAge ||
-		r.peerRestartCount.Load() != transport.CountPeerRestarts() || !isRelayed && transport.NeedsDial(hint.node) {
+		r.peerRestartCount.Load() != transport.CountPeerRestarts() || transport.NeedsDial(hint.node) {
 		r.isPositionStale.Store(true)
 	} else if !r.isPositionStale.Load() {
 		return nil

@@ -117,9 +117,9 @@ func NewServer(config ServerConfig) *Server {
 			set.group.EndBurst()
 		}
 	})
-	config.Transport.HandleWithFallbackRelay(catalog.MethodSetOperation, s.handleSetOperation)
+	config.Transport.Handle(catalog.MethodSetOperation, s.handleSetOperation)
 	config.Transport.HandleRelayable(catalog.MethodKeyOperation, s.handleKeyOperation)
-	config.Transport.HandleWithFallbackRelay(catalog.MethodGetLeader, s.handleGetLeader)
+	config.Transport.Handle(catalog.MethodGetLeader, s.handleGetLeader)
 	return s
 }
 

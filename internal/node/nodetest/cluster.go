@@ -244,6 +244,7 @@ func (c *Cluster) WaitUntilVotesAreSpread() {
 		return slices.Equal(m.ControlVoters, m.ChooseControlVoters(isAny, isAny, 0)) &&
 			!slices.ContainsFunc(c.GetStatus().Nodes, func(node control.NodeStatus) bool { return node.IsControlVoteMoving })
 	})
+	time.Sleep(100 * time.Millisecond) // The change ends with an entry that repeats the voters.
 }
 
 // ListControlVoters returns the servers that the map gives a control vote.

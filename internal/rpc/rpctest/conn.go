@@ -18,14 +18,16 @@ const windowBytes = 4 << 20
 
 // pipe is one direction of a connection. The network's mutex guards it.
 type pipe struct {
-	network     *Network
-	link        link
-	changed     *sync.Cond
-	partial     []byte // an incomplete frame
-	frames      []queuedFrame
-	queuedBytes int
-	finished    bool // the writer has closed
-	broken      bool
+	network            *Network
+	link               link
+	changed            *sync.Cond
+	partial            []byte // an incomplete frame
+	frames             []queuedFrame
+	queuedBytes        int
+	finished           bool // the writer has closed
+	broken             bool
+	sentCount          uint32
+	retransmittedCount float64
 }
 
 type queuedFrame struct {
@@ -51,6 +53,7 @@ func (p *pipe) queueFrame(kind frame.Kind, data []byte) {
 	if !found {
 		conditions = n.conditions
 	}
+	p.sentCount, p.retransmittedCount = p.sentCount+1, p.retransmittedCount+conditions.Retransmissions
 	copyCount := 1
 	if draw := n.random.Float64(); kind == frame.Message && draw < conditions.DuplicateMessages ||
 		kind == frame.Request && draw < conditions.DuplicateRequests {
@@ -93,6 +96,9 @@ func (c *conn) Write(data []byte) (int, error) {
 		if len(p.partial) < size {
 			p.partial = slices.Grow(p.partial, size-len(p.partial))
 			break
+		}
+		if header.Kind == frame.Tunnel && p.network.refusesTunnels {
+			return 0, syscall.EPIPE
 		}
 		if observe := p.network.observer; observe != nil && header.Kind == frame.Request {
 			observe(p.link.to, rpc.Method(header.Method), p.partial[frame.HeaderBytes:size])
@@ -141,6 +147,13 @@ func (c *conn) Close() error {
 	}
 	c.outgoing.changed.Broadcast()
 	return nil
+}
+
+// CountSegments implements rpc.SegmentCounter.
+func (c *conn) CountSegments() (sentCount, retransmittedCount uint32) {
+	c.outgoing.network.mutex.Lock()
+	defer c.outgoing.network.mutex.Unlock()
+	return c.outgoing.sentCount, uint32(c.outgoing.retransmittedCount)
 }
 
 func (c *conn) LocalAddr() net.Addr              { return hostAddress(c.outgoing.link.from) }

@@ -18,6 +18,8 @@ import (
 type Conditions struct {
 	Delay  time.Duration
 	Jitter time.Duration // a uniformly random extra delay
+	// Retransmissions is the share of frames that a connection counts as sent twice. They are not delayed.
+	Retransmissions float64
 	// DuplicateMessages is the probability that a one-way message arrives twice.
 	DuplicateMessages float64
 	// DuplicateRequests is the probability that a request is executed twice. The
@@ -39,6 +41,7 @@ type Network struct {
 	linkConditions map[link]Conditions
 	observer       RequestObserver
 	sentBytes      map[string]int64
+	refusesTunnels bool
 }
 
 // CountSentBytes returns the total that the hosts at address have written to their connections.
@@ -76,6 +79,9 @@ func (n *Network) applyChange(change func()) {
 }
 
 func (n *Network) isBlocked(l link) bool { return n.blocked[l] || n.paused[l.from] || n.paused[l.to] }
+
+// RefuseTunnels makes later tunnels fail, as those through a node of an earlier release do.
+func (n *Network) RefuseTunnels() { n.applyChange(func() { n.refusesTunnels = true }) }
 
 // Block holds back traffic in one direction. As with TCP, held frames arrive late
 // if the link is unblocked before the connection is closed.

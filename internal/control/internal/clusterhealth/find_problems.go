@@ -378,9 +378,6 @@ func (s *Snapshot) findNodeFaults(sets []*SetHealth) (findings []finding) {
 		for _, reported := range report.Faults {
 			findings = append(findings, newFaultFinding(node.Name, reported, sets))
 		}
-		if s.Nodes[node.ID].IsRelayed() {
-			findings = append(findings, newFaultFinding(s.LeaderName, fault.NewLinkDownReport(node.Name, node.Address), sets))
-		}
 	}
 	return findings
 }

@@ -23,6 +23,7 @@ const (
 	Failure                   // acceptor: the handler's error
 	Refusal                   // acceptor: the request or Hello was not executed
 	Keepalive                 // acceptor: it is receiving or working
+	Tunnel                    // dialler: before the first Hello, the relay and the target of a connection around a failed link
 )
 
 // HintUseRelays asks the dialler to send the requests that allow it through a relay.

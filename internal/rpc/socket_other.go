@@ -8,3 +8,7 @@ import (
 )
 
 func readKernelRoundTrip(*net.TCPConn) (roundTrip time.Duration, isKnown bool) { return 0, false }
+
+func useLinearTimeouts(*net.TCPConn) {}
+
+func limitDeliveryTime(net.Conn, time.Duration) {}

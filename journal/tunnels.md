@@ -1,0 +1,45 @@
+# One way around a failed link
+
+## Problem
+
+A cut link between a gateway and a leader stalled requests for 10 s, although isolating the leader cost under 1 s. The transport waited 5 s for a silent peer, and only then did the catalog client search for a relay.
+Catalog calls and control calls each had their own forwarding, and shards had none: a node that was cut from more than m drives failed large PUTs, and `status` did not name the link.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A shorter timeout for every connection | Rejected: a slow or paused node would lose all its calls, each with an unknown outcome. |
+| Forward shards by call too, and fail `ready` otherwise | Rejected: a third mechanism, with the relay as the caller and two copies of each body. |
+| Tunnel the connection, once the node answers only through a relay | Taken. |
+| Tunnel Raft's messages too | Not built. A quorum already goes around a link, and elections should prefer a node with direct links. |
+
+The evidence makes a short timeout safe: a dead, slow or paused node answers neither way. The ends of a tunnel run the ordinary handshake, so eviction, incarnations and cancellation needed no second implementation.
+It replaced `forwarding.go`, the catalog client's search, four methods and the `WithFallback` variants of the calls. The relays that join small requests for a busy leader remain; they are for speed.
+
+The old control forwarding had the target refuse a request older than 2 s. A tunnel's relay enforces a bound instead, of 6 s. That is weaker if the relay is paused between its check and its write, and then equals a direct call to a paused node.
+
+A first version let every failed probe request a check. The relays of those probes then began checks of their own, and by reading, a dead node would have been probed for ever. Only calls that could use a tunnel now request one.
+
+A review found that any byte from the target disarmed the relay's timer, so `TCP_USER_TIMEOUT` backs it; and that one silent connection, or one late probe, closed healthy ones, so bytes on any connection now count as an answer.
+
+During a rolling upgrade, a link to or from a node of the earlier release is not bypassed. Serving its four methods would have kept both mechanisms.
+
+## Measurements
+
+Nine processes on a busy machine, 25 requests a second, packets dropped by nftables. No request failed in any run.
+
+| Fault | Build | Slowest request of each run, in seconds |
+|---|---|---|
+| One link cut | tunnels | 1.0, 1.1, 1.2 |
+| A leader loses 20% of its packets, for 20 s | 859533ba | 0.9, 1.3, 1.6, 1.7, 1.8, 1.9, 2.6, 3.9, 9.3 |
+| | tunnels | 0.8, 0.9, 1.2, 1.6, 2.1, 2.7, 3.2, 3.9, 5.4 |
+| | tunnels and `TCP_THIN_LINEAR_TIMEOUTS` | 0.8, 1.0, 1.1, 1.3, 1.5, 1.5, 2.2, 2.5, 8.1 |
+| | both, and the leadership leaves a node that loses packets | 0.3, 0.3, 0.4, 0.5, 0.7, 0.7, 0.8, 0.8, 1.0, 1.0, 1.2, 2.4 |
+
+The last row ran later than the others, not beside them.
+
+Tunnels do little for a node whose every link loses packets. I guessed that the tail was TCP's doubling timeout. The socket option removes that for six retransmissions, but its gain is within the spread of these runs.
+What helped is to stop depending on the node. It reads its connections' counts of retransmissions once a second, and if most of its peers, and at least two, need 8% of their segments twice, it
+counts as starved for a minute, so its leaderships leave. The median request then took under 10 ms, where it had taken 100 to 440. One run in twelve still had a request above 2 s, before the transfer.
+A single lossy link is bypassed only while it is silent. A lower `TCP_RTO_MIN_US` needs Linux 6.15, and was not tried.
