@@ -31,7 +31,7 @@ func newDevCommand() *cobra.Command {
 	addPool := &cobra.Command{Use: "add-pool", Short: "Start more nodes and add them as a pool", Args: cobra.NoArgs, RunE: options.bindCluster(options.addPool)}
 	for _, subcommand := range []*cobra.Command{up, addPool} {
 		flags, shape := subcommand.Flags(), &options.shape
-		flags.IntVar(&shape.NodeCount, "nodes", shape.NodeCount, "nodes in each pool")
+		flags.IntVar(&shape.NodeCount, "nodes", shape.NodeCount, "nodes in each pool; 1 gives a single node without redundancy")
 		flags.IntVar(&shape.DriveCount, "drives", shape.DriveCount, "drives in each node")
 		flags.IntVar(&shape.SetSize, "set-size", shape.SetSize, "drives in each erasure set")
 		flags.IntVar(&shape.Parity, "parity", shape.Parity, "drives that a set may lose")
@@ -52,8 +52,17 @@ func newDevCommand() *cobra.Command {
 	return command
 }
 
-func (o *devOptions) validateFlags(*cobra.Command, []string) error {
+func (o *devOptions) validateFlags(command *cobra.Command, _ []string) error {
+	if flags := command.Flags(); o.shape.NodeCount == 1 {
+		for name, value := range map[string]string{"set-size": "1", "parity": "0", "pools": "1"} {
+			if flag := flags.Lookup(name); flag != nil && !flag.Changed {
+				_ = flag.Value.Set(value) // a valid integer
+			}
+		}
+	}
 	switch {
+	case o.shape.IsSingleNode() && (o.poolCount > 1 || command.Name() != "up"):
+		return errors.New("--nodes 1 has no redundancy, so it is only for `dev up --pools 1`; other pools need at least 3 nodes")
 	case o.config.Directory == "":
 		return errors.New("--dir is required")
 	case strings.ContainsAny(o.config.Directory, `,"`):
@@ -100,9 +109,16 @@ func (o *devOptions) startCluster(command *cobra.Command, _ []string) error {
 	if len(members) == 0 {
 		return fmt.Errorf("no node in %s is serving", o.config.Directory)
 	}
+	summary := fmt.Sprintf("%d nodes are", len(members))
+	if len(members) == 1 {
+		summary = "1 node is"
+	}
+	if len(cluster.GetPoolNodes(members[0].Pool)) == 1 {
+		command.PrintErrf("Warning: %s has no redundancy: one failed drive or damaged block loses data. Use it only for tests.\n", members[0].Pool)
+	}
 	return o.printResult(command, members,
-		"%d nodes are serving.\n  S3:          %s\n  Console:     %[2]s/_poolstore/console/\n  Credentials: eval \"$(poolstore dev env --dir %[3]q)\"\n  Stop:        poolstore dev down --dir %[3]q",
-		len(members), members[0].GetURL(), o.config.Directory)
+		"%s serving.\n  S3:          %s\n  Console:     %[2]s/_poolstore/console/\n  Credentials: eval \"$(poolstore dev env --dir %[3]q)\"\n  Stop:        poolstore dev down --dir %[3]q",
+		summary, members[0].GetURL(), o.config.Directory)
 }
 
 func (o *devOptions) addPool(command *cobra.Command, cluster *devcluster.Cluster, _ []*devcluster.Node) error {

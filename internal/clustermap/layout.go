@@ -153,6 +153,9 @@ func (m *Map) completePoolSpec(spec *PoolSpec) error {
 	if err := m.validateNewNodes(spec.Nodes); err != nil {
 		return err
 	}
+	if spec.SetSize == 1 {
+		return m.validateUnreplicatedPool(spec)
+	}
 	for setSize := 16; spec.SetSize == 0; setSize-- {
 		if setSize == 3 || validateSetSize(spec.Nodes, setSize) == nil {
 			spec.SetSize = setSize
@@ -169,6 +172,16 @@ func (m *Map) completePoolSpec(spec *PoolSpec) error {
 		return fmt.Errorf("parity %d is out of range for set size %d: use 1 to %d, because a set's catalog needs "+
 			"2*parity+1 voters",
 			spec.Parity, spec.SetSize, maxParity)
+	}
+	return nil
+}
+
+// validateUnreplicatedPool accepts the 1+0 pool of a test cluster. Only the first pool can be one, so
+// no command lowers the redundancy of stored data, and no node of an earlier release ever sees such a map.
+func (m *Map) validateUnreplicatedPool(spec *PoolSpec) error {
+	if m.LastIDs.Pool > 0 || len(spec.Nodes) > 1 || spec.Parity != 0 {
+		return fmt.Errorf("set size 1 has no redundancy, so it is only for a new test cluster of one node, without --parity; "+
+			"use 3 to %d", MaxSetSize)
 	}
 	return nil
 }

@@ -22,11 +22,15 @@ type PoolShape struct {
 // DefaultShape is one 4+2 set on six nodes.
 var DefaultShape = PoolShape{NodeCount: 6, DriveCount: 1, SetSize: 6, Parity: 2}
 
+// IsSingleNode reports whether the pool is one node without redundancy, which only a cluster's first pool can be.
+func (s PoolShape) IsSingleNode() bool { return s.NodeCount == 1 && s.SetSize == 1 && s.Parity == 0 }
+
 // Validate rejects a shape from which no pool can be built, before any process starts.
 func (s PoolShape) Validate() error {
 	switch {
 	case s.NodeCount < 1 || s.DriveCount < 1:
 		return fmt.Errorf("--nodes %d and --drives %d must be at least 1", s.NodeCount, s.DriveCount)
+	case s.IsSingleNode():
 	case s.Parity < 1 || s.SetSize < 2*s.Parity+1:
 		return fmt.Errorf("--parity %d must be at least 1 and less than half of --set-size %d", s.Parity, s.SetSize)
 	case s.SetSize > s.NodeCount:
