@@ -4,13 +4,16 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/poolstore/poolstore/internal/admin"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/display"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 func newNodeCommand() *cobra.Command {
@@ -25,6 +28,8 @@ A machine that returns with the same name, address and drive paths needs no comm
 	check := newOperatorCommand("check [NODE...]",
 		"Exit 0 if these nodes can be stopped now without interrupting service", checkNodes)
 	check.Flags().StringSlice("rack", nil, "also check every node of these `racks`")
+	check.Flags().Bool("self", false, "also check the node that $POOLSTORE_NAME names, or else the host name")
+	check.Flags().Bool("wait", false, "repeat the check until it passes, or the cluster does not answer")
 	evict := newOperatorCommand("evict NODE...", "Remove dead nodes permanently, so that runs can start and stop", evictNodes)
 	evict.Flags().Bool("force", false, "also evict nodes that are up and have working drives")
 	return newParentCommand("node", "List, check, evict, replace and readdress nodes",
@@ -61,13 +66,29 @@ func listNodes(s *operatorSession) error {
 	})
 }
 
+// nodeCheckInterval limits the load of a waiting check, each attempt of which polls every node.
+const nodeCheckInterval = 2 * time.Second
+
 func checkNodes(s *operatorSession) error {
 	racks, err := s.command.Flags().GetStringSlice("rack")
 	query := admin.NodeQuery{Nodes: splitNames(s.arguments), Racks: splitNames(racks)}
+	if includesSelf, _ := s.command.Flags().GetBool("self"); includesSelf && err == nil {
+		var hostname string
+		hostname, err = os.Hostname()
+		query.Nodes = append(query.Nodes, cmp.Or(readTrimmedVariable("POOLSTORE_NAME"), hostname))
+	}
 	if err != nil || len(query.Nodes)+len(query.Racks) == 0 {
 		return operatorUsageError{cmp.Or(err, errors.New("missing argument NODE..., or --rack"))}
 	}
 	check, err := s.client.CheckNodes(s.ctx, query)
+	shouldWait, _ := s.command.Flags().GetBool("wait")
+	for printedReasons := ""; shouldWait && err == nil && !check.Safe && wait.Sleep(s.ctx, nodeCheckInterval) == nil; {
+		if reasons := strings.Join(check.Reasons, "; "); reasons != printedReasons {
+			s.command.PrintErrln("Waiting:", reasons)
+			printedReasons = reasons
+		}
+		check, err = s.client.CheckNodes(s.ctx, query)
+	}
 	if err != nil {
 		return err
 	}

@@ -26,6 +26,8 @@ const (
 	LivenessPath     = managementPrefix + "/health/live"
 	ReadinessPath    = managementPrefix + "/health/ready"
 	ServingPath      = managementPrefix + "/health/serving"
+	RecoveredPath    = managementPrefix + "/health/recovered"
+	TargetsPath      = managementPrefix + "/targets"
 	MetricsPath      = managementPrefix + "/metrics"
 	ProfilePath      = managementPrefix + "/debug/pprof/"
 )
@@ -85,8 +87,10 @@ func (n *Node) newManagementHandler() http.Handler {
 	mux.HandleFunc("GET "+LivenessPath, serveLiveness)
 	mux.HandleFunc("GET "+ReadinessPath, n.serveReadiness)
 	mux.HandleFunc("GET "+ServingPath, n.serveReadiness)
+	mux.HandleFunc("GET "+RecoveredPath, n.serveReadiness)
 	n.addMinIOProbes(mux)
 	mux.Handle("GET "+MetricsPath, n.requirePermission(clustermap.PermissionMetrics, promhttp.HandlerFor(n.config.Registry, promhttp.HandlerOpts{})))
+	mux.Handle("GET "+TargetsPath, n.requirePermission(clustermap.PermissionMetrics, http.HandlerFunc(n.serveTargets)))
 	mux.Handle("GET "+ProfilePath, n.requirePermission(clustermap.PermissionAdmin, http.StripPrefix(managementPrefix, profiles)))
 	return mux
 }

@@ -78,6 +78,8 @@ type Node struct {
 	failed      chan error
 	attachments attachments
 
+	hasRecovered atomic.Bool // see checkRecovered
+
 	ctx     context.Context // ends on Close
 	cancel  context.CancelFunc
 	workers sync.WaitGroup

@@ -19,7 +19,11 @@ var errNotMember = errors.New("node was evicted or its pool is retired")
 
 // serveReadiness ignores free space at ServingPath, because a full cluster still reads and deletes.
 func (n *Node) serveReadiness(writer http.ResponseWriter, request *http.Request) {
-	switch blockedSet, err := n.checkSets(request.Context()); {
+	blockedSet, err := n.checkSets(request.Context())
+	if err == nil && request.URL.Path == RecoveredPath {
+		err = n.checkRecovered(request.Context())
+	}
+	switch {
 	case errors.Is(err, errNotMember), err != nil && !n.isStopping.Load() && n.agent.IsEvicted(request.Context()):
 		http.Error(writer, errNotMember.Error(), http.StatusGone)
 	case err != nil:

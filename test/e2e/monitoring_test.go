@@ -1,17 +1,44 @@
 package e2e_test
 
 import (
+	"encoding/json"
+	"net/http"
 	"os"
 	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/bench"
+	"github.com/poolstore/poolstore/internal/devcluster"
 	"github.com/poolstore/poolstore/internal/node"
 	"github.com/poolstore/poolstore/test/harness"
 )
+
+func TestTargetsAreTheNodesThatMustRun(t *testing.T) {
+	cluster := harness.StartCluster(t, 2, harness.SmallShape)
+	url := cluster.Nodes[5].GetURL() + node.TargetsPath
+	listTargets := func() (targets []string) {
+		var groups []struct{ Targets []string }
+		_, body := fetchURL(t, url, cluster.AccessKey, cluster.SecretKey)
+		require.NoError(t, json.Unmarshal([]byte(body), &groups), body)
+		for _, group := range groups {
+			targets = append(targets, "http://"+group.Targets[0])
+		}
+		return targets
+	}
+	status, _ := fetchURL(t, url, "", "")
+	require.Equal(t, http.StatusUnauthorized, status)
+	require.NoError(t, cluster.Nodes[0].Kill())
+	urls := devcluster.ListURLs(cluster.Nodes)
+	require.Equal(t, urls, listTargets(), "a node that is down must alert")
+	cluster.MustRunCLI("node", "evict", "node-1", "--yes")
+	require.Equal(t, urls[1:], listTargets())
+	cluster.MustRunCLI("decommission", "start", "pool-1", "--wait")
+	require.Eventually(t, func() bool { return slices.Equal(urls[3:], listTargets()) }, serverWaitTimeout, serverPollInterval)
+}
 
 func TestAlertsAndDashboardUseOnlyExportedMetrics(t *testing.T) {
 	cluster := harness.StartCluster(t, 2, harness.SmallShape)
