@@ -2,6 +2,7 @@ version: "2"
 run:
   build-tags:
     - clients
+    - install
     - released
   allow-parallel-runners: true
 linters:

@@ -1,6 +1,6 @@
 GO_TOOL := go tool -modfile=tools/go.mod
 
-.PHONY: build test test-race test-clients test-upgrade test-independent simulate test-mutations fuzz format-fixture lint dist clean
+.PHONY: build test test-race test-clients test-upgrade test-install test-independent simulate test-mutations fuzz format-fixture lint dist image clean
 
 build:
 	. deploy/build-version.sh && CGO_ENABLED=0 go build -trimpath -ldflags "$$linker_flags" -o bin/ ./cmd/...
@@ -22,6 +22,13 @@ test-clients:
 # Builds the earlier releases from the repository's history, and upgrades a cluster from each.
 test-upgrade:
 	CGO_ENABLED=0 go test -tags released -count 1 -timeout 30m -parallel 4 ./test/upgrade
+
+# Tests the image, the Helm chart, the Ansible role and the Prometheus configuration, in namespaces of their own.
+# Needs root, and the programs in docs/testing.md#installation on PATH.
+test-install: dist
+	$(MAKE) image
+	CGO_ENABLED=0 go test -tags install -count 1 -timeout 15m ./test/install \
+		-exec 'unshare --net --mount --pid --fork --kill-child --mount-proc'
 
 # Checks the history of 13 local servers under faults, on 26 ports from BASE_PORT. A failed run keeps its directory.
 BASE_PORT ?= 19000
@@ -67,6 +74,11 @@ lint:
 # Static archives and Debian packages for amd64 and arm64, in dist/.
 dist:
 	deploy/build-dist.sh
+
+# An OCI image layout for amd64 and arm64, in dist/image. Needs no Docker engine.
+image:
+	. deploy/build-version.sh && go run -C tools ./image -source $(CURDIR) -output $(CURDIR)/dist/image \
+		-version "$$version" -commit "$$commit" -ldflags "-w $$linker_flags"
 
 clean:
 	rm -rf bin dist

@@ -1,0 +1,27 @@
+{{- /* Refuses values that would stop nodes which hold data, or that no pool can have. lookup finds nothing in `helm template`. */}}
+{{- $pools := dict }}
+{{- range include "poolstore.pools" . | fromJsonArray }}
+  {{- if hasKey $pools .name }}
+    {{- fail (printf "pools: %s is listed twice" .name) }}
+  {{- else if gt (len .statefulSetName) 52 }}
+    {{- fail (printf "pools: the StatefulSet name %s exceeds 52 characters; shorten the pool's or the release's name" .statefulSetName) }}
+  {{- else if and .setSize (or (gt .setSize .nodes) (mod (mul .nodes .drives.count) .setSize)) }}
+    {{- fail (printf "pools: setSize %v of %s must be at most its %v nodes, and divide its number of drives" .setSize .name .nodes) }}
+  {{- end }}
+  {{- $_ := set $pools .name . }}
+{{- end }}
+{{- range (lookup "apps/v1" "StatefulSet" .Release.Namespace "").items }}
+  {{- $labels := .metadata.labels | default dict }}
+  {{- $name := get $labels "poolstore/pool" }}
+  {{- if and $name (eq (get $labels "app.kubernetes.io/instance") $.Release.Name) }}
+    {{- $installed := get .metadata.annotations "poolstore/layout" }}
+    {{- if hasKey $pools $name }}
+      {{- $requested := include "poolstore.layout" (get $pools $name) }}
+      {{- if ne $installed $requested }}
+        {{- fail (printf "pools: %s has %s, and cannot change to %s; add another pool and decommission this one" $name $installed $requested) }}
+      {{- end }}
+    {{- else if not (has $name $.Values.removedPools) }}
+      {{- fail (printf "pools: %s is missing, which would stop its nodes; run `poolstore decommission start` and `poolstore pool remove`, then list it in removedPools" $name) }}
+    {{- end }}
+  {{- end }}
+{{- end }}
