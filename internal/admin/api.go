@@ -12,6 +12,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
+	"encoding/json"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -104,6 +105,8 @@ type KeyInfo struct {
 	Prefixes     []string   `json:"prefixes,omitempty"` // empty means every object
 	CreationTime time.Time  `json:"creation_time"`
 	ExpiryTime   *time.Time `json:"expiry_time,omitempty"` // nil means never
+
+	Policy json.RawMessage `json:"policy,omitempty"`
 }
 
 // DescribeKey returns all of key except its secret.
@@ -111,6 +114,9 @@ func DescribeKey(key *clustermap.AccessKey) KeyInfo {
 	info := KeyInfo{
 		AccessKey: key.ID, Permission: key.Permission.String(), CreationTime: key.CreationTime,
 		Buckets: append([]string{}, key.Buckets...), Prefixes: key.Prefixes,
+	}
+	if key.Policy != nil {
+		info.Policy = json.RawMessage(key.Policy.GetText())
 	}
 	if !key.ExpiryTime.IsZero() {
 		info.ExpiryTime = new(key.ExpiryTime)

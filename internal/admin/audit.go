@@ -47,6 +47,14 @@ type auditedArguments struct {
 	} `json:"tier,omitzero"`
 	Throttle clustermap.Throttle `json:"throttle,omitzero"`
 	Window   clustermap.Window   `json:"window,omitzero"`
+	// Arguments are those of a settings command.
+	Arguments struct {
+		ID                 string `json:"id,omitempty"`
+		Name               string `json:"name,omitempty"`
+		Bucket             string `json:"bucket,omitempty"`
+		IsAllowed          *bool  `json:"is_allowed,omitempty"`
+		AllowsPublicAccess *bool  `json:"allows_public_access,omitempty"`
+	} `json:"arguments,omitzero"`
 }
 
 // auditedPermission is decoded from its number and encoded as its name.

@@ -234,7 +234,7 @@ func (h *Handler) authenticateRequest(request *http.Request, route string) (*clu
 	}
 	key, body, err := verifier.ReadSignedRequest(request, maxRequestBytes)
 	if err == nil {
-		err, advice = auth.Authorize(key, "", clustermap.PermissionAdmin), "use an admin key that is not limited to "+
+		err, advice = auth.AuthorizeKey(verifier.GetSettings(), key, auth.Administer), "use an admin key that is not limited to "+
 			"buckets or prefixes"
 	}
 	if err != nil {

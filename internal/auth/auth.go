@@ -1,5 +1,5 @@
 // Package auth verifies and creates AWS request signatures, decodes signed
-// bodies and checks the permissions of access keys.
+// bodies and authorizes requests.
 package auth
 
 import (
@@ -62,7 +62,7 @@ func NewVerifier(config Config) *Verifier {
 // Identity is the result of authenticating a request's headers.
 // The body is authentic only if it is read to its end through OpenBody.
 type Identity struct {
-	Key *clustermap.AccessKey
+	Principal
 	// Presigned is set if the signature was in the query string.
 	Presigned bool
 	// SigningTime is the client's time for a signature in the Authorization header, and otherwise zero.
@@ -128,6 +128,9 @@ func (v *Verifier) ReadSignedRequest(request *http.Request, maxBodyBytes int64) 
 	return identity.Key, content, nil
 }
 
+// GetSettings returns the settings from which v takes the keys.
+func (v *Verifier) GetSettings() *settings.Settings { return v.config.GetSettings() }
+
 func (v *Verifier) findKey(id string) (*clustermap.AccessKey, error) {
 	return FindKey(v.config.GetSettings(), id, v.config.Now())
 }
@@ -145,4 +148,18 @@ func getHeader(header http.Header, canonicalName string) string {
 		return values[0]
 	}
 	return ""
+}
+
+// NewAnonymousIdentity returns the identity of a request without a signature.
+func NewAnonymousIdentity() Identity { return Identity{payloadHash: UnsignedPayload} }
+
+// IsSigV4 reports whether the request has a SigV4 signature.
+func (i *Identity) IsSigV4() bool { return i.signingKey != nil }
+
+// GetSignatureTime returns the time in a SigV4 signature or a SigV2 header, or else zero.
+func (i *Identity) GetSignatureTime() time.Time {
+	if signatureTime, err := time.Parse(timestampLayout, i.timestamp); err == nil {
+		return signatureTime
+	}
+	return i.SigningTime
 }

@@ -121,14 +121,26 @@ func TestReadSignedRequestRequiresSignedBody(t *testing.T) {
 	}
 }
 
-func TestAuthorize(t *testing.T) {
-	scoped := &clustermap.AccessKey{Permission: clustermap.PermissionWrite, Buckets: []string{"videos"}}
-	require.NoError(t, Authorize(scoped, "videos", clustermap.PermissionRead))
-	require.NoError(t, Authorize(scoped, "videos", clustermap.PermissionWrite))
-	require.ErrorIs(t, Authorize(scoped, "videos", clustermap.PermissionAdmin), ErrAccessDenied)
-	require.ErrorIs(t, Authorize(scoped, "other", clustermap.PermissionRead), ErrAccessDenied)
-	require.ErrorIs(t, Authorize(scoped, "", clustermap.PermissionRead), ErrAccessDenied)
-	require.NoError(t, Authorize(&clustermap.AccessKey{Permission: clustermap.PermissionAdmin}, "", clustermap.PermissionAdmin))
+func TestAuthorizeRanksPermissionsWithinAKeysBuckets(t *testing.T) {
+	scoped := clustermap.AccessKey{ID: "scoped", Permission: clustermap.PermissionWrite, Buckets: []string{"videos"}}
+	admin := clustermap.AccessKey{ID: "admin", Permission: clustermap.PermissionAdmin}
+	change := new(settings.Settings).BeginChange(clustermap.NewestFormatVersion)
+	change.PutKey(scoped)
+	change.PutKey(admin)
+	authorize := func(bucket string, permission clustermap.Permission) error {
+		_, err := Authorize(change.Settings, &Request{Principal: Principal{Key: &scoped}, Bucket: bucket,
+			Action: Action{Permission: permission, Scope: ScopeBucket}})
+		return err
+	}
+	require.NoError(t, authorize("videos", clustermap.PermissionRead))
+	require.NoError(t, authorize("videos", clustermap.PermissionWrite))
+	require.ErrorIs(t, authorize("videos", clustermap.PermissionAdmin), ErrAccessDenied)
+	require.ErrorIs(t, authorize("other", clustermap.PermissionRead), ErrAccessDenied)
+	require.ErrorIs(t, AuthorizeKey(change.Settings, &scoped, ReadMetrics), ErrAccessDenied)
+	require.NoError(t, AuthorizeKey(change.Settings, &admin, Administer))
+	require.ErrorIs(t, AuthorizeKey(change.Settings, &admin, Action{}), ErrAccessDenied)
+	admin.Secret = "that of an earlier key with this ID"
+	require.ErrorIs(t, AuthorizeKey(change.Settings, &admin, Administer), ErrUnknownAccessKey)
 }
 
 // FuzzAuthenticate starts from requests signed with the wrong secret, so no input may be accepted.

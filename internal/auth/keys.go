@@ -5,7 +5,6 @@ import (
 	"crypto/subtle"
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -32,43 +31,6 @@ func VerifySecret(settings *settings.Settings, id, secret string, now time.Time)
 		return nil, ErrSignatureMismatch
 	}
 	return key, err
-}
-
-// Authorize returns an error that wraps ErrAccessDenied unless key has permission on the whole of bucket.
-// An empty bucket denotes the whole cluster, on which a scoped key has no permission.
-func Authorize(key *clustermap.AccessKey, bucket string, permission clustermap.Permission) error {
-	return AuthorizePrefix(key, bucket, "", permission)
-}
-
-// AuthorizePrefix is Authorize for the objects whose keys start with prefix. It also serves for one object's key.
-func AuthorizePrefix(key *clustermap.AccessKey, bucket, prefix string, permission clustermap.Permission) error {
-	if err := AuthorizePart(key, bucket, permission); err != nil || len(key.Prefixes) == 0 {
-		return err
-	}
-	if !slices.ContainsFunc(key.Prefixes, func(allowed string) bool { return strings.HasPrefix(prefix, allowed) }) {
-		return fmt.Errorf("%w: access key %s is limited to the prefixes %q", ErrAccessDenied, key.ID, key.Prefixes)
-	}
-	return nil
-}
-
-// AuthorizePart is Authorize for at least a part of bucket.
-func AuthorizePart(key *clustermap.AccessKey, bucket string, permission clustermap.Permission) error {
-	if err := CheckPermission(key, permission); err != nil {
-		return err
-	}
-	if len(key.Buckets) > 0 && !slices.Contains(key.Buckets, bucket) {
-		return fmt.Errorf("%w: access key %s is limited to the buckets %s", ErrAccessDenied, key.ID,
-			strings.Join(key.Buckets, ", "))
-	}
-	return nil
-}
-
-// CheckPermission is Authorize for at least a part of the cluster.
-func CheckPermission(key *clustermap.AccessKey, permission clustermap.Permission) error {
-	if !key.Permission.Includes(permission) {
-		return fmt.Errorf("%w: access key %s lacks the %s permission", ErrAccessDenied, key.ID, permission)
-	}
-	return nil
 }
 
 // ParseClaimedKeyID returns the unverified access key ID in a request's headers or query string, or "".

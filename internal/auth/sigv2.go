@@ -111,7 +111,7 @@ func (v *Verifier) verifySignatureV2(keyID, signature string, stringsToSign ...s
 		mac := hmac.New(sha1.New, []byte(key.Secret))
 		mac.Write([]byte(stringToSign))
 		if hmac.Equal(base64.StdEncoding.AppendEncode(nil, mac.Sum(nil)), []byte(signature)) {
-			return Identity{Key: key, payloadHash: UnsignedPayload}, nil
+			return Identity{Principal: Principal{Key: key}, payloadHash: UnsignedPayload}, nil
 		}
 	}
 	return Identity{}, ErrSignatureMismatch

@@ -178,5 +178,5 @@ func (v *Verifier) resolveCredential(credential, timestamp string, errMalformed 
 	if err != nil {
 		return Identity{}, err
 	}
-	return Identity{Key: key, signingKey: v.signingKeys.getKey(key.Secret, scope), timestamp: timestamp}, nil
+	return Identity{Principal: Principal{Key: key}, signingKey: v.signingKeys.getKey(key.Secret, scope), timestamp: timestamp}, nil
 }

@@ -92,14 +92,15 @@ func AppendOptional[T any](dst []byte, value *T, appendValue func([]byte, T) []b
 type KeyHeader struct {
 	Target
 	Slot             clustermap.Slot
-	SettingsRevision uint64 // the gateway's; the set must have reached it
+	SettingsRevision uint64 // at which the gateway has authorized the request; the set must have reached it
 	ID               RequestID
 	Payload          []byte
+	Grant            Grant
 }
 
 // AppendTo appends the encoding of h.
 func (h *KeyHeader) AppendTo(dst []byte) []byte {
-	dst = codec.AppendString(codec.AppendString(codec.AppendUvarint(dst, h.Bucket), h.Key), h.AccessKey)
+	dst = AppendCredential(codec.AppendString(codec.AppendUvarint(dst, h.Bucket), h.Key), h.AccessKey, h.Grant)
 	dst = codec.AppendUvarint(codec.AppendUint16(dst, uint16(h.Slot)), h.SettingsRevision)
 	return codec.AppendBytes(h.ID.AppendTo(dst), h.Payload)
 }
@@ -108,9 +109,11 @@ func (h *KeyHeader) AppendTo(dst []byte) []byte {
 func (h *KeyHeader) EstimateSize() int { return 128 + len(h.Key) + len(h.AccessKey) + len(h.Payload) }
 
 // ReadKeyHeader reads what KeyHeader.AppendTo wrote.
-func ReadKeyHeader(r *codec.Reader) KeyHeader {
-	target := Target{clustermap.BucketID(r.Uvarint()), r.String(), r.String()}
-	return KeyHeader{target, clustermap.Slot(r.Uint16()), r.Uvarint(), ReadRequestID(r), r.Bytes()}
+func ReadKeyHeader(r *codec.Reader) (h KeyHeader) {
+	h.Bucket, h.Key = clustermap.BucketID(r.Uvarint()), r.String()
+	h.AccessKey, h.Grant = ReadCredential(r)
+	h.Slot, h.SettingsRevision, h.ID, h.Payload = clustermap.Slot(r.Uint16()), r.Uvarint(), ReadRequestID(r), r.Bytes()
+	return h
 }
 
 // DecodeRecord decodes a record value and checks its digests.

@@ -1,18 +1,21 @@
 package catalog
 
-import "github.com/poolstore/poolstore/internal/rpc"
+import (
+	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/settings"
+)
 
 // Errors of key operations. The operation had no effect.
 var (
 	ErrNoSuchBucket       = rpc.NewError("catalog.no_such_bucket", "bucket does not exist")
 	ErrBucketFrozen       = rpc.NewError("catalog.bucket_frozen", "bucket is being deleted")
-	ErrAccessKeyRevoked   = rpc.NewError("catalog.access_key_revoked", "access key is revoked")
+	ErrAccessKeyRevoked   = settings.ErrPrincipalRevoked
 	ErrNoSuchKey          = rpc.NewError("catalog.no_such_key", "key has no current version")
 	ErrNoSuchVersion      = rpc.NewError("catalog.no_such_version", "version does not exist")
 	ErrDeleteMarker       = rpc.NewError("catalog.delete_marker", "version is a delete marker")
 	ErrPreconditionFailed = rpc.NewError("catalog.precondition_failed", "a condition of the request does not hold")
 	ErrAppendOnly         = rpc.NewError("catalog.append_only",
-		"an append key cannot replace or delete an existing version")
+		"an append key cannot replace or delete an existing version, nor can a request that is denied poolstore:DestroyVersion")
 	ErrObjectLocked       = rpc.NewError("catalog.object_locked", "version is protected by Object Lock")
 	ErrObjectLockDisabled = rpc.NewError("catalog.object_lock_disabled", "bucket does not have Object Lock enabled")
 	ErrFull               = rpc.NewError("catalog.full", "erasure set has no space for new data")

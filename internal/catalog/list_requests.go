@@ -23,11 +23,12 @@ const (
 
 // ListRequest asks for one page of a bucket's listing.
 type ListRequest struct {
-	Mode      ListMode
-	Bucket    clustermap.BucketID
-	AccessKey string // as in Target
-	Prefix    string
-	Delimiter string
+	Mode       ListMode
+	Bucket     clustermap.BucketID
+	AccessKey  string     // as in Target
+	Authorizer Authorizer // likewise
+	Prefix     string
+	Delimiter  string
 	// The page starts after AfterKey, and after the common prefix that AfterKey rolls up to.
 	AfterKey string
 	// AfterVersion, unless zero, starts the page after that version or upload of AfterKey.

@@ -20,7 +20,9 @@ const MaxReadRecordsBytes = 4 << 20
 type Target struct {
 	Bucket    clustermap.BucketID
 	Key       string
-	AccessKey string // the access key ID; empty for the cluster's own requests
+	AccessKey string // the access key ID or other principal; empty for the cluster's own requests
+	// Authorizer is nil for the cluster's own requests, and at the owner.
+	Authorizer Authorizer `json:"-"`
 }
 
 // Selector picks one version of a key. The zero value picks the latest.

@@ -22,7 +22,7 @@ func newOperatorCommands() []*cobra.Command {
 		newStatusCommand(),
 		newParentCommand("cluster", "Create, upgrade or recover a cluster",
 			newClusterInitCommand(), newClusterCreateKeyCommand(), newClusterUpgradeCommand(), newClusterRecoverCommand(),
-			newClusterResumeCommand(),
+			newClusterResumeCommand(), newClusterPublicAccessCommand(),
 			newReleaseExtentsCommand()),
 		newParentCommand("pool", "List, add and remove pools", newPoolListCommand(), newPoolAddCommand(), newPoolRemoveCommand()),
 		newRebalanceCommand(),

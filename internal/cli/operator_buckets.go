@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"strings"
-
 	"github.com/spf13/cobra"
 
 	"github.com/poolstore/poolstore/internal/admin"
@@ -10,12 +8,12 @@ import (
 )
 
 func newBucketCommand() *cobra.Command {
-	return newParentCommand("bucket", "Examine buckets",
+	return newParentCommand("bucket", "Examine and limit buckets", newBucketPublicAccessCommand(),
 		newOperatorCommand("usage [BUCKET]", "Show the versions and bytes of each bucket and tier", showUsage))
 }
 
 func showUsage(s *operatorSession) error {
-	bucket := strings.TrimSuffix(strings.TrimPrefix(strings.ToLower(s.getArgument(0)), "s3://"), "/")
+	bucket := s.getBucketArgument()
 	usage, err := s.client.GetUsage(s.ctx, admin.UsageQuery{Bucket: bucket})
 	if err != nil {
 		return err

@@ -27,12 +27,19 @@ func listKeys(s *operatorSession) error {
 		printTable(s.printer, "ACCESS KEY\tPERMISSION\tBUCKETS\tPREFIXES\tCREATED\tEXPIRES", keys,
 			func(key admin.KeyInfo) []any {
 				return []any{
-					key.AccessKey, key.Permission, cmp.Or(strings.Join(key.Buckets, ","), "(all)"),
+					key.AccessKey, formatPermission(key), cmp.Or(strings.Join(key.Buckets, ","), "(all)"),
 					cmp.Or(formatPrefixes(key.Prefixes), "(all)"), display.FormatTime(key.CreationTime),
 					formatExpiry(key.ExpiryTime),
 				}
 			})
 	})
+}
+
+func formatPermission(key admin.KeyInfo) string {
+	if key.Policy != nil {
+		return strings.TrimPrefix(key.Permission+"+policy", "none+")
+	}
+	return key.Permission
 }
 
 func formatPrefixes(prefixes []string) string { return strings.Trim(fmt.Sprintf("%q", prefixes), "[]") }
@@ -49,9 +56,9 @@ func formatExpiry(expiryTime *time.Time) string {
 
 // keyOptions holds the flags of `poolstore key create`.
 type keyOptions struct {
-	permission, expires string
-	secretFile          string
-	buckets, prefixes   []string
+	permission, expires    string
+	secretFile, policyFile string
+	buckets, prefixes      []string
 }
 
 func newKeyCreateCommand() *cobra.Command {
@@ -60,6 +67,7 @@ func newKeyCreateCommand() *cobra.Command {
 		options.createKey)
 	flags := command.Flags()
 	flags.StringVar(&options.permission, "permission", "write", "access `level`: "+clustermap.PermissionChoices)
+	flags.StringVar(&options.policyFile, "policy", "", "`file` with a policy in the language of AWS; --permission then defaults to none")
 	flags.StringSliceVar(&options.buckets, "bucket", nil, "limit the key to these `buckets` (default: all)")
 	flags.StringArrayVar(&options.prefixes, "prefix", nil,
 		"limit the key to object keys that start with `text`; may be repeated")
@@ -93,6 +101,14 @@ func (o *keyOptions) buildKey(s *operatorSession) (key clustermap.AccessKey, err
 	}
 	if key.Permission, err = clustermap.ParsePermission(o.permission); err != nil {
 		return key, err
+	}
+	if s.command.Flags().Changed("policy") {
+		if key.Policy, err = readPolicyFile(o.policyFile); err != nil {
+			return key, err
+		}
+		if !s.command.Flags().Changed("permission") {
+			key.Permission = clustermap.PermissionNone
+		}
 	}
 	return key, key.Validate()
 }
@@ -129,7 +145,7 @@ func (o *keyOptions) createKey(s *operatorSession) error {
 		} else if len(key.Prefixes) > 0 {
 			scope += ", under " + formatPrefixes(key.Prefixes)
 		}
-		s.printLine("Created a key with %s permission on %s. The secret is not shown again.", key.Permission, scope)
+		s.printLine("Created a key with %s permission on %s. The secret is not shown again.", formatPermission(result.KeyInfo), scope)
 		s.printLine("Access key: %s\nSecret key: %s\nExpires: %s", key.ID, cmp.Or(key.Secret, "(in "+o.secretFile+")"),
 			formatExpiry(result.ExpiryTime))
 	})

@@ -99,6 +99,9 @@ func (o *serverOptions) buildNodeConfig(limits serverLimits) (config node.Config
 		Logger:   o.newLogger(),
 		Registry: prometheus.NewRegistry(),
 	}
+	if config.TrustedProxies, err = o.parseTrustedProxies(); err != nil {
+		return config, err
+	}
 	config.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	if config.Secret, err = readSecretInput(o.ClusterSecretFile, "cluster-secret-file", "POOLSTORE_CLUSTER_SECRET"); err != nil {
 		return config, err

@@ -22,6 +22,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/audit"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/iam"
 )
 
 const (
@@ -54,6 +55,7 @@ type serverOptions struct {
 	TLSKey             string        `json:"tls-key"`
 	Region             string        `json:"region"`
 	Domains            []string      `json:"domains"`
+	TrustedProxies     []string      `json:"trusted-proxies"`
 	CacheBytes         byteSizeFlag  `json:"cache-size"`
 	AuditLog           string        `json:"audit-log"`
 	AuditLogBytes      byteSizeFlag  `json:"audit-log-size"`
@@ -80,6 +82,7 @@ func (o *serverOptions) defineFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.TLSKey, "tls-key", "", "PEM private key `file` for --tls-cert")
 	flags.StringVar(&o.Region, "region", "us-east-1", "S3 region")
 	flags.StringSliceVar(&o.Domains, "domains", nil, "`domain` under which buckets are addressed as BUCKET.domain")
+	flags.StringSliceVar(&o.TrustedProxies, "trusted-proxies", nil, "`CIDR` of proxies whose X-Forwarded-For and X-Forwarded-Proto policies use")
 	o.CacheBytes = 192 << 20
 	flags.Var(&o.CacheBytes, "cache-size", "memory limit of the catalog block cache")
 	flags.StringVar(&o.AuditLog, "audit-log", "", "`file` that gets a JSON line for each change, admin command and refused credential")
@@ -90,6 +93,17 @@ func (o *serverOptions) defineFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&o.LogJSON, "json", false, "log JSON instead of key=value text")
 	flags.DurationVar(&o.DayLength, "lifecycle-day", 0, "for tests: the length of a day in lifecycle rules and restores")
 	flags.Lookup("lifecycle-day").Hidden = true
+}
+
+func (o *serverOptions) parseTrustedProxies() (networks []netip.Prefix, err error) {
+	for _, text := range splitNames(o.TrustedProxies) {
+		network, err := iam.ParseNetwork(text)
+		if err != nil {
+			return nil, fmt.Errorf("trusted-proxies: %q must be an IP address or a network such as 10.0.0.0/24", text)
+		}
+		networks = append(networks, network)
+	}
+	return networks, nil
 }
 
 func refuseServerArguments(_ *cobra.Command, arguments []string) error {
@@ -119,6 +133,9 @@ func (o *serverOptions) resolveDefaults() error {
 		if !hostNamePattern.MatchString(domain) {
 			return fmt.Errorf("domains: %q must be a name such as s3.example.com, without a wildcard or port; separate several with commas", domain)
 		}
+	}
+	if _, err := o.parseTrustedProxies(); err != nil {
+		return err
 	}
 	if o.AuditReads && o.AuditLog == "" {
 		return errors.New("audit-reads needs audit-log")

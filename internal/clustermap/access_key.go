@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 	"unicode/utf8"
+
+	"github.com/poolstore/poolstore/internal/iam"
 )
 
 // MaxObjectKeyBytes is the limit of S3.
@@ -32,20 +34,22 @@ const (
 	// PermissionAppend adds versions and markers, but never destroys a version's data.
 	PermissionAppend
 	PermissionMetrics
+	// PermissionNone has only what policies allow. It needs format version 5.
+	PermissionNone
 )
 
 // rankedPermissions is ordered so that each level includes the earlier ones.
 var rankedPermissions = []Permission{
-	PermissionMetrics, PermissionRead, PermissionAppend, PermissionWrite, PermissionAdmin,
+	PermissionNone, PermissionMetrics, PermissionRead, PermissionAppend, PermissionWrite, PermissionAdmin,
 }
 
 var permissionNames = map[Permission]string{
 	PermissionMetrics: "metrics", PermissionRead: "read", PermissionAppend: "append",
-	PermissionWrite: "write", PermissionAdmin: "admin",
+	PermissionWrite: "write", PermissionAdmin: "admin", PermissionNone: "none",
 }
 
 // PermissionChoices lists the names that ParsePermission accepts.
-const PermissionChoices = "metrics, read, append, write or admin"
+const PermissionChoices = "none, metrics, read, append, write or admin"
 
 // Includes reports whether p allows all that required does. Nothing includes an invalid permission.
 func (p Permission) Includes(required Permission) bool {
@@ -53,8 +57,8 @@ func (p Permission) Includes(required Permission) bool {
 	return requiredRank >= 0 && slices.Index(rankedPermissions, p) >= requiredRank
 }
 
-// String returns one of PermissionChoices, or "none".
-func (p Permission) String() string { return cmp.Or(permissionNames[p], "none") }
+// String returns one of PermissionChoices, or "invalid".
+func (p Permission) String() string { return cmp.Or(permissionNames[p], "invalid") }
 
 // ParsePermission parses one of PermissionChoices in any letter case.
 func ParsePermission(text string) (Permission, error) {
@@ -66,7 +70,7 @@ func ParsePermission(text string) (Permission, error) {
 	return 0, fmt.Errorf("permission %q is invalid: use %s", text, PermissionChoices)
 }
 
-// AccessKey is a credential for S3 and the admin API. It never changes after its creation.
+// AccessKey is a credential for S3 and the admin API. Only its policy changes after its creation.
 type AccessKey struct {
 	ID           string     `json:"ID"`
 	Secret       string     `json:"Secret"`
@@ -75,10 +79,20 @@ type AccessKey struct {
 	Prefixes     []string   `json:"Prefixes,omitempty"` // of object keys, in each of the buckets; empty means every object
 	CreationTime time.Time  `json:"CreationTime"`
 	ExpiryTime   time.Time  `json:"ExpiryTime,omitzero"` // zero means never
+	// Policy allows more than Permission, or denies a part of it. It needs format version 5.
+	Policy *iam.Policy `json:"Policy,omitempty"`
 }
 
 // IsScoped reports whether the key is limited to buckets or prefixes.
 func (k *AccessKey) IsScoped() bool { return len(k.Buckets)+len(k.Prefixes) > 0 }
+
+// IsSameCredential reports whether other, which may be nil, is k with any policy, and not a later key with its ID.
+func (k *AccessKey) IsSameCredential(other *AccessKey) bool {
+	return k == other || other != nil && k.ID == other.ID && k.Secret == other.Secret && k.CreationTime.Equal(other.CreationTime)
+}
+
+// NeedsFormat5 reports whether the release of format version 4 cannot read the key.
+func (k *AccessKey) NeedsFormat5() bool { return k.Policy != nil || k.Permission == PermissionNone }
 
 // IsExpired reports whether the key is no longer valid at now.
 func (k *AccessKey) IsExpired(now time.Time) bool {
@@ -102,6 +116,8 @@ func (k *AccessKey) Validate() error {
 		return fmt.Errorf("permission %d is invalid: use %s", k.Permission, PermissionChoices)
 	case k.Permission == PermissionMetrics && k.IsScoped():
 		return errors.New("a metrics key reads no bucket, so it takes neither --bucket nor --prefix")
+	case k.Policy != nil && (k.Permission == PermissionAdmin || k.Permission == PermissionMetrics):
+		return fmt.Errorf("a key with the %s permission takes no policy; use the permission none, read, append or write", k.Permission)
 	}
 	for _, bucket := range k.Buckets {
 		if !IsValidBucketName(bucket) {
@@ -116,6 +132,9 @@ func (k *AccessKey) Validate() error {
 				"prefix %.64q is invalid: use the first 1 to %d bytes of the object keys, without wildcards",
 				prefix, MaxObjectKeyBytes)
 		}
+	}
+	if k.Policy != nil {
+		return k.Policy.CheckForIdentity()
 	}
 	return nil
 }

@@ -44,6 +44,7 @@ type Bucket struct {
 	HasMFADeleteSetting bool `json:"HasMFADeleteSetting,omitempty"`
 
 	Notifications []NotificationRule `json:"Notifications,omitempty"` // from format version 5
+	Access        BucketAccess       `json:"Access,omitzero"`
 }
 
 // ObjectLock is a bucket's Object Lock configuration.

@@ -36,8 +36,8 @@ func signToken(key *clustermap.AccessKey, s session) string {
 	return fmt.Sprintf("%s.%x", claims, mac.Sum(nil))
 }
 
-func isAdministrator(key *clustermap.AccessKey) bool {
-	return key != nil && auth.Authorize(key, "", clustermap.PermissionAdmin) == nil
+func (c *console) isAdministrator(key *clustermap.AccessKey) bool {
+	return key != nil && auth.AuthorizeKey(c.GetSettings(), key, auth.Administer) == nil
 }
 
 // requireSession answers a request that has no valid session.
@@ -45,7 +45,7 @@ func (c *console) requireSession(writer http.ResponseWriter, request *http.Reque
 	header := request.Header.Get("Authorization")
 	_, err := fmt.Sscanf(header, "Bearer %x.%x.%d.", &s.keyID, &s.id, &s.expiry)
 	key, _ := auth.FindKey(c.GetSettings(), s.keyID, c.Now())
-	isValid = err == nil && c.Now().Unix() < s.expiry && isAdministrator(key) &&
+	isValid = err == nil && c.Now().Unix() < s.expiry && c.isAdministrator(key) &&
 		hmac.Equal([]byte(header), []byte("Bearer "+signToken(key, s))) && !c.GetSettings().IsSessionEnded(s.id)
 	if !isValid {
 		if header != "" {
@@ -111,7 +111,7 @@ func (c *console) serveLogin(writer http.ResponseWriter, request *http.Request) 
 		result = "Unavailable"
 	case keyErr != nil:
 		http.Error(writer, "The access key or the secret key is wrong, or the key has expired.", http.StatusUnauthorized)
-	case !isAdministrator(key):
+	case !c.isAdministrator(key):
 		http.Error(writer, "The console needs an admin key that is not limited to buckets or prefixes.", http.StatusForbidden)
 	default:
 		created := session{key.ID, rand.Text(), c.Now().Add(settings.SessionLifetime).Unix()}

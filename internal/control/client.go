@@ -31,6 +31,11 @@ func (a *Agent) Execute(ctx context.Context, request controlstate.Request) (cont
 	if request.Kind.IsBucketChange() {
 		return controlstate.Operation{}, fmt.Errorf("command %q is unknown", request.Kind)
 	}
+	if a.hasJoined() && request.Key.NeedsFormat5() { // A leader of the last release would name no remedy.
+		if err := settings.CheckFormat5(a.GetMap().GetFormatVersion(), "a key with a policy or the permission none"); err != nil {
+			return controlstate.Operation{}, err
+		}
+	}
 	if request.Kind == controlstate.KindClusterInit {
 		if err := a.enrollment.createCluster(ctx, request); err != nil {
 			return controlstate.Operation{ID: request.ID, Kind: request.Kind, Time: a.config.Now().UTC(), State: controlstate.OperationRefused,
@@ -50,6 +55,9 @@ func (a *Agent) changeBucket(
 	request.Request = controlstate.Request{ID: controlstate.NewOperationID(), Kind: kind, Actor: getActor(ctx), Name: name}
 	if a.hasFormatVersion5() {
 		request.Attempt = sdkattempt.GetAttempt(ctx)
+	}
+	if err := a.authorizeBucketChange(ctx, &request); err != nil {
+		return err
 	}
 	_, err := callLeader[controlstate.Operation](ctx, a, methodExecute, request)
 	if errors.Is(err, ErrOutcomeUnknown) {
@@ -100,6 +108,9 @@ func (a *Agent) UpdateBucket(ctx context.Context, name string, update func(*clus
 		updated, err := cloneBucket(current)
 		if err == nil {
 			err = update(updated)
+		}
+		if err == nil && updated.Access != (clustermap.BucketAccess{}) { // A leader of the last release would name no remedy.
+			err = settings.CheckFormat5(a.GetMap().GetFormatVersion(), "a bucket's access configuration")
 		}
 		if err == nil {
 			err = a.changeBucket(ctx, controlstate.KindBucketUpdate, name, controlstate.LeaderRequest{

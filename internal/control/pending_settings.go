@@ -10,6 +10,7 @@ import (
 	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 // A change that the sets enforce is logged with its operation unconfirmed, which is recorded again once every set has it.
@@ -50,7 +51,8 @@ func (c *coordinator) handleConfirmChanges(ctx context.Context, query changeQuer
 // confirmChanges waits for the changes that are pending now, and not for later ones.
 func (c *settingsChanger) confirmChanges(ctx context.Context, query changeQuery) error {
 	for _, operation := range c.getState().ListPendingChanges() {
-		if operation.Kind != query.Kind || query.Subject != "" && operation.Subject != query.Subject {
+		isSameKind := operation.Kind == query.Kind || operation.Kind == settings.PublicAccessCommand && query.Kind == controlstate.KindBucketUpdate
+		if !isSameKind || query.Subject != "" && operation.Subject != query.Subject {
 			continue
 		}
 		if !c.waitUntilApplied(ctx, operation.ID, pendingChangeTimeout) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 )
 
 // ErrKeyRevoked means that the access key of a request was revoked. The sets return the same error.
@@ -23,6 +24,26 @@ type actorContextKey struct{}
 // An empty keyID denotes the cluster itself.
 func WithActor(ctx context.Context, keyID string) context.Context {
 	return context.WithValue(ctx, actorContextKey{}, keyID)
+}
+
+type authorizerContextKey struct{}
+
+// WithAuthorizer returns a context in which authorizer decides each attempt of a bucket change by the principal of WithActor.
+func WithAuthorizer(ctx context.Context, authorizer catalog.Authorizer) context.Context {
+	return context.WithValue(ctx, authorizerContextKey{}, authorizer)
+}
+
+// authorizeBucketChange lets the leader refuse request if a policy changes before it is logged.
+func (a *Agent) authorizeBucketChange(ctx context.Context, request *controlstate.LeaderRequest) error {
+	authorizer, _ := ctx.Value(authorizerContextKey{}).(catalog.Authorizer)
+	if authorizer == nil {
+		return nil
+	}
+	grant, revision, err := authorizer.Authorize(ctx, false)
+	if a.hasFormatVersion5() {
+		request.AuthorizedRevision, request.Issuer = revision, grant.Issuer
+	}
+	return err
 }
 
 func getActor(ctx context.Context) string {

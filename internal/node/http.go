@@ -13,7 +13,6 @@ import (
 	"github.com/poolstore/poolstore/internal/admin"
 	"github.com/poolstore/poolstore/internal/audit"
 	"github.com/poolstore/poolstore/internal/auth"
-	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/console"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/queuewait"
@@ -89,9 +88,9 @@ func (n *Node) newManagementHandler() http.Handler {
 	mux.HandleFunc("GET "+ServingPath, n.serveReadiness)
 	mux.HandleFunc("GET "+RecoveredPath, n.serveReadiness)
 	n.addMinIOProbes(mux)
-	mux.Handle("GET "+MetricsPath, n.requirePermission(clustermap.PermissionMetrics, promhttp.HandlerFor(n.config.Registry, promhttp.HandlerOpts{})))
-	mux.Handle("GET "+TargetsPath, n.requirePermission(clustermap.PermissionMetrics, http.HandlerFunc(n.serveTargets)))
-	mux.Handle("GET "+ProfilePath, n.requirePermission(clustermap.PermissionAdmin, http.StripPrefix(managementPrefix, profiles)))
+	mux.Handle("GET "+MetricsPath, n.requirePermission(auth.ReadMetrics, promhttp.HandlerFor(n.config.Registry, promhttp.HandlerOpts{})))
+	mux.Handle("GET "+TargetsPath, n.requirePermission(auth.ReadMetrics, http.HandlerFunc(n.serveTargets)))
+	mux.Handle("GET "+ProfilePath, n.requirePermission(auth.Administer, http.StripPrefix(managementPrefix, profiles)))
 	return mux
 }
 
@@ -101,7 +100,7 @@ func serveLiveness(writer http.ResponseWriter, _ *http.Request) {
 
 // requirePermission checks an access key sent with HTTP basic authentication, which
 // Prometheus and `go tool pprof` support. The key must not be scoped.
-func (n *Node) requirePermission(permission clustermap.Permission, handler http.Handler) http.Handler {
+func (n *Node) requirePermission(action auth.Action, handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		id, secret, hasCredential := request.BasicAuth()
 		settings := n.agent.GetSettings()
@@ -116,7 +115,7 @@ func (n *Node) requirePermission(permission clustermap.Permission, handler http.
 		case err != nil:
 			writer.Header().Set("WWW-Authenticate", `Basic realm="poolstore"`)
 			http.Error(writer, "send an access key and its secret with HTTP basic authentication", http.StatusUnauthorized)
-		case auth.Authorize(key, "", permission) != nil:
+		case auth.AuthorizeKey(n.agent.GetSettings(), key, action) != nil:
 			http.Error(writer, "access key lacks the required cluster-wide permission", http.StatusForbidden)
 		default:
 			handler.ServeHTTP(writer, request)

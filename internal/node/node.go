@@ -9,6 +9,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,6 +43,7 @@ type Config struct {
 	AuditLog           audit.Config // without a Path there is none; the node sets Faults and Registerer
 	Region             string
 	Domains            []string
+	TrustedProxies     []netip.Prefix
 	QuarantineDuration time.Duration        // if not zero, replaces catalogserver.DefaultQuarantineDuration, for tests
 	DayLength          time.Duration        // if not zero, replaces the day of lifecycle rules and restores, for tests
 	LateUploadWindow   time.Duration        // as in lifecycle.Config

@@ -82,7 +82,8 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	s.Throttle = throttle.New(throttle.Config{Transport: transport, View: view, Faults: &n.faults, Registerer: registry})
 	s.s3 = s3api.NewHandler(s3api.Config{
 		Cluster: view, Objects: s.Objects, Region: config.Region, Domains: config.Domains, Limits: config.S3Limits,
-		AuditLog: n.auditLog, Faults: &n.faults,
+		TrustedProxies: config.TrustedProxies,
+		AuditLog:       n.auditLog, Faults: &n.faults,
 		ObserveLatency: s.Throttle.ObserveLatency, Now: config.Now, Logger: logger, Registerer: registry,
 	})
 	scanner := lifecycle.New(lifecycle.Config{

@@ -33,10 +33,14 @@ type DeleteResult struct {
 // DeleteVersions runs requests concurrently. Those of one key run in order,
 // unless all of them name a sequence, in which case they commute.
 func (s *Service) DeleteVersions(ctx context.Context, requests []catalog.DeleteRequest) []DeleteResult {
-	orderedIndexes := map[catalog.Target][]int{}
+	type objectName struct {
+		bucket clustermap.BucketID
+		key    string
+	}
+	orderedIndexes := map[objectName][]int{}
 	for _, request := range requests {
 		if request.Version.Sequence.IsZero() {
-			orderedIndexes[request.Target] = nil
+			orderedIndexes[objectName{request.Bucket, request.Key}] = nil
 		}
 	}
 	results := make([]DeleteResult, len(requests))
@@ -60,8 +64,9 @@ func (s *Service) DeleteVersions(ctx context.Context, requests []catalog.DeleteR
 		})
 	}
 	for index, request := range requests {
-		if indexes, isOrdered := orderedIndexes[request.Target]; isOrdered {
-			orderedIndexes[request.Target] = append(indexes, index)
+		name := objectName{request.Bucket, request.Key}
+		if indexes, isOrdered := orderedIndexes[name]; isOrdered {
+			orderedIndexes[name] = append(indexes, index)
 		} else {
 			startDeletes(index)
 		}

@@ -62,7 +62,7 @@ func (a *admission) admitRequest(r *request) error {
 }
 
 func (r *request) getClientShare(class requestClass) shareKey {
-	return shareKey{class: class, name: r.identity.Key.ID, host: r.getClientHost()}
+	return shareKey{class: class, name: r.identity.GetName(), host: r.getClientHost()}
 }
 
 func (r *request) getClientHost() string {

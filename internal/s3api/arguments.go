@@ -49,9 +49,11 @@ var headerRules = func() []headerRule {
 	// A delete creates nothing that could have them.
 	withAttributes := []string{put, form, copyObject, create, part, copyPart, complete, abort, deleteObject, deleteObjects, "DeleteBucket"}
 	bucketPuts := []string{operationCreateBucket, "PutBucketVersioning", "PutBucketTagging", "PutBucketCors",
-		"PutBucketLifecycleConfiguration", "PutObjectLockConfiguration", "PutBucketAcl", "PutBucketNotificationConfiguration"}
+		"PutBucketLifecycleConfiguration", "PutObjectLockConfiguration", "PutBucketAcl", "PutBucketNotificationConfiguration",
+		"PutBucketPolicy", "PutPublicAccessBlock", "PutBucketOwnershipControls"}
 	// A bucket has tags and a lock configuration, but no metadata.
-	withMetadata := slices.Concat(withAttributes, bucketPuts, []string{"DeleteBucketTagging", "DeleteBucketCors", "DeleteBucketLifecycle"})
+	withMetadata := slices.Concat(withAttributes, bucketPuts, []string{"DeleteBucketTagging", "DeleteBucketCors", "DeleteBucketLifecycle",
+		"DeleteBucketPolicy", "DeletePublicAccessBlock", "DeleteBucketOwnershipControls"})
 	withVerifiedBody := slices.Concat(bucketPuts, []string{put, part, deleteObjects, "PutObjectTagging", "PutObjectRetention",
 		"PutObjectLegalHold", "PutObjectAcl", "RestoreObject"})
 	withBody := slices.Concat(withVerifiedBody, []string{form, complete})

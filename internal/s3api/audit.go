@@ -23,12 +23,12 @@ func (h *Handler) auditRequest(r *request, errorCode string) {
 		return
 	}
 	keyID := r.notes.formKeyID
-	if r.identity.Key != nil {
-		keyID = r.identity.Key.ID
+	if !r.identity.IsAnonymous() {
+		keyID = r.identity.GetKeyID()
 	} else {
 		keyID = auth.RedactKeyID(h.cluster.GetSettings(), cmp.Or(keyID, auth.ParseClaimedKeyID(r.original)))
 	}
-	isRefused := keyID != "" && (r.identity.Key == nil || r.status == http.StatusForbidden)
+	isRefused := keyID != "" && (r.identity.IsAnonymous() || r.status == http.StatusForbidden)
 	if (r.Method == http.MethodGet || r.Method == http.MethodHead) && !isRefused && !h.auditLog.IncludesReads() {
 		return
 	}
@@ -44,7 +44,7 @@ func (h *Handler) auditRequest(r *request, errorCode string) {
 
 // auditDeleteEntry logs one object of a DeleteObjects request.
 func (h *Handler) auditDeleteEntry(r *request, name versionNameXML, isMarker bool, errorCode string) {
-	entry := r.newAuditEntry(r.identity.Key.ID, errorCode)
+	entry := r.newAuditEntry(r.identity.GetKeyID(), errorCode)
 	entry.Object, entry.VersionID, entry.DeleteMarker = name.Key, name.VersionID, isMarker
 	h.auditLog.WriteEntry(entry)
 	r.notes.isWritten = true

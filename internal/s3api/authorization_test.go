@@ -54,7 +54,7 @@ func TestEveryRouteRefusesInvalidCredentials(t *testing.T) {
 	var unsignedOperations []string
 	for target, routes := range gateway.handler.routes.byTarget {
 		for _, selected := range routes {
-			if selected.action == public || selected.operation == operationPostObject {
+			if selected.action.isPublic || selected.operation == operationPostObject {
 				unsignedOperations = append(unsignedOperations, selected.operation)
 				continue
 			}

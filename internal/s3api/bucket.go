@@ -9,6 +9,7 @@ import (
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/iam"
 )
 
 func (h *Handler) listBuckets(r *request) error {
@@ -28,7 +29,7 @@ func (h *Handler) listBuckets(r *request) error {
 	var buckets []bucketXML
 	for name, bucket := range r.settings.ListBuckets() {
 		if name <= r.query.Get("continuation-token") || !strings.HasPrefix(name, result.Prefix) || region != "" && region != h.region ||
-			name == clustermap.KeyListBucket || auth.AuthorizePart(r.identity.Key, name, clustermap.PermissionRead) != nil {
+			name == clustermap.KeyListBucket || !auth.CanSeeBucket(r.settings, r.identity.Principal, name) {
 			continue
 		}
 		if len(buckets) == maxBuckets {
@@ -41,9 +42,9 @@ func (h *Handler) listBuckets(r *request) error {
 	return r.writeXML("ListAllMyBucketsResult", &result)
 }
 
-// newActorContext returns the context of a bucket change, with which the control leader checks the key again.
+// newActorContext returns the context of a bucket change, with which the control leader checks the authorization again.
 func (r *request) newActorContext() context.Context {
-	return control.WithActor(r.Context(), r.identity.Key.ID)
+	return control.WithAuthorizer(control.WithActor(r.Context(), r.identity.GetName()), &r.access)
 }
 
 func (h *Handler) createBucket(r *request) error {
@@ -58,7 +59,7 @@ func (h *Handler) createBucket(r *request) error {
 	if r.settings.GetBucket(r.bucketName) != nil {
 		return errBucketAlreadyOwned
 	}
-	if err := r.authorizeAction(manageBucket); err != nil {
+	if err := r.access.require(r.Context(), manageBucket(iam.CreateBucket)); err != nil {
 		return err
 	}
 	// authorizeRequest has waited for the control leader only for optionalSyncTimeout.
@@ -87,11 +88,27 @@ func (h *Handler) createBucket(r *request) error {
 	if bucket.ObjectLock.Enabled {
 		bucket.Versioning = clustermap.VersioningEnabled
 	}
+	if err := r.authorizeBucketSettings(&bucket); err != nil {
+		return err
+	}
 	if err := h.cluster.CreateBucket(r.newActorContext(), bucket); err != nil {
 		return err
 	}
 	r.setHeader("Location", "/"+r.bucketName)
 	return r.writeStatus(http.StatusOK)
+}
+
+// authorizeBucketSettings requires, as AWS does, the actions that would give an existing bucket the settings of a new one.
+func (r *request) authorizeBucketSettings(bucket *clustermap.Bucket) (err error) {
+	if len(bucket.Tags) > 0 {
+		err = r.access.require(r.Context(), manageBucket(iam.PutBucketTagging))
+	}
+	for _, name := range []iam.Action{iam.PutBucketObjectLockConfiguration, iam.PutBucketVersioning} {
+		if err == nil && bucket.ObjectLock.Enabled {
+			err = r.access.require(r.Context(), manageBucket(name))
+		}
+	}
+	return err
 }
 
 func (h *Handler) headBucket(r *request) error {

@@ -1,7 +1,6 @@
 package s3api
 
 import (
-	"context"
 	"net/http"
 	"slices"
 	"strconv"
@@ -102,16 +101,12 @@ func (h *Handler) answerPreflight(r *request) error {
 
 // confirmCORSRules updates r.settings from the control leader or any set. The sets do not store CORS rules,
 // and their errors and listings carry no settings revision, so the operation itself would not reveal stale rules.
-// It precedes authentication and admission, so all requests of a node share one confirmation at a time.
 func (h *Handler) confirmCORSRules(r *request) error {
-	ctx, cancel := context.WithTimeout(r.Context(), syncTimeout)
-	defer cancel()
-	if _, err := h.corsConfirmation.Do(ctx, func() (struct{}, error) {
-		return struct{}{}, h.cluster.ConfirmKey(context.Background(), "", syncTimeout)
-	}); err != nil {
+	if h.syncWithAnyQuorum(r.Context()) != nil {
 		return errCORSUnconfirmed
 	}
 	r.settings = h.cluster.GetSettings()
+	r.areSettingsConfirmed.Store(true)
 	return nil
 }
 

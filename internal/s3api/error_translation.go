@@ -14,6 +14,7 @@ import (
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/iam"
 	"github.com/poolstore/poolstore/internal/objects"
 	"github.com/poolstore/poolstore/internal/sdkattempt"
 	"github.com/poolstore/poolstore/internal/settings"
@@ -54,6 +55,9 @@ var translations = []struct {
 	{catalog.ErrOutcomeUnknown, errOutcomeUnknown},
 	{catalog.ErrNotOwner, errServiceUnavailable},
 	{catalog.ErrStaleSettings, errServiceUnavailable},
+	{settings.ErrAuthorizationOutdated, errPoliciesUnconfirmed},
+	{settings.ErrFormatTooOld, errNotImplemented},
+	{iam.ErrMalformed, errMalformedPolicy},
 	{sdkattempt.ErrSuperseded, errServiceUnavailable.withMessage("")},
 	{sdkattempt.ErrTooOld, errServiceUnavailable.withMessage("")},
 

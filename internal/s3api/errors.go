@@ -20,7 +20,7 @@ func (e apiError) withMessage(format string, arguments ...any) apiError {
 }
 
 var (
-	errACLNotSupported        = apiError{http.StatusBadRequest, "AccessControlListNotSupported", "ACLs are not supported; use scoped access keys or presigned URLs."}
+	errACLNotSupported        = apiError{http.StatusBadRequest, "AccessControlListNotSupported", "ACLs are not supported; use a bucket policy."}
 	errBadDigest              = apiError{http.StatusBadRequest, "BadDigest", "The body does not match its Content-MD5."}
 	errEntityTooLarge         = apiError{status: http.StatusBadRequest, code: "EntityTooLarge"}
 	errEntityTooSmall         = apiError{status: http.StatusBadRequest, code: "EntityTooSmall"}

@@ -21,6 +21,7 @@ func TestGatewayOmitsExpirationUntilItHasTheSettingsOfItsSets(t *testing.T) {
 		sendPut("/videos?lifecycle", "<LifecycleConfiguration><Rule><Filter/><Status>Enabled</Status>"+
 			"<Expiration><Days>30</Days></Expiration></Rule></LifecycleConfiguration>")
 		require.NotEmpty(t, sendPut("/videos/key", ""))
+		gateway.staysStale = true
 		gateway.commitChange(func(*settings.Change) {})
 		require.Empty(t, sendPut("/videos/key", ""))
 		require.NoError(t, gateway.Sync(t.Context()))

@@ -28,10 +28,11 @@ type testGateway struct {
 	handler           *Handler
 	cached, committed atomic.Pointer[settings.Settings]
 	syncErr           error
+	staysStale        bool                                            // ConfirmKey fetches nothing
 	publish           func(func(*settings.Change)) *settings.Settings // commits a change, in the set too if there is one
 }
 
-const testSecret = "secret"
+const testSecret = "test-secret"
 
 func putTestSettings(change *settings.Change) {
 	change.PutBucket(clustermap.Bucket{ID: 1, Name: "videos"})
@@ -93,7 +94,10 @@ func (g *testGateway) Sync(context.Context) error {
 
 // ConfirmKey stands for a set that has a quorum, whatever syncErr is.
 func (g *testGateway) ConfirmKey(_ context.Context, keyID string, _ time.Duration) error {
-	if keyID != "" && g.committed.Load().GetKey(keyID) == nil {
+	if !g.staysStale {
+		g.cached.Store(g.committed.Load())
+	}
+	if keyID != "" && keyID != settings.AnonymousPrincipal && !g.committed.Load().HasKey(keyID) {
 		return auth.ErrUnknownAccessKey
 	}
 	return nil

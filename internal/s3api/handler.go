@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"net/netip"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -50,8 +51,10 @@ type Config struct {
 	Region  string
 	// Domains are the host names under which BUCKET.DOMAIN addresses a bucket, in addition to localhost.
 	Domains []string
-	Limits  Limits
-	// ObserveLatency receives the duration of every authenticated request.
+	// TrustedProxies are the networks whose X-Forwarded-For and X-Forwarded-Proto headers policies see.
+	TrustedProxies []netip.Prefix
+	Limits         Limits
+	// ObserveLatency receives the duration of every authenticated or authorized request.
 	ObserveLatency func(latency time.Duration)
 	AuditLog       *audit.Log
 	Faults         *fault.Registry // may be nil
@@ -63,23 +66,24 @@ type Config struct {
 // Handler is the S3 endpoint of one node. It must not be placed behind an
 // http.ServeMux, which redirects paths that are legal object keys.
 type Handler struct {
-	faults           *fault.Registry
-	cluster          Cluster
-	objects          *objects.Service
-	region           string
-	hostSuffixes     []string
-	logger           *slog.Logger
-	auditLog         *audit.Log
-	warningLimiter   *rate.Limiter // an outage fails thousands of requests a second
-	now              func() time.Time
-	verifier         *auth.Verifier
-	routes           routeTable
-	admission        *admission
-	metrics          *metrics
-	observeLatency   func(time.Duration)
-	lastRequestID    atomic.Uint64
-	settingsFetch    settingsFetch
-	corsConfirmation wait.SharedCall[struct{}]
+	faults         *fault.Registry
+	cluster        Cluster
+	objects        *objects.Service
+	region         string
+	hostSuffixes   []string
+	trustedProxies []netip.Prefix
+	logger         *slog.Logger
+	auditLog       *audit.Log
+	warningLimiter *rate.Limiter // an outage fails thousands of requests a second
+	now            func() time.Time
+	verifier       *auth.Verifier
+	routes         routeTable
+	admission      *admission
+	metrics        *metrics
+	observeLatency func(time.Duration)
+	lastRequestID  atomic.Uint64
+	settingsFetch  settingsFetch
+	confirmation   wait.SharedCall[struct{}]
 }
 
 // NewHandler returns a Handler.
@@ -93,6 +97,7 @@ func NewHandler(config Config) *Handler {
 		objects:        config.Objects,
 		region:         cmp.Or(config.Region, defaultRegion),
 		hostSuffixes:   buildHostSuffixes(config.Domains),
+		trustedProxies: config.TrustedProxies,
 		logger:         cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		auditLog:       config.AuditLog,
 		warningLimiter: rate.NewLimiter(10, 100),
@@ -111,7 +116,7 @@ func NewHandler(config Config) *Handler {
 // ServeHTTP implements http.Handler.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
 	startTime := time.Now()
-	r := &request{Request: httpRequest, original: httpRequest, writer: writer, route: h.routes.unknown}
+	r := &request{Request: httpRequest, original: httpRequest, writer: writer, route: h.routes.unknown, startTime: h.now()}
 	r.id = strconv.FormatUint(h.lastRequestID.Add(1), 16)
 
 	err := h.serveRequest(r)
@@ -123,7 +128,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Reques
 	h.auditRequest(r, errorCode)
 	latency := time.Since(startTime)
 	h.metrics.observeRequest(r, latency)
-	if h.observeLatency != nil && r.identity.Key != nil {
+	if h.observeLatency != nil && (!r.identity.IsAnonymous() || r.access.settings != nil) {
 		h.observeLatency(latency)
 	}
 	if err != nil && responseStarted {
@@ -152,14 +157,11 @@ func (h *Handler) serveRequest(r *request) error {
 		setCORSHeaders(r, r.settings.GetBucket(r.bucketName), cmp.Or(r.getHeader("Access-Control-Request-Method"), r.Method), nil)
 	}
 	// A form has its credential and its object key in its body.
-	if r.route.action != public && r.route.operation != operationPostObject {
+	if !r.route.action.isPublic && r.route.operation != operationPostObject {
 		if err := h.authenticateRequest(r); err != nil {
 			return err
 		}
-		if err := h.admitRequest(r); err != nil {
-			return err
-		}
-		if err := h.authorizeRequest(r); err != nil {
+		if err := h.admitAndAuthorize(r); err != nil {
 			return explainMinIOAdminPath(r, err)
 		}
 	}
@@ -171,6 +173,22 @@ func (h *Handler) serveRequest(r *request) error {
 		return h.retryRecreatedBucket(r)
 	}
 	return err
+}
+
+// admitAndAuthorize gives an unsigned request no slot unless a policy allows it.
+func (h *Handler) admitAndAuthorize(r *request) error {
+	if r.identity.IsAnonymous() {
+		if r.bucketName == "" || r.route == h.routes.unknown {
+			return auth.ErrMissingCredentials
+		}
+		if err := h.authorizeAction(r); err != nil {
+			return err
+		}
+	}
+	if err := h.admitRequest(r); err != nil {
+		return err
+	}
+	return h.authorizeRequest(r)
 }
 
 func (h *Handler) admitRequest(r *request) error {
@@ -187,7 +205,10 @@ func (h *Handler) retryRecreatedBucket(r *request) (err error) {
 	if err := h.syncSettings(r, syncTimeout); err != nil {
 		return err
 	}
-	if r.bucket, err = h.findBucket(r, r.bucketName); err != nil {
+	if err := h.authorizeAction(r); err != nil {
+		return err
+	}
+	if r.bucket, err = h.findAuthorizedBucket(r, &r.access); err != nil {
 		return err
 	}
 	if r.receivedBytes > 0 || r.status != 0 {
@@ -201,6 +222,9 @@ func (h *Handler) authenticateRequest(r *request) error {
 		r.identity, err = h.verifier.Authenticate(r.Request, r.query, r.hostBucket)
 		return err
 	})
+	if errors.Is(err, auth.ErrMissingCredentials) {
+		r.identity, err = auth.NewAnonymousIdentity(), nil
+	}
 	if err == nil && auth.HasQueryHeaders(r.query) {
 		r.removePlaceholderChecksum()
 		r.Request = new(*r.Request) // the server reuses the original
@@ -225,7 +249,7 @@ func (h *Handler) retryUnknownKey(r *request, authenticate func() error) error {
 	return authenticate()
 }
 
-// authorizeRequest checks the authenticated key's permission and resolves the bucket.
+// authorizeRequest checks the route's action and resolves the bucket.
 func (h *Handler) authorizeRequest(r *request) (err error) {
 	if r.route.consistency != checkedBySets {
 		if r.route.consistency != currentIfAvailable {
@@ -236,18 +260,15 @@ func (h *Handler) authorizeRequest(r *request) (err error) {
 		if err != nil {
 			return err
 		}
-		if r.settings.GetKey(r.identity.Key.ID) == nil {
-			return auth.ErrUnknownAccessKey
-		}
 	}
-	if err := r.authorizeAction(r.route.action); err != nil {
+	if err := h.authorizeAction(r); err != nil {
 		return err
 	}
 	if err := r.checkArguments(); err != nil || r.bucketName == "" {
 		return err
 	}
 	if r.route.operation != operationCreateBucket {
-		r.bucket, err = h.findBucket(r, r.bucketName)
+		r.bucket, err = h.findAuthorizedBucket(r, &r.access)
 	}
 	if err == nil && r.route.consistency == applied {
 		ctx, cancel := context.WithTimeout(r.Context(), syncTimeout)
@@ -257,6 +278,19 @@ func (h *Handler) authorizeRequest(r *request) (err error) {
 		}
 	}
 	return err
+}
+
+// findAuthorizedBucket returns the bucket of access, which has been decided.
+func (h *Handler) findAuthorizedBucket(r *request, access *authorization) (*clustermap.Bucket, error) {
+	r.settings = access.settings
+	bucket, err := h.findBucket(r, access.bucketName)
+	if err == nil {
+		err = access.bindBucket(r.Context(), bucket)
+	}
+	if errors.Is(err, catalog.ErrNoSuchBucket) { // it has just been deleted
+		return nil, errNoSuchBucket
+	}
+	return bucket, err
 }
 
 func (h *Handler) findBucket(r *request, name string) (*clustermap.Bucket, error) {
@@ -278,14 +312,27 @@ func (h *Handler) syncSettings(r *request, timeout time.Duration) error {
 		return fmt.Errorf("%w: read the cluster settings: %w", errServiceUnavailable, err)
 	}
 	r.settings, r.settingsAreCurrent = h.cluster.GetSettings(), true
+	r.areSettingsConfirmed.Store(true)
 	return nil
 }
 
 // confirmSettings also works while the control group is down: any set can confirm the key and the buckets.
 func (h *Handler) confirmSettings(r *request) (err error) {
 	if h.syncSettings(r, optionalSyncTimeout) != nil {
-		err = h.cluster.ConfirmKey(r.Context(), r.identity.Key.ID, syncTimeout)
+		err = h.cluster.ConfirmKey(r.Context(), r.identity.GetName(), syncTimeout)
+		r.areSettingsConfirmed.Store(err == nil)
 		r.settings = h.cluster.GetSettings()
 	}
+	return err
+}
+
+// syncWithAnyQuorum updates the node's settings from the control leader or any set. Unsigned
+// requests cause it before their admission, so all requests of a node share one call at a time.
+func (h *Handler) syncWithAnyQuorum(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
+	defer cancel()
+	_, err := h.confirmation.Do(ctx, func() (struct{}, error) {
+		return struct{}{}, h.cluster.ConfirmKey(context.Background(), "", syncTimeout)
+	})
 	return err
 }

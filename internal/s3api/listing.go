@@ -33,7 +33,7 @@ func (h *Handler) startListing(r *request, list *catalog.ListRequest, rootName, 
 	if err := h.admission.reserveMemory(r, int64(list.MaxEntries)*listEntryBytes); err != nil {
 		return nil, err
 	}
-	list.Bucket, list.AccessKey = r.bucket.ID, r.identity.Key.ID
+	list.Bucket, list.AccessKey, list.Authorizer = r.bucket.ID, r.identity.GetName(), &r.access
 	list.Prefix, list.Delimiter = r.query.Get("prefix"), r.query.Get("delimiter")
 	page, err := h.objects.List(r.Context(), list)
 	if errors.Is(err, catalog.ErrUnknownMarker) {

@@ -54,6 +54,9 @@ func (h *Handler) createMultipartUpload(r *request) error {
 	if err := cmp.Or(attributesErr, checksumErr); err != nil {
 		return err
 	}
+	if err := r.access.authorizeAttributes(r.Context(), &attributes.Mutable); err != nil {
+		return err
+	}
 	upload, err := h.objects.CreateUpload(r.Context(), r.getTarget(), attributes, uploadChecksum)
 	if err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/iam"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -32,6 +33,9 @@ func (h *Handler) getObjectAttributes(r *request) error {
 	names := splitList(r.Header["X-Amz-Object-Attributes"]...)
 	if len(names) == 0 {
 		return errInvalidRequest.withMessage("The x-amz-object-attributes header is missing or empty.")
+	}
+	if err := r.access.require(r.Context(), readObject(iam.GetObjectAttributes).orVersion(iam.GetObjectVersionAttributes)); err != nil {
+		return err
 	}
 	version, err := h.findRequestedVersion(r)
 	if err != nil {

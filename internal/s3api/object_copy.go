@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/objects"
@@ -56,13 +55,13 @@ func parseCopySource(text string) (source copySource, err error) {
 }
 
 // findCopySource authorizes and reads the source version of a copy, and checks its conditions.
-func (h *Handler) findCopySource(r *request, source copySource) (*catalog.Version, error) {
+func (h *Handler) findCopySource(r *request, source copySource, copiesTags bool) (*catalog.Version, error) {
 	r.notes.detail = "source=" + source.bucketName + "/" + source.key
-	err := auth.AuthorizePrefix(r.identity.Key, source.bucketName, source.key, clustermap.PermissionRead)
-	if err != nil {
+	access := new(h.newAuthorization(r, &readVersion, source.bucketName, source.key, source.versionID))
+	if err := access.decide(r.Context()); err != nil {
 		return nil, err
 	}
-	bucket, err := h.findBucket(r, source.bucketName)
+	bucket, err := h.findAuthorizedBucket(r, access)
 	if err != nil {
 		return nil, err
 	}
@@ -70,9 +69,10 @@ func (h *Handler) findCopySource(r *request, source copySource) (*catalog.Versio
 	if err != nil {
 		return nil, err
 	}
-	target := catalog.Target{Bucket: bucket.ID, Key: source.key, AccessKey: r.identity.Key.ID}
-	version, err := h.objects.GetVersion(r.Context(),
-		&catalog.GetRequest{Target: target, Version: selector, WithBody: true})
+	version, err := access.lookUpVersion(r.Context(), selector, true)
+	if err == nil && copiesTags && len(version.Tags) > 0 {
+		err = access.require(r.Context(), readTags)
+	}
 	switch {
 	case errors.Is(err, catalog.ErrNoSuchKey) && strings.Contains(r.getHeader("X-Amz-Copy-Source"), "+"):
 		return nil, errNoSuchKey.withMessage("The source key %q does not exist. In x-amz-copy-source, + is a space and %%2B a plus sign.", source.key)
@@ -125,7 +125,7 @@ func (h *Handler) attemptCopy(r *request) error {
 	if err := cmp.Or(sourceErr, metadataErr, taggingErr, algorithmErr, putErr); err != nil {
 		return err
 	}
-	version, err := h.findCopySource(r, source)
+	version, err := h.findCopySource(r, source, !replaceTags)
 	if err != nil {
 		return err
 	}
@@ -140,6 +140,9 @@ func (h *Handler) attemptCopy(r *request) error {
 	}
 	if !replaceTags {
 		put.Mutable.Tags = version.Tags
+	}
+	if err := r.access.authorizeAttributes(r.Context(), &put.Mutable); err != nil {
+		return err
 	}
 	put.Size = version.Size
 	result, err := h.copyBody(r, &objects.CopyRequest{
@@ -172,7 +175,7 @@ func (h *Handler) uploadPartCopy(r *request) error {
 	if err != nil {
 		return err
 	}
-	version, err := h.findCopySource(r, source)
+	version, err := h.findCopySource(r, source, false)
 	if err != nil {
 		return err
 	}

@@ -15,7 +15,11 @@ func (h *Handler) deleteObject(r *request) error {
 	bypass, bypassErr := parseGovernanceBypass(r)
 	conditions, conditionsErr := parseDeleteConditions(
 		r.getListHeader("If-Match"), r.getHeader("X-Amz-If-Match-Size"), r.getHeader("X-Amz-If-Match-Last-Modified-Time"))
-	if err := cmp.Or(selectorErr, bypassErr, conditionsErr, r.authorizeDelete(r.key, selector)); err != nil {
+	if err := cmp.Or(selectorErr, bypassErr, conditionsErr); err != nil {
+		return err
+	}
+	bypass, err := r.access.authorizeBypass(r.Context(), bypass)
+	if err != nil {
 		return err
 	}
 	conditions.IfNoneMatch = parseWriteConditions(r).IfNoneMatch
@@ -34,12 +38,14 @@ func (h *Handler) deleteObject(r *request) error {
 	return r.writeStatus(http.StatusNoContent)
 }
 
-// authorizeDelete lets an append key only add a marker.
-func (r *request) authorizeDelete(objectKey string, selector catalog.Selector) error {
-	if selector.IsLatest() {
-		return r.authorizeObject(objectKey, clustermap.PermissionAppend)
+// authorizeDeleteEntry gives entry its Target and BypassGovernance.
+func (h *Handler) authorizeDeleteEntry(r *request, name versionNameXML, asksForBypass bool, entry *catalog.DeleteRequest) (err error) {
+	access := new(h.newAuthorization(r, &deleteVersion, r.bucketName, name.Key, name.VersionID))
+	if err = access.bindBucket(r.Context(), r.bucket); err == nil {
+		entry.Target = access.getTarget()
+		entry.BypassGovernance, err = access.authorizeBypass(r.Context(), asksForBypass)
 	}
-	return r.authorizeObject(objectKey, clustermap.PermissionWrite)
+	return err
 }
 
 // getDeletedID returns the version that a delete named, or else the one that it removed or added, if any.
@@ -144,11 +150,13 @@ func (h *Handler) deleteObjects(r *request) error {
 	names := make([]versionNameXML, 0, len(document.Object))
 	for _, entry := range document.Object {
 		name, converted, err := convertDeleteEntry(r.bucket, &entry)
-		if err := cmp.Or(err, r.authorizeDelete(entry.Key, converted.Version)); err != nil {
+		if err == nil {
+			err = h.authorizeDeleteEntry(r, name, bypass, &converted)
+		}
+		if err != nil {
 			h.addDeleteResult(r, &response, name, catalog.WriteResult{}, err)
 			continue
 		}
-		converted.Bucket, converted.AccessKey, converted.BypassGovernance = r.bucket.ID, r.identity.Key.ID, bypass
 		deletes, names = append(deletes, converted), append(names, name)
 	}
 	var bucketErr error

@@ -21,6 +21,12 @@ type selection struct {
 
 // getObject serves GetObject and HeadObject.
 func (h *Handler) getObject(r *request) error {
+	// Otherwise anyone could make a browser run a public object as a page of this origin.
+	for name := range r.query {
+		if r.identity.IsAnonymous() && strings.HasPrefix(name, "response-") {
+			return errInvalidRequest.withMessage("The parameter %.64q needs a signed request.", name)
+		}
+	}
 	version, err := h.findRequestedVersion(r)
 	if err != nil {
 		return err

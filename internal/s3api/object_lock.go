@@ -87,6 +87,13 @@ func parseLegalHold(status string, errSyntax apiError) (bool, error) {
 	return status == legalHoldOn, nil
 }
 
+func formatLegalHoldStatus(isHeld bool) string {
+	if isHeld {
+		return legalHoldOn
+	}
+	return legalHoldOff
+}
+
 func formatRetainUntil(milliseconds int64) string {
 	return time.UnixMilli(min(milliseconds, maxDateMilliseconds)).UTC().Format(xmlTimeLayout)
 }
@@ -137,11 +144,9 @@ func (h *Handler) isObjectLockEnabled(r *request) (bool, error) {
 	return err == nil && bucket.ObjectLock.Enabled, err
 }
 
-// parseGovernanceBypass reports whether the request asks to bypass governance retention and may do so.
-// Without the admin permission the header has no effect, so it fails only on a locked version.
+// parseGovernanceBypass reports whether the request asks to bypass governance retention.
 func parseGovernanceBypass(r *request) (bool, error) {
-	requested, err := parseBooleanHeader(r, "X-Amz-Bypass-Governance-Retention")
-	return requested && r.identity.Key.Permission.Includes(clustermap.PermissionAdmin), err
+	return parseBooleanHeader(r, "X-Amz-Bypass-Governance-Retention")
 }
 
 func (h *Handler) getObjectLockConfiguration(r *request) error {
@@ -238,6 +243,12 @@ func (h *Handler) putObjectRetention(r *request) error {
 	}
 	r.notes.detail = "mode=" + document.Mode + " until=" + document.RetainUntilDate
 	bypass, err := parseGovernanceBypass(r)
+	if err == nil {
+		err = r.access.authorizeAttributes(r.Context(), &record.Mutable{RetentionMode: retention.Mode, RetainUntil: retention.RetainUntil})
+	}
+	if err == nil {
+		bypass, err = r.access.authorizeBypass(r.Context(), bypass)
+	}
 	if err != nil {
 		return err
 	}
@@ -260,10 +271,7 @@ func (h *Handler) getObjectLegalHold(r *request) error {
 	if err != nil {
 		return err
 	}
-	if version.LegalHold {
-		return r.writeXML("LegalHold", legalHoldXML{legalHoldOn})
-	}
-	return r.writeXML("LegalHold", legalHoldXML{legalHoldOff})
+	return r.writeXML("LegalHold", legalHoldXML{formatLegalHoldStatus(version.LegalHold)})
 }
 
 func (h *Handler) putObjectLegalHold(r *request) error {
@@ -273,8 +281,11 @@ func (h *Handler) putObjectLegalHold(r *request) error {
 	}
 	r.notes.detail = "status=" + document.Status
 	legalHold, err := parseLegalHold(document.Status, errMalformedXML)
+	if err == nil {
+		err = r.access.authorizeAttributes(r.Context(), &record.Mutable{LegalHold: legalHold, IsLegalHoldReleased: !legalHold})
+	}
 	if err == nil && !legalHold {
-		err = r.authorizeObject(r.key, clustermap.PermissionAdmin)
+		err = r.access.require(r.Context(), releaseLegalHold)
 	}
 	if err != nil {
 		return err

@@ -40,7 +40,9 @@ func (h *Handler) postObject(r *request) error {
 	if err := h.retryUnknownKey(r, func() (err error) {
 		r.identity, body.allowedSizes, err = h.verifier.AuthenticateForm(fields)
 		return err
-	}); err != nil {
+	}); errors.Is(err, auth.ErrMissingCredentials) && r.notes.formKeyID == "" {
+		r.identity, body.allowedSizes.Max = auth.NewAnonymousIdentity(), maxPutBytes
+	} else if err != nil {
 		return err
 	}
 	body.source, body.allowedSizes.Max = file, min(body.allowedSizes.Max, maxPutBytes)
@@ -49,13 +51,10 @@ func (h *Handler) postObject(r *request) error {
 		body.parseContentMD5(fields), body.parseChecksumHeaders(fields)); err != nil {
 		return err
 	}
-	if err := h.admitRequest(r); err != nil {
+	if err := h.admitAndAuthorize(r); err != nil {
 		return err
 	}
-	if err := h.authorizeRequest(r); err != nil {
-		return err
-	}
-	put, err := h.parsePutRequest(r)
+	put, err := h.authorizePutRequest(r)
 	if err != nil {
 		return err
 	}

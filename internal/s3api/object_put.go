@@ -20,8 +20,17 @@ func (h *Handler) parsePutRequest(r *request) (*objects.PutRequest, error) {
 	return &objects.PutRequest{Target: r.getTarget(), Attributes: attributes, Conditions: parseWriteConditions(r)}, err
 }
 
-func (h *Handler) putObject(r *request) error {
+// authorizePutRequest is parsePutRequest for a request that supplies all attributes itself.
+func (h *Handler) authorizePutRequest(r *request) (*objects.PutRequest, error) {
 	put, err := h.parsePutRequest(r)
+	if err == nil {
+		err = r.access.authorizeAttributes(r.Context(), &put.Mutable)
+	}
+	return put, err
+}
+
+func (h *Handler) putObject(r *request) error {
+	put, err := h.authorizePutRequest(r)
 	if err != nil {
 		return err
 	}

@@ -25,7 +25,8 @@ var documentedAccess = []struct{ permission, insidePrefix, anyPrefix, noPrefix s
 		"ListParts ListObjects ListObjectsV2 ListObjectVersions ListMultipartUploads",
 		"ListBuckets HeadBucket GetBucketLocation GetBucketVersioning GetObjectLockConfiguration",
 		"GetBucketTagging GetBucketCors GetBucketLifecycleConfiguration GetBucketAcl GetBucketPolicy GetBucketEncryption " +
-			"GetBucketNotificationConfiguration"},
+			"GetBucketNotificationConfiguration " +
+			"GetBucketPolicyStatus GetPublicAccessBlock GetBucketOwnershipControls"},
 	{"append",
 		"PutObject PostObject CopyObject DeleteObject DeleteObjects CreateMultipartUpload UploadPart UploadPartCopy " +
 			"CompleteMultipartUpload AbortMultipartUpload PutObjectRetention PutObjectLegalHold RestoreObject PutObjectAcl",
@@ -34,10 +35,11 @@ var documentedAccess = []struct{ permission, insidePrefix, anyPrefix, noPrefix s
 	{"admin", "", "",
 		"CreateBucket DeleteBucket PutBucketVersioning PutBucketTagging DeleteBucketTagging PutBucketCors " +
 			"DeleteBucketCors PutBucketLifecycleConfiguration DeleteBucketLifecycle PutObjectLockConfiguration PutBucketAcl " +
-			"PutBucketNotificationConfiguration"},
+			"PutBucketNotificationConfiguration " +
+			"PutBucketPolicy DeleteBucketPolicy PutPublicAccessBlock DeletePublicAccessBlock PutBucketOwnershipControls DeleteBucketOwnershipControls"},
 }
 
-var permissionsByRank = []string{"metrics", "read", "append", "write", "admin"}
+var permissionsByRank = []string{"none", "metrics", "read", "append", "write", "admin"}
 
 func (g *testGateway) addKey(key clustermap.AccessKey) {
 	key.Secret = testSecret

@@ -3,6 +3,8 @@ package s3api
 import (
 	"net/http"
 	"strings"
+
+	"github.com/poolstore/poolstore/internal/iam"
 )
 
 // refuseUnsupportedProtections fails a request that asks for a protection or an access
@@ -24,11 +26,11 @@ func refuseUnsupportedProtections(header http.Header) error {
 			}
 		case feature == "Mfa", feature == "Write-Offset-Bytes", feature == "Security-Token",
 			feature == "Bucket-Namespace" && value != "global" && value != "",
-			feature == "Object-Ownership" && value != "BucketOwnerEnforced",
+			feature == "Object-Ownership" && value != ownershipEnforced,
 			strings.HasPrefix(feature, "Object-Lock-") && name != lockModeHeader && name != retainUntilHeader && name != legalHoldHeader:
 			return errNotImplemented.withMessage("The header %s is not implemented.", strings.ToLower(name))
-		case (feature == "Expected-Bucket-Owner" || feature == "Source-Expected-Bucket-Owner") && value != ownerID:
-			return errAccessDenied.withMessage("The bucket's owner is %q, not %q.", ownerID, value)
+		case (feature == "Expected-Bucket-Owner" || feature == "Source-Expected-Bucket-Owner") && value != ownerID && value != iam.AccountID:
+			return errAccessDenied.withMessage("The bucket's owner is %q, not %q.", iam.AccountID, value)
 		}
 	}
 	return nil
@@ -102,9 +104,6 @@ func (h *Handler) checkACLTarget(r *request) (err error) {
 	}
 	return err
 }
-
-// getBucketPolicy reports that there is no policy, which is true of every bucket.
-func (h *Handler) getBucketPolicy(*request) error { return errNoSuchBucketPolicy }
 
 // getBucketEncryption reports that there is no encryption, which is true of every bucket.
 func (h *Handler) getBucketEncryption(*request) error { return errNoEncryptionConfiguration }

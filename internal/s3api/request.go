@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
+	"time"
 	"unicode/utf8"
 
 	"github.com/poolstore/poolstore/internal/auth"
@@ -26,7 +28,11 @@ type request struct {
 	identity           auth.Identity
 	settings           *settings.Settings
 	settingsAreCurrent bool
-	bucket             *clustermap.Bucket
+	// areSettingsConfirmed means that the node's settings have every policy whose change had returned when the request arrived.
+	areSettingsConfirmed atomic.Bool
+	bucket               *clustermap.Bucket
+	access               authorization // of the route's action
+	startTime            time.Time
 
 	notes         auditNotes
 	held          holdings

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/poolstore/poolstore/internal/auth"
+	"github.com/poolstore/poolstore/internal/iam"
 )
 
 // targetKind says what a request's path names.
@@ -21,7 +22,7 @@ const (
 type consistency uint8
 
 const (
-	// checkedBySets: the erasure sets check the key and the bucket against their own settings.
+	// checkedBySets: the erasure sets check the principal, the bucket and the revisions of their policies against their own settings.
 	checkedBySets consistency = iota
 	// current: the gateway fetches the settings from the control group first.
 	current
@@ -56,71 +57,93 @@ type routeTable struct {
 	unknown  *route
 }
 
-// newRouteTable returns every operation, with the action that its key must be allowed.
+// newRouteTable returns every operation, with the action that its principal must be allowed.
 func newRouteTable() routeTable {
 	const get, head, put, post, del = http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost,
 		http.MethodDelete
 	preflight := route{"Preflight", http.MethodOptions, "", public, checkedBySets, (*Handler).answerPreflight}
-	table := routeTable{unknown: &route{"Unknown", "", "", listOwnBuckets, checkedBySets, (*Handler).refuseOperation}}
+	table := routeTable{unknown: &route{"Unknown", "", "", anySigned, checkedBySets, (*Handler).refuseOperation}}
 	table.byTarget[targetService] = []route{{"ListBuckets", get, "", listOwnBuckets, currentIfAvailable,
 		(*Handler).listBuckets}}
 	table.byTarget[targetBucket] = []route{
-		{operationListObjects, get, "", listObjects, checkedBySets, (*Handler).listObjectsV1},
-		{"ListObjectsV2", get, "list-type", listObjects, checkedBySets, (*Handler).listObjectsV2},
-		{"ListObjectVersions", get, "versions", listObjects, checkedBySets, (*Handler).listObjectVersions},
-		{"ListMultipartUploads", get, "uploads", listObjects, checkedBySets, (*Handler).listMultipartUploads},
-		{"DeleteObjects", post, "delete", appendEntries, checkedBySets, (*Handler).deleteObjects},
-		{operationPostObject, post, "", appendObject, checkedBySets, (*Handler).postObject},
+		{operationListObjects, get, "", listObjects(iam.ListBucket), checkedBySets, (*Handler).listObjectsV1},
+		{"ListObjectsV2", get, "list-type", listObjects(iam.ListBucket), checkedBySets, (*Handler).listObjectsV2},
+		{"ListObjectVersions", get, "versions", listObjects(iam.ListBucketVersions), checkedBySets, (*Handler).listObjectVersions},
+		{"ListMultipartUploads", get, "uploads", listObjects(iam.ListBucketMultipartUploads), checkedBySets, (*Handler).listMultipartUploads},
+		{"DeleteObjects", post, "delete", deleteEntries, checkedBySets, (*Handler).deleteObjects},
+		{operationPostObject, post, "", createObject, checkedBySets, (*Handler).postObject},
 		{operationCreateBucket, put, "", ensureBucket, currentIfAvailable, (*Handler).createBucket},
-		{"HeadBucket", head, "", probeBucket, currentIfAvailable, (*Handler).headBucket},
-		{"DeleteBucket", del, "", manageBucket, current, (*Handler).deleteBucket},
-		{"GetBucketLocation", get, "location", probeBucket, currentIfAvailable, (*Handler).getBucketLocation},
-		{"GetBucketVersioning", get, "versioning", probeBucket, applied, (*Handler).getBucketVersioning},
-		{"PutBucketVersioning", put, "versioning", manageBucket, current, (*Handler).putBucketVersioning},
-		{"GetBucketTagging", get, "tagging", readBucket, current, (*Handler).getBucketTagging},
-		{"PutBucketTagging", put, "tagging", manageBucket, current, (*Handler).putBucketTagging},
-		{"DeleteBucketTagging", del, "tagging", manageBucket, current, (*Handler).deleteBucketTagging},
-		{"GetBucketCors", get, "cors", readBucket, current, (*Handler).getBucketCORS},
-		{"PutBucketCors", put, "cors", manageBucket, current, (*Handler).putBucketCORS},
-		{"DeleteBucketCors", del, "cors", manageBucket, current, (*Handler).deleteBucketCORS},
-		{"GetBucketLifecycleConfiguration", get, "lifecycle", readBucket, applied, (*Handler).getBucketLifecycle},
-		{"PutBucketLifecycleConfiguration", put, "lifecycle", manageBucket, current, (*Handler).putBucketLifecycle},
-		{"DeleteBucketLifecycle", del, "lifecycle", manageBucket, current, (*Handler).deleteBucketLifecycle},
-		{"GetObjectLockConfiguration", get, "object-lock", probeBucket, applied, (*Handler).getObjectLockConfiguration},
-		{"PutObjectLockConfiguration", put, "object-lock", manageBucket, current,
+		{"HeadBucket", head, "", probeBucket(iam.ListBucket), currentIfAvailable, (*Handler).headBucket},
+		{"DeleteBucket", del, "", manageBucket(iam.DeleteBucket), current, (*Handler).deleteBucket},
+		{"GetBucketLocation", get, "location", probeBucket(iam.GetBucketLocation), currentIfAvailable, (*Handler).getBucketLocation},
+		{"GetBucketVersioning", get, "versioning", probeBucket(iam.GetBucketVersioning), applied, (*Handler).getBucketVersioning},
+		{"PutBucketVersioning", put, "versioning", manageBucket(iam.PutBucketVersioning), current, (*Handler).putBucketVersioning},
+		{"GetBucketTagging", get, "tagging", readBucket(iam.GetBucketTagging), current, (*Handler).getBucketTagging},
+		{"PutBucketTagging", put, "tagging", manageBucket(iam.PutBucketTagging), current, (*Handler).putBucketTagging},
+		{"DeleteBucketTagging", del, "tagging", manageBucket(iam.PutBucketTagging), current, (*Handler).deleteBucketTagging},
+		{"GetBucketCors", get, "cors", readBucket(iam.GetBucketCORS), current, (*Handler).getBucketCORS},
+		{"PutBucketCors", put, "cors", manageBucket(iam.PutBucketCORS), current, (*Handler).putBucketCORS},
+		{"DeleteBucketCors", del, "cors", manageBucket(iam.PutBucketCORS), current, (*Handler).deleteBucketCORS},
+		{"GetBucketLifecycleConfiguration", get, "lifecycle", readBucket(iam.GetLifecycleConfiguration), applied, (*Handler).getBucketLifecycle},
+		{"PutBucketLifecycleConfiguration", put, "lifecycle", manageBucket(iam.PutLifecycleConfiguration), current,
+			(*Handler).putBucketLifecycle},
+		{"DeleteBucketLifecycle", del, "lifecycle", manageBucket(iam.PutLifecycleConfiguration), current, (*Handler).deleteBucketLifecycle},
+		{"GetObjectLockConfiguration", get, "object-lock", probeBucket(iam.GetBucketObjectLockConfiguration), applied,
+			(*Handler).getObjectLockConfiguration},
+		{"PutObjectLockConfiguration", put, "object-lock", manageBucket(iam.PutBucketObjectLockConfiguration), current,
 			(*Handler).putObjectLockConfiguration},
-		{"GetBucketNotificationConfiguration", get, "notification", readBucket, applied, (*Handler).getBucketNotification},
-		{"PutBucketNotificationConfiguration", put, "notification", manageBucket, current, (*Handler).putBucketNotification},
-		{"GetBucketAcl", get, "acl", readBucket, current, (*Handler).getACL},
-		{"PutBucketAcl", put, "acl", manageBucket, current, (*Handler).putACL},
-		{"GetBucketPolicy", get, "policy", readBucket, current, (*Handler).getBucketPolicy},
-		{"GetBucketEncryption", get, "encryption", readBucket, current, (*Handler).getBucketEncryption},
+		{"GetBucketNotificationConfiguration", get, "notification", readBucket(iam.GetBucketNotification), applied,
+			(*Handler).getBucketNotification},
+		{"PutBucketNotificationConfiguration", put, "notification", manageBucket(iam.PutBucketNotification), current,
+			(*Handler).putBucketNotification},
+		{"GetBucketAcl", get, "acl", readBucket(iam.GetBucketACL), current, (*Handler).getACL},
+		{"PutBucketAcl", put, "acl", manageBucket(iam.PutBucketACL), current, (*Handler).putACL},
+		{"GetBucketPolicy", get, "policy", readBucket(iam.GetBucketPolicy), applied, (*Handler).getBucketPolicy},
+		{"PutBucketPolicy", put, "policy", manageBucket(iam.PutBucketPolicy), current, (*Handler).putBucketPolicy},
+		{"DeleteBucketPolicy", del, "policy", manageBucket(iam.DeleteBucketPolicy), current, (*Handler).deleteBucketPolicy},
+		{"GetBucketPolicyStatus", get, "policyStatus", readBucket(iam.GetBucketPolicyStatus), applied, (*Handler).getBucketPolicyStatus},
+		{"GetPublicAccessBlock", get, "publicAccessBlock", readBucket(iam.GetBucketPublicAccessBlock), applied, (*Handler).getPublicAccessBlock},
+		{"PutPublicAccessBlock", put, "publicAccessBlock", manageBucket(iam.PutBucketPublicAccessBlock), current,
+			(*Handler).putPublicAccessBlock},
+		{"DeletePublicAccessBlock", del, "publicAccessBlock", manageBucket(iam.PutBucketPublicAccessBlock), current,
+			(*Handler).deletePublicAccessBlock},
+		{"GetBucketOwnershipControls", get, "ownershipControls", readBucket(iam.GetBucketOwnershipControls), applied,
+			(*Handler).getOwnershipControls},
+		{"PutBucketOwnershipControls", put, "ownershipControls", manageBucket(iam.PutBucketOwnershipControls), current,
+			(*Handler).putOwnershipControls},
+		{"DeleteBucketOwnershipControls", del, "ownershipControls", manageBucket(iam.PutBucketOwnershipControls), current,
+			(*Handler).deleteOwnershipControls},
+		{"GetBucketEncryption", get, "encryption", readBucket(iam.GetEncryptionConfiguration), current, (*Handler).getBucketEncryption},
 		preflight,
 	}
 	table.byTarget[targetObject] = []route{
-		{operationGetObject, get, "", readObject, checkedBySets, restartIfDeleted((*Handler).getObject)},
-		{operationPutObject, put, "", appendObject, checkedBySets, (*Handler).putObject},
-		{"HeadObject", head, "", readObject, checkedBySets, (*Handler).getObject},
-		{"DeleteObject", del, "", appendObject, checkedBySets, (*Handler).deleteObject},
-		{"CopyObject", methodCopy, "", appendObject, checkedBySets, restartIfDeleted((*Handler).copyObject)},
-		{"CreateMultipartUpload", post, "uploads", appendObject, checkedBySets, (*Handler).createMultipartUpload},
-		{operationUploadPart, put, "uploadId", appendObject, checkedBySets, (*Handler).uploadPart},
-		{"UploadPartCopy", methodCopy, "uploadId", appendObject, checkedBySets,
+		{operationGetObject, get, "", readVersion, checkedBySets, restartIfDeleted((*Handler).getObject)},
+		{operationPutObject, put, "", createObject, checkedBySets, (*Handler).putObject},
+		{"HeadObject", head, "", readVersion, checkedBySets, (*Handler).getObject},
+		{"DeleteObject", del, "", deleteVersion, checkedBySets, (*Handler).deleteObject},
+		{"CopyObject", methodCopy, "", createObject, checkedBySets, restartIfDeleted((*Handler).copyObject)},
+		{"CreateMultipartUpload", post, "uploads", createObject, checkedBySets, (*Handler).createMultipartUpload},
+		{operationUploadPart, put, "uploadId", continueUpload, checkedBySets, (*Handler).uploadPart},
+		{"UploadPartCopy", methodCopy, "uploadId", continueUpload, checkedBySets,
 			restartIfDeleted((*Handler).uploadPartCopy)},
-		{"ListParts", get, "uploadId", readObject, checkedBySets, (*Handler).listParts},
-		{operationCompleteUpload, post, "uploadId", appendObject, checkedBySets, (*Handler).completeMultipartUpload},
-		{"AbortMultipartUpload", del, "uploadId", appendObject, checkedBySets, (*Handler).abortMultipartUpload},
-		{"GetObjectAttributes", get, "attributes", readObject, checkedBySets, (*Handler).getObjectAttributes},
-		{"GetObjectTagging", get, "tagging", readObject, checkedBySets, (*Handler).getObjectTagging},
-		{"PutObjectTagging", put, "tagging", writeObject, checkedBySets, (*Handler).putObjectTagging},
-		{"DeleteObjectTagging", del, "tagging", writeObject, checkedBySets, (*Handler).deleteObjectTagging},
-		{"GetObjectRetention", get, "retention", readObject, checkedBySets, (*Handler).getObjectRetention},
-		{"PutObjectRetention", put, "retention", appendObject, checkedBySets, (*Handler).putObjectRetention},
-		{"GetObjectLegalHold", get, "legal-hold", readObject, checkedBySets, (*Handler).getObjectLegalHold},
-		{"PutObjectLegalHold", put, "legal-hold", appendObject, checkedBySets, (*Handler).putObjectLegalHold},
-		{"RestoreObject", post, "restore", appendObject, checkedBySets, (*Handler).restoreObject},
-		{"GetObjectAcl", get, "acl", readObject, checkedBySets, (*Handler).getACL},
-		{"PutObjectAcl", put, "acl", appendObject, checkedBySets, (*Handler).putACL},
+		{"ListParts", get, "uploadId", readObject(iam.ListMultipartUploadParts), checkedBySets, (*Handler).listParts},
+		{operationCompleteUpload, post, "uploadId", continueUpload, checkedBySets, (*Handler).completeMultipartUpload},
+		{"AbortMultipartUpload", del, "uploadId", appendObject(iam.AbortMultipartUpload), checkedBySets, (*Handler).abortMultipartUpload},
+		{"GetObjectAttributes", get, "attributes", readVersion, checkedBySets, (*Handler).getObjectAttributes},
+		{"GetObjectTagging", get, "tagging", readTags, checkedBySets, (*Handler).getObjectTagging},
+		{"PutObjectTagging", put, "tagging", writeObject(iam.PutObjectTagging).orVersion(iam.PutObjectVersionTagging).withAttributes(), checkedBySets,
+			(*Handler).putObjectTagging},
+		{"DeleteObjectTagging", del, "tagging", writeObject(iam.DeleteObjectTagging).orVersion(iam.DeleteObjectVersionTagging), checkedBySets,
+			(*Handler).deleteObjectTagging},
+		{"GetObjectRetention", get, "retention", readObject(iam.GetObjectRetention), checkedBySets, (*Handler).getObjectRetention},
+		{"PutObjectRetention", put, "retention", appendObject(iam.PutObjectRetention).withAttributes(), checkedBySets,
+			(*Handler).putObjectRetention},
+		{"GetObjectLegalHold", get, "legal-hold", readObject(iam.GetObjectLegalHold), checkedBySets, (*Handler).getObjectLegalHold},
+		{"PutObjectLegalHold", put, "legal-hold", appendObject(iam.PutObjectLegalHold).withAttributes(), checkedBySets,
+			(*Handler).putObjectLegalHold},
+		{"RestoreObject", post, "restore", appendObject(iam.RestoreObject), checkedBySets, (*Handler).restoreObject},
+		{"GetObjectAcl", get, "acl", readObject(iam.GetObjectACL).orVersion(iam.GetObjectVersionACL), checkedBySets, (*Handler).getACL},
+		{"PutObjectAcl", put, "acl", appendObject(iam.PutObjectACL).orVersion(iam.PutObjectVersionACL), checkedBySets, (*Handler).putACL},
 		preflight,
 	}
 	return table

@@ -16,6 +16,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 const (
@@ -44,10 +45,12 @@ func runSelfCopyTest(t *testing.T, name string, test func(*testing.T, *selfCopyF
 			t.Run(fmt.Sprintf("%s/format=%d/moving=%t", name, format, isMoving), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					cluster := catalogtest.NewClusterAtFormat(t, 2, format)
-					test(t, &selfCopyFixture{
+					fixture := &selfCopyFixture{
 						testGateway: newClusterGateway(cluster, Config{}), t: t, isMoving: isMoving, cluster: cluster,
 						copier: newClusterGateway(cluster, Config{Limits: Limits{MaxBufferBytes: 1 << 20}}),
-					})
+					}
+					fixture.commitChange(func(*settings.Change) {}) // The second gateway has stored the keys again.
+					test(t, fixture)
 				})
 			})
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/record"
 )
 
 type tagXML struct{ Key, Value string }
@@ -118,6 +119,9 @@ func (h *Handler) getObjectTagging(r *request) error {
 
 func (h *Handler) putObjectTagging(r *request) error {
 	tags, err := h.readTags(r, maxObjectTags)
+	if err == nil {
+		err = r.access.authorizeAttributes(r.Context(), &record.Mutable{Tags: tags})
+	}
 	if err != nil {
 		return err
 	}

@@ -52,7 +52,7 @@ func TestInvalidRequestsAreRefusedBeforeStorage(t *testing.T) {
 		{"PUT", "/Videos", "", "InvalidBucketName"},
 		{"PUT", "/10.0.0.1", "", "InvalidBucketName"},
 		{"PUT", "/videos?encryption", "", "NotImplemented"},
-		{"PUT", "/videos?policy", "{}", "NotImplemented"},
+		{"PUT", "/videos?website", "{}", "NotImplemented"},
 		{"GET", "/videos?replication", "", "NotImplemented"},
 		{"GET", "/videos?max-keys=-1", "", "InvalidArgument"},
 		{"PATCH", "/videos/key", "", "MethodNotAllowed"},

@@ -9,12 +9,14 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/iam"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
-func (r *request) getTarget() catalog.Target {
-	return catalog.Target{Bucket: r.bucket.ID, Key: r.key, AccessKey: r.identity.Key.ID}
-}
+// maxTagRaces bounds the attempts of an update whose policy reads tags that other requests keep changing.
+const maxTagRaces = 8
+
+func (r *request) getTarget() catalog.Target { return r.access.getTarget() }
 
 func parseVersionID(bucket *clustermap.Bucket, versionID string) (catalog.Selector, error) {
 	selector, ok := catalog.ParseBucketSelector(bucket, versionID)
@@ -41,8 +43,7 @@ func (h *Handler) findRequestedVersion(r *request) (*catalog.Version, error) {
 	if err != nil {
 		return nil, err
 	}
-	lookup := catalog.GetRequest{Target: r.getTarget(), Version: selector, WithBody: r.route.operation == operationGetObject}
-	version, err := h.objects.GetVersion(r.Context(), &lookup)
+	version, err := r.access.lookUpVersion(r.Context(), selector, r.route.operation == operationGetObject)
 	if err != nil {
 		if errors.Is(err, catalog.ErrNoSuchKey) {
 			r.setHeader("X-Amz-Delete-Marker", "false")
@@ -69,6 +70,19 @@ func (h *Handler) updateVersion(r *request, status int, update *catalog.UpdateRe
 		return err
 	}
 	result, err := h.objects.UpdateVersion(r.Context(), update)
+	// A policy has a condition on the version's tags. The owner applies the update only if those are unchanged.
+	for raceCount := 0; errors.Is(err, errUndetermined) || errors.Is(err, catalog.ErrSourceChanged); raceCount++ {
+		if raceCount == maxTagRaces {
+			return errSlowDown.withMessage("Other requests changed the version while its policy was evaluated; retry the request.")
+		}
+		version, lookupErr := r.access.lookUpVersion(r.Context(), update.Version, false)
+		if lookupErr != nil {
+			return lookupErr
+		} else if version.Marker {
+			return catalog.ErrDeleteMarker
+		}
+		result, err = h.objects.UpdateVersion(r.Context(), update)
+	}
 	if err != nil {
 		return err
 	}
@@ -84,18 +98,17 @@ func (r *request) setVersionIDHeader(name string, bucket *clustermap.Bucket, ver
 	}
 }
 
+// setMutableHeaders leaves out, as AWS does, what needs an action that the request is not allowed.
 func (r *request) setMutableHeaders(mutable *record.Mutable) {
-	if len(mutable.Tags) > 0 {
+	if len(mutable.Tags) > 0 && r.access.allows(readTags) {
 		r.setHeader("X-Amz-Tagging-Count", strconv.Itoa(len(mutable.Tags)))
 	}
-	if mutable.RetentionMode != clustermap.RetentionNone {
+	if mutable.RetentionMode != clustermap.RetentionNone && r.access.allows(readObject(iam.GetObjectRetention)) {
 		r.setHeader(lockModeHeader, retentionModeNames[mutable.RetentionMode])
 		r.setHeader(retainUntilHeader, formatRetainUntil(mutable.RetainUntil))
 	}
-	if mutable.LegalHold {
-		r.setHeader(legalHoldHeader, legalHoldOn)
-	} else if mutable.IsLegalHoldReleased {
-		r.setHeader(legalHoldHeader, legalHoldOff)
+	if (mutable.LegalHold || mutable.IsLegalHoldReleased) && r.access.allows(readObject(iam.GetObjectLegalHold)) {
+		r.setHeader(legalHoldHeader, formatLegalHoldStatus(mutable.LegalHold))
 	}
 	if mutable.IsTiered() {
 		r.setHeader("X-Amz-Storage-Class", mutable.Remote.Tier)

@@ -1,11 +1,13 @@
 package settings
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/iam"
 )
 
 var (
@@ -13,10 +15,20 @@ var (
 	Keys = DefineKind(Definition{Number: 3, Name: "access key"}, deriveFromKey)
 	// keySummaries has an entry for each access key, with the key's revision.
 	keySummaries = DefineKind[KeySummary](Definition{Number: 4, Name: "set's access key", IsSentToSets: true}, nil)
-	// revokedKeys has the IDs that are never reused. A set checks only a key's ID, so it would accept
-	// the old secret in a request that was authenticated earlier, or by a gateway whose settings are stale.
-	revokedKeys = DefineKind[struct{}](Definition{Number: 5, Name: "revoked access key"}, nil)
+	// revokedKeys has the IDs that cannot be used for a new key.
+	revokedKeys = DefineKind[revokedKey](Definition{Number: 5, Name: "revoked access key"}, nil)
 )
+
+// maxForgettableKeys bounds the revoked IDs at about 600 KB. Safety needs none of them, because a request names
+// the revision at which it was authenticated. They keep a script that is run again from restoring a revoked key.
+// Tests lower it.
+var maxForgettableKeys = 10000
+
+type revokedKey struct {
+	// IsForgettable is not set before format version 5, nor for an admin key: operators' commands and
+	// the revocations that an override schedules name only its ID.
+	IsForgettable bool `json:"is_forgettable,omitempty"`
+}
 
 // KeySummary is the part of an access key that decides key operations.
 type KeySummary struct {
@@ -67,8 +79,28 @@ func (c *Change) PutKey(key clustermap.AccessKey) { Keys.Put(c, key.ID, key) }
 
 // RevokeKeyUnchecked revokes an existing access key, which may be the last administrator.
 func (c *Change) RevokeKeyUnchecked(id string) {
+	isForgettable := c.format >= clustermap.FormatVersion5 && Keys.GetOrZero(c.Settings, id).Permission != clustermap.PermissionAdmin
 	Keys.Delete(c, id)
-	revokedKeys.Put(c, id, struct{}{})
+	revokedKeys.Put(c, id, revokedKey{IsForgettable: isForgettable})
+	c.forgetOldestRevokedKey()
+}
+
+func (c *Change) forgetOldestRevokedKey() {
+	if revokedKeys.Count(c.Settings) <= maxForgettableKeys {
+		return
+	}
+	count, oldestID, oldestRevision := 0, "", c.Revision
+	for id, key := range revokedKeys.List(c.Settings) {
+		if !key.IsForgettable {
+			continue
+		}
+		if count++; revokedKeys.GetRevision(c.Settings, id) < oldestRevision {
+			oldestID, oldestRevision = id, revokedKeys.GetRevision(c.Settings, id)
+		}
+	}
+	if count > maxForgettableKeys {
+		revokedKeys.Delete(c, oldestID)
+	}
 }
 
 // CreateKey validates and adds an access key.
@@ -81,6 +113,8 @@ func (command CreateKey) Apply(c *Change) error {
 	switch err := key.Validate(); {
 	case err != nil:
 		return err
+	case c.format < clustermap.FormatVersion5 && key.NeedsFormat5():
+		return c.requireFormat5("a key with a policy or the permission none")
 	case key.IsExpired(key.CreationTime):
 		return fmt.Errorf("the expiry time %s is not in the future", key.ExpiryTime.Format(time.RFC3339))
 	case c.GetKey(key.ID) != nil:
@@ -89,6 +123,28 @@ func (command CreateKey) Apply(c *Change) error {
 		return fmt.Errorf("access key %s was revoked and its ID cannot be reused; choose another", key.ID)
 	}
 	c.PutKey(key)
+	return nil
+}
+
+// SetKeyPolicy replaces the policy of an access key, or removes it if Policy is nil.
+type SetKeyPolicy struct {
+	ID     string      `json:"id"`
+	Policy *iam.Policy `json:"policy"`
+}
+
+func init() { DefineCommand[SetKeyPolicy]("key policy") }
+
+// Apply implements Command.
+func (command SetKeyPolicy) Apply(c *Change) error {
+	key := Keys.GetOrZero(c.Settings, command.ID)
+	if c.Subject, key.Policy = command.ID, command.Policy; key.ID == "" {
+		return fmt.Errorf("access key %q does not exist; `poolstore key list` shows the keys", command.ID)
+	}
+	if err := cmp.Or(c.requireFormat5("a key's policy"), key.Validate()); err != nil {
+		return err
+	}
+	c.PutKey(key)
+	c.NeedsEverySet = true
 	return nil
 }
 

@@ -39,11 +39,14 @@ type BucketSummary struct {
 	SequenceBase uint64 `json:"SequenceBase,omitempty"`
 
 	Events *EventRules `json:"Events,omitempty"` // from format version 5
+	// AccessRevision is the revision that last changed which requests the bucket's policy allows, or zero.
+	AccessRevision uint64 `json:"AccessRevision,omitempty"`
 }
 
 func formatBucketID(id clustermap.BucketID) string { return strconv.FormatUint(uint64(id), 10) }
 
 func deriveFromBucket(c *Change, previous, next *clustermap.Bucket) {
+	accessRevision := c.deriveAccessRevision(previous, next)
 	if previous != nil {
 		bucketSummaries.Delete(c, formatBucketID(previous.ID))
 		c.countTierUsers(previous, -1)
@@ -54,11 +57,22 @@ func deriveFromBucket(c *Change, previous, next *clustermap.Bucket) {
 	derived := BucketSummary{Versioning: next.Versioning, Frozen: next.Frozen, ObjectLock: next.ObjectLock,
 		IsImporting: next.IsImporting(), ImportPass: next.GetActivePass()}
 	derived.Events = deriveEventRules(next)
+	derived.AccessRevision = accessRevision
 	if next.Import != nil {
 		derived.SequenceBase = next.Import.SequenceBase
 	}
 	bucketSummaries.Put(c, formatBucketID(next.ID), derived)
 	c.countTierUsers(next, 1)
+}
+
+func (c *Change) deriveAccessRevision(previous, next *clustermap.Bucket) uint64 {
+	switch {
+	case previous == nil || next == nil:
+		return 0 // No gateway knows the ID of a new bucket from an earlier revision.
+	case previous.Access.DecidesLike(&next.Access):
+		return c.GetBucketSummary(previous.ID).AccessRevision
+	}
+	return c.Revision
 }
 
 // GetBucket returns the named bucket, or nil.
@@ -106,6 +120,7 @@ func (command CreateBucket) Apply(c *Change) error {
 		return ErrTooManyBuckets
 	}
 	bucket.ID, bucket.CreationTime, bucket.Frozen = command.ID, c.Time, false
+	bucket.Access = clustermap.BucketAccess{HasNoPublicAccessBlock: accessDefaults.GetOrZero(c.Settings, "").AllowsPublicAccess}
 	c.PutBucket(bucket)
 	return nil
 }
@@ -130,6 +145,9 @@ func (command UpdateBucket) Apply(c *Change) error {
 	}
 	updated := *command.Bucket
 	updated.ID, updated.Name, updated.CreationTime, updated.Frozen = current.ID, current.Name, current.CreationTime, false
+	if err := c.requireFormat5("a bucket's access configuration"); err != nil && updated.Access != (clustermap.BucketAccess{}) {
+		return err
+	}
 	for _, name := range updated.ListTransitionTiers() {
 		if c.GetTier(name) == nil {
 			return fmt.Errorf("%w: %s", ErrNoSuchTier, name)

@@ -47,7 +47,7 @@ func decodeDocument(data []byte) (*Settings, error) {
 	putAll(c, Tiers, d.Tiers)
 	putAll(c, endedSessions, d.EndedSessions)
 	for _, id := range d.RevokedKeyIDs {
-		revokedKeys.Put(c, id, struct{}{})
+		revokedKeys.Put(c, id, revokedKey{})
 	}
 	c.PutMigration(Migration{d.Throttle, d.Paused, d.Window})
 	c.PutLifecycle(Lifecycle{d.SuspendedTier, d.LifecycleScanGeneration})

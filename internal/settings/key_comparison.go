@@ -14,6 +14,9 @@ import (
 // and is still valid at now. An empty requested.Secret matches any secret.
 func CheckSameKey(existing, requested clustermap.AccessKey, now time.Time) error {
 	requested.Secret, requested.CreationTime = cmp.Or(requested.Secret, existing.Secret), existing.CreationTime
+	if existing.Policy.IsEquivalent(requested.Policy) {
+		requested.Policy = existing.Policy
+	}
 	for _, key := range []*clustermap.AccessKey{&existing, &requested} {
 		key.Buckets = slices.Compact(slices.Sorted(slices.Values(key.Buckets)))
 		key.Prefixes = slices.Compact(slices.Sorted(slices.Values(key.Prefixes)))
@@ -31,6 +34,8 @@ func CheckSameKey(existing, requested clustermap.AccessKey, now time.Time) error
 		difference = fmt.Sprintf("with prefixes %q, not %q", existing.Prefixes, requested.Prefixes)
 	case !existing.ExpiryTime.Equal(requested.ExpiryTime):
 		difference = "with another expiry time"
+	case existing.Policy != requested.Policy:
+		return fmt.Errorf("access key %s already exists with another policy; `poolstore key policy set` replaces that", existing.ID)
 	case existing.Secret != requested.Secret:
 		difference = "with another secret"
 	case !reflect.DeepEqual(existing, requested): // covers every field that has no case above

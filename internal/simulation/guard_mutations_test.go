@@ -299,6 +299,15 @@ func listGuardGroups() []guardGroup {
 			{"m.acceptedCount.Store(1)", ""},
 			{"totals.NextID > observedID", "totals.NextID < observedID"},
 		}},
+		{"settings", "s3api Policy|AuthorizedAgain", [][2]string{
+			{"found.revision > revision", "false"},
+			{"bucket.AccessRevision > revision", "false"},
+		}},
+		{"catalog/statemachine", "s3api StoredTags|Destruction", [][2]string{
+			{"!allowed.Sequence.IsZero() && ", "false && "},
+			{"k.grant.IsAppendOnly || ", ""},
+		}},
+		{"control/internal/policy", "control PolicyChange", [][2]string{{"request.AuthorizedRevision != 0", "false"}}},
 		{"record", "Unknown", [][2]string{
 			{"flags&^knownFlags != 0", "false"},
 			{"byte(knownMutableFlags)", "byte(knownMutableFlags|255)"},

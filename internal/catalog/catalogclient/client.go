@@ -251,6 +251,18 @@ type keyCall struct {
 	// oldestEpoch is the epoch of the oldest record that the operation reads, or zero if
 	// it is unknown. It lets the owner skip a dry run; a wrong value costs only time.
 	oldestEpoch clustermap.Epoch
+
+	// These are set for each attempt.
+	grant            catalog.Grant
+	settingsRevision uint64
+}
+
+// authorizeAttempt decides call again. lastErr is that of its previous attempt, or nil.
+func (c *router) authorizeAttempt(ctx context.Context, call *keyCall, lastErr error) (err error) {
+	if call.settingsRevision = c.view.GetSettings().Revision; call.target.Authorizer != nil {
+		call.grant, call.settingsRevision, err = call.target.Authorizer.Authorize(ctx, errors.Is(lastErr, settings.ErrAuthorizationOutdated))
+	}
+	return err
 }
 
 // callKey runs a key operation at the key's owner. A write is applied at most once.
@@ -277,7 +289,11 @@ func (c *router) callKey(ctx context.Context, call *keyCall) ([]byte, error) {
 }
 
 func (c *router) retryKeyCall(ctx context.Context, call *keyCall) ([]byte, error) {
+	var lastErr error
 	for b := (retryState{}); ; {
+		if err := c.authorizeAttempt(ctx, call, lastErr); err != nil {
+			return nil, err
+		}
 		slot, owner := c.GetOwner(call.target.Bucket, call.target.Key)
 		if len(call.body.Location) > 0 && call.body.Set != owner {
 			return nil, catalog.ErrBodyInWrongSet
@@ -287,7 +303,7 @@ func (c *router) retryKeyCall(ctx context.Context, call *keyCall) ([]byte, error
 			return nil, err
 		}
 		reply, err := c.attemptKeyCall(ctx, call, slot, route)
-		switch {
+		switch lastErr = err; {
 		case err == nil:
 			return reply, nil
 		case matchesAny(err, catalog.ErrOutcomeUnknown, errReadTimeout):
@@ -298,7 +314,7 @@ func (c *router) retryKeyCall(ctx context.Context, call *keyCall) ([]byte, error
 			if !b.deadline.IsZero() && time.Until(b.deadline) < retryDuration-corruptRetryDuration {
 				return nil, fmt.Errorf("key %q: %w", call.target.Key, record.ErrCorrupt)
 			}
-		case errors.Is(err, catalog.ErrNotOwner):
+		case matchesAny(err, catalog.ErrNotOwner, settings.ErrAuthorizationOutdated):
 			c.view.RequestRefresh()
 		case !isTransient(err) && !matchesAny(err, catalog.ErrRequestExpired, catalog.ErrStaleSettings,
 			catalog.ErrBucketFrozen, catalog.ErrUnavailable):
@@ -328,7 +344,7 @@ func (c *router) attemptKeyCall(
 	}
 	// The position is read before callLeader checks the client, so the client has outlasted every write up to it.
 	header := catalog.KeyHeader{
-		Target: call.target, Slot: slot, SettingsRevision: c.view.GetSettings().Revision,
+		Target: call.target, Slot: slot, SettingsRevision: call.settingsRevision, Grant: call.grant,
 		ID: catalog.RequestID{Nonce: rand.Uint64(), Position: route.position.Load()}, Payload: call.payload,
 	}
 	request := header.AppendTo(catalog.AppendRequestHeader(make([]byte, 0, header.EstimateSize()), call.op, route.set))

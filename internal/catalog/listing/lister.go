@@ -20,6 +20,9 @@ import (
 // page, which happens with common prefixes, long histories and many markers.
 const pageGrowth = 8
 
+// maxAuthorizations bounds the attempts of a page. Each further one follows a change of a policy.
+const maxAuthorizations = 8
+
 // Config connects a Lister to the sets.
 type Config struct {
 	View settings.View
@@ -64,6 +67,7 @@ func NewLister(config Config) *Lister {
 // do not count: they are aborted in the background after the bucket is deleted.
 func (c *Lister) IsBucketEmpty(ctx context.Context, bucket clustermap.BucketID) (bool, error) {
 	call := listCall{lister: c, ListRequest: catalog.ListRequest{Mode: catalog.ListVersions, Bucket: bucket}}
+	call.settingsRevision = c.config.View.GetSettings().Revision
 	items, _, err := call.collectItems(ctx, listPosition{}, 1)
 	return err == nil && len(items) == 0, err
 }
@@ -73,13 +77,31 @@ func (c *Lister) IsBucketEmpty(ctx context.Context, bucket clustermap.BucketID) 
 func (c *Lister) List(ctx context.Context, request *catalog.ListRequest) (*catalog.ListPage, error) {
 	defer pageQueue.ObserveSince(time.Now())
 	call := listCall{lister: c, ListRequest: *request}
-	start, err := call.findStart(ctx)
+	for attempt := 1; ; attempt++ {
+		if err := call.authorize(ctx, attempt > 1); err != nil {
+			return nil, err
+		}
+		if page, err := call.listPage(ctx); attempt == maxAuthorizations || !errors.Is(err, settings.ErrAuthorizationOutdated) {
+			return page, err
+		}
+	}
+}
+
+func (l *listCall) authorize(ctx context.Context, isOutdated bool) (err error) {
+	if l.settingsRevision = l.lister.config.View.GetSettings().Revision; l.Authorizer != nil {
+		l.grant, l.settingsRevision, err = l.Authorizer.Authorize(ctx, isOutdated)
+	}
+	return err
+}
+
+func (l *listCall) listPage(ctx context.Context) (*catalog.ListPage, error) {
+	start, err := l.findStart(ctx)
 	if err != nil {
 		return nil, err
 	}
 	// One more item than the page holds tells whether the page is truncated.
-	limit := max(0, request.MaxEntries)
-	items, resumeKey, err := call.collectItems(ctx, start, limit+1)
+	limit := max(0, l.MaxEntries)
+	items, resumeKey, err := l.collectItems(ctx, start, limit+1)
 	if err != nil {
 		return nil, err
 	}
@@ -100,9 +122,9 @@ func (c *Lister) List(ctx context.Context, request *catalog.ListRequest) (*catal
 		}
 	}
 	// A page that starts inside a history has its latest version only if all newer ones were deleted.
-	if request.Mode == catalog.ListVersions && !start.after.IsZero() && len(page.Entries) > 0 &&
+	if l.Mode == catalog.ListVersions && !start.after.IsZero() && len(page.Entries) > 0 &&
 		page.Entries[0].Key == start.key {
-		latest, err := call.findVersion(ctx, start.key, catalog.Selector{})
+		latest, err := l.findVersion(ctx, start.key, catalog.Selector{})
 		if err != nil && !errors.Is(err, record.ErrCorrupt) {
 			return nil, err
 		}
@@ -115,7 +137,9 @@ func (c *Lister) List(ctx context.Context, request *catalog.ListRequest) (*catal
 // Sequence, common prefixes.
 type listCall struct {
 	catalog.ListRequest
-	lister *Lister
+	lister           *Lister
+	grant            catalog.Grant
+	settingsRevision uint64
 }
 
 func (l *listCall) findStart(ctx context.Context) (listPosition, error) {
@@ -166,9 +190,8 @@ func (l *listCall) collectItems(
 ) (items []catalog.ListEntry, resumeKey string, err error) {
 	pages := listPages{lister: l.lister, call: l}
 	query := Query{
-		mode: l.Mode, Bucket: l.Bucket, AccessKey: l.AccessKey,
-		SettingsRevision: l.lister.config.View.GetSettings().Revision,
-		prefix:           l.Prefix, delimiter: l.Delimiter, start: start, growth: 1,
+		mode: l.Mode, Bucket: l.Bucket, AccessKey: l.AccessKey, Grant: l.grant, SettingsRevision: l.settingsRevision,
+		prefix: l.Prefix, delimiter: l.Delimiter, start: start, growth: 1,
 	}
 	for {
 		query.entryCount = itemCount - len(items)
@@ -203,7 +226,7 @@ func (l *listCall) collectItems(
 // findVersion returns the selected version or marker, or nil.
 func (l *listCall) findVersion(ctx context.Context, key string, selector catalog.Selector) (*catalog.Version, error) {
 	version, err := l.lister.config.GetVersion(ctx, &catalog.GetRequest{
-		Target: catalog.Target{Bucket: l.Bucket, Key: key, AccessKey: l.AccessKey}, Version: selector,
+		Target: catalog.Target{Bucket: l.Bucket, Key: key, AccessKey: l.AccessKey, Authorizer: l.Authorizer}, Version: selector,
 		AllowsPlaceholder: true,
 	})
 	if errors.Is(err, catalog.ErrNoSuchKey) || errors.Is(err, catalog.ErrNoSuchVersion) {

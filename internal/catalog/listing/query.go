@@ -58,6 +58,7 @@ type Query struct {
 	mode              catalog.ListMode
 	Bucket            clustermap.BucketID
 	AccessKey         string
+	Grant             catalog.Grant
 	SettingsRevision  uint64
 	prefix, delimiter string
 	start             listPosition
@@ -78,7 +79,7 @@ func (q *Query) CheckSeal(slots catalog.SlotTable) error {
 
 func (q *Query) encode() []byte {
 	dst := codec.AppendUvarint(append(make([]byte, 0, 128), byte(q.mode), byte(q.roles)), q.Bucket)
-	dst = codec.AppendUvarint(codec.AppendString(dst, q.AccessKey), q.SettingsRevision)
+	dst = codec.AppendUvarint(catalog.AppendCredential(dst, q.AccessKey, q.Grant), q.SettingsRevision)
 	dst = q.start.appendTo(codec.AppendString(codec.AppendString(dst, q.prefix), q.delimiter))
 	dst = codec.AppendUvarint(codec.AppendUvarint(codec.AppendBool(dst, true), q.entryCount), q.growth)
 	return codec.AppendUvarint(codec.AppendUint16(dst, uint16(q.sealedSlot)), q.sealEpoch)
@@ -89,7 +90,9 @@ func DecodeQuery(payload []byte) (Query, error) {
 	r := codec.NewReader(payload)
 	var q Query
 	q.mode, q.roles = catalog.ListMode(r.Byte()), codec.ReadEnum(r, "slot roles", roleOwner|roleSource)
-	q.Bucket, q.AccessKey, q.SettingsRevision = clustermap.BucketID(r.Uvarint()), r.String(), r.Uvarint()
+	q.Bucket = clustermap.BucketID(r.Uvarint())
+	q.AccessKey, q.Grant = catalog.ReadCredential(r)
+	q.SettingsRevision = r.Uvarint()
 	q.prefix, q.delimiter, q.start = r.String(), r.String(), readListPosition(r)
 	r.Bool() // if false, the gateway discards the rows of an owner that has sources
 	q.entryCount, q.growth = int(r.Size()), int(r.Size())

@@ -18,12 +18,13 @@ func (s *setState) authorize(
 	slot := s.Slots.GetState(header.Slot)
 	bucket, bucketExists := s.settings.FindBucketSummary(header.Bucket)
 	err := s.checkSettingsRevision(header.SettingsRevision)
+	if err == nil {
+		err = s.settings.CheckAuthorization(header.AccessKey, header.Grant.Issuer, &bucket, header.SettingsRevision)
+	}
 	switch {
 	case slot.Status != catalog.SlotOwned:
 		err = fmt.Errorf("%w: slot %d", catalog.ErrNotOwner, header.Slot)
 	case err != nil:
-	case header.AccessKey != "" && !s.settings.HasKey(header.AccessKey):
-		err = catalog.ErrAccessKeyRevoked
 	case op.ignoresBucket:
 	case !bucketExists:
 		err = catalog.ErrNoSuchBucket
@@ -40,6 +41,7 @@ func (s *setState) authorize(
 // it may write each record once.
 type keyContext struct {
 	catalog.Target
+	grant    catalog.Grant
 	slot     clustermap.Slot
 	bucket   settings.BucketSummary
 	sequence record.Sequence // for the records and revisions that this operation creates
@@ -86,6 +88,7 @@ func (k *keyContext) bind(
 	if k.slotState, k.bucket, err = r.state.authorize(header, op); err != nil {
 		return err
 	}
+	k.grant = header.Grant
 	k.reader, k.sequence = r, record.Sequence{Epoch: k.slotState.Epoch, Position: k.bucket.SequenceBase + position}
 	if e.isValidFor(k.slotState) {
 		k.sourceRecords = *e
@@ -168,6 +171,9 @@ func appendKeyWrite(
 func (a *applyContext) applyKeyWrite(op operation, r *codec.Reader) ([]byte, error) {
 	now, header, location, carried := int64(r.Uint64()), catalog.ReadKeyHeader(r), record.ReadLocation(
 		r), readSourceRecords(r)
+	if header.Grant != (catalog.Grant{}) && a.formatVersion < clustermap.FormatVersion5 {
+		r.Failf("a grant needs format version %d", clustermap.FormatVersion5)
+	}
 	attempt, origin := readKeyWriteTrailer(r, a.formatVersion)
 	if err := r.Finish(); err != nil {
 		return nil, undecodableError{err}

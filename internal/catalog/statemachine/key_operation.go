@@ -56,7 +56,7 @@ func (s *Store) CheckAdmission(q *KeyOperation) error {
 		return err
 	case !q.Header.ID.IsValidAt(s.position.Load(), maxRequestAge):
 		return catalog.ErrRequestExpired
-	case q.hasTrailer() && s.GetFormatVersion() < clustermap.FormatVersion5:
+	case (q.hasTrailer() || q.Header.Grant != catalog.Grant{}) && s.GetFormatVersion() < clustermap.FormatVersion5:
 		return fmt.Errorf("%w: set %d has not reached format version %d", catalog.ErrStaleSettings, s.set, clustermap.FormatVersion5)
 	}
 	return s.checkPayload(q.Op, q.Header.Payload)

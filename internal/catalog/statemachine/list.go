@@ -76,11 +76,9 @@ func authorizeList(s *setState, query *listing.Query) error {
 	if err := s.checkSettingsRevision(query.SettingsRevision); err != nil {
 		return err
 	}
-	if query.AccessKey != "" && !s.settings.HasKey(query.AccessKey) {
-		return catalog.ErrAccessKeyRevoked
+	bucket, exists := s.settings.FindBucketSummary(query.Bucket)
+	if err := s.settings.CheckAuthorization(query.AccessKey, query.Grant.Issuer, &bucket, query.SettingsRevision); err != nil || exists {
+		return err
 	}
-	if _, exists := s.settings.FindBucketSummary(query.Bucket); !exists {
-		return catalog.ErrNoSuchBucket
-	}
-	return nil
+	return catalog.ErrNoSuchBucket
 }

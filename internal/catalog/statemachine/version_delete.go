@@ -43,7 +43,7 @@ func (k *keyContext) deleteVersion(selector catalog.Selector, bypassGovernance b
 }
 
 func (k *keyContext) deleteRecord(version *mergedRecord, bypassGovernance bool) (catalog.WriteResult, error) {
-	if k.reader.state.settings.IsAppendOnlyKey(k.AccessKey) && !version.value.IsMarker() {
+	if (k.grant.IsAppendOnly || k.reader.state.settings.IsAppendOnlyKey(k.AccessKey)) && !version.value.IsMarker() {
 		return catalog.WriteResult{}, catalog.ErrAppendOnly
 	}
 	mutable, err := version.value.DecodeMutable()

@@ -42,6 +42,9 @@ func evaluateUpdate(k *keyContext, update updateRequest) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if allowed := k.grant.Version; !allowed.Sequence.IsZero() && !allowed.Matches(version.key.Sequence(), mutable.Revision) {
+		return nil, catalog.ErrSourceChanged
+	}
 	if update.Tags != nil {
 		mutable.Tags = *update.Tags
 	}

@@ -121,6 +121,10 @@ type LeaderRequest struct {
 	// before it checked its client. It and Attempt are zero before format version 5.
 	CheckedRevision uint64             `json:"CheckedRevision,omitempty"`
 	Attempt         sdkattempt.Attempt `json:"Attempt,omitzero"`
+	// AuthorizedRevision is that of the settings which allow an S3 request's bucket change, and
+	// Issuer is that of its session. Both are zero before format version 5.
+	AuthorizedRevision uint64 `json:"AuthorizedRevision,omitempty"`
+	Issuer             string `json:"Issuer,omitempty"`
 }
 
 // OperationState is the outcome of a command.

@@ -3,6 +3,7 @@ package policy
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"reflect"
 
@@ -68,7 +69,7 @@ func (d *SettingsDecider) DecideChange(
 
 func (d *SettingsDecider) applyRequest(s *controlstate.State, change *settings.Change, request controlstate.LeaderRequest, scan TierScan) error {
 	command, err := decodeCommand(s, request)
-	if err := cmp.Or(checkActor(s.Settings, request.Request), err); err != nil {
+	if err := cmp.Or(checkActor(s.Settings, request), err); err != nil {
 		return err
 	}
 	if err := command.Apply(change); err != nil {
@@ -120,7 +121,16 @@ func decodeCommand(s *controlstate.State, request controlstate.LeaderRequest) (s
 }
 
 // checkActor refuses the request of a revoked key, which the gateway may have authorized earlier or with stale keys.
-func checkActor(current *settings.Settings, request controlstate.Request) error {
+// It also refuses a bucket change whose policies have changed, which the gateway then authorizes again.
+func checkActor(current *settings.Settings, request controlstate.LeaderRequest) error {
+	if request.AuthorizedRevision != 0 {
+		bucket := current.GetBucketSummary(settings.Buckets.GetOrZero(current, request.Name).ID)
+		err := current.CheckAuthorization(request.Actor, request.Issuer, &bucket, request.AuthorizedRevision)
+		if errors.Is(err, settings.ErrAuthorizationOutdated) {
+			return settings.ErrBucketChanged
+		}
+		return err
+	}
 	err := current.CheckNotRevoked(request.Actor)
 	if err != nil && request.Kind.IsBucketChange() {
 		return fmt.Errorf("%w: %s", catalog.ErrAccessKeyRevoked, request.Actor)
@@ -160,7 +170,7 @@ func countDocumentBytes(s *settings.Settings) int {
 
 // DecideFreeze returns the entry that stops all writes to a bucket, so that none can follow its emptiness check.
 func DecideFreeze(s *controlstate.State, request controlstate.LeaderRequest) (controlstate.Command, error) {
-	if err := checkActor(s.Settings, request.Request); err != nil {
+	if err := checkActor(s.Settings, request); err != nil {
 		return controlstate.Command{}, err
 	}
 	// A gateway of the previous release names no ID.

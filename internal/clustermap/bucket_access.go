@@ -1,0 +1,43 @@
+package clustermap
+
+import "github.com/poolstore/poolstore/internal/iam"
+
+// BucketAccess is a bucket's access configuration. Any but the zero value needs format version 5.
+// The zero value has no policy, blocks all public access, and has the ownership control BucketOwnerEnforced.
+type BucketAccess struct {
+	Policy *iam.Policy `json:"policy,omitempty"`
+	// PublicAccessBlock is nil unless a client has stored one. HasNoPublicAccessBlock is set once it has been deleted.
+	PublicAccessBlock      *PublicAccessBlock `json:"public_access_block,omitempty"`
+	HasNoPublicAccessBlock bool               `json:"has_no_public_access_block,omitempty"`
+	// HasNoOwnershipControls changes only the reply to GetBucketOwnershipControls. No ACL ever grants access.
+	HasNoOwnershipControls bool `json:"has_no_ownership_controls,omitempty"`
+}
+
+// PublicAccessBlock has the four switches of S3.
+type PublicAccessBlock struct {
+	BlockPublicACLs       bool `json:"block_public_acls,omitempty"`
+	IgnorePublicACLs      bool `json:"ignore_public_acls,omitempty"`
+	BlockPublicPolicy     bool `json:"block_public_policy,omitempty"`
+	RestrictPublicBuckets bool `json:"restrict_public_buckets,omitempty"`
+}
+
+// GetPublicAccessBlock returns the switches that are in effect.
+func (a *BucketAccess) GetPublicAccessBlock() PublicAccessBlock {
+	switch {
+	case a.HasNoPublicAccessBlock:
+		return PublicAccessBlock{}
+	case a.PublicAccessBlock != nil:
+		return *a.PublicAccessBlock
+	}
+	return PublicAccessBlock{true, true, true, true}
+}
+
+// IsPublicRestricted reports whether the bucket has a public policy that its public access block overrides.
+func (a *BucketAccess) IsPublicRestricted() bool {
+	return a.Policy.IsPublic() && a.GetPublicAccessBlock().RestrictPublicBuckets
+}
+
+// DecidesLike reports whether every request is authorized under a as under other.
+func (a *BucketAccess) DecidesLike(other *BucketAccess) bool {
+	return a.Policy.GetText() == other.Policy.GetText() && a.IsPublicRestricted() == other.IsPublicRestricted()
+}
