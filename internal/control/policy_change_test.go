@@ -37,6 +37,7 @@ func (a *overtakenAuthorizer) Authorize(context.Context, bool) (catalog.Grant, u
 func TestPolicyChangeOvertakesABucketChange(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
 		agent := c.GetAgent()
+		require.NoError(t, agent.CreateBucket(t.Context(), clustermap.Bucket{Name: "empty"}))
 		key := newKeyRequest("studio")
 		key.Key.Permission = clustermap.PermissionNone
 		c.RequireApplied(key)
@@ -48,7 +49,7 @@ func TestPolicyChangeOvertakesABucketChange(t *testing.T) {
 				return agent.UpdateBucket(ctx, nodetest.BucketName, func(*clustermap.Bucket) error { return nil })
 			},
 			"delete": func(ctx context.Context) error {
-				return agent.DeleteBucket(ctx, nodetest.BucketName, agent.GetSettings().GetBucket(nodetest.BucketName).ID)
+				return agent.DeleteBucket(ctx, "empty", agent.GetSettings().GetBucket("empty").ID)
 			},
 		} {
 			require.NoError(t, agent.Sync(t.Context()))

@@ -151,7 +151,7 @@ func TestOnlyTheRightToListRevealsAMissingKey(t *testing.T) {
 		}
 		g.commitPolicy(t, listOpen)
 		g.requireCode(t, "NoSuchKey", "", http.MethodGet, "/videos/open/missing", "")
-		require.Empty(t, g.requireCode(t, accessDenied, "", http.MethodGet, "/videos/open/key", "").Header()["ETag"])
+		require.NotContains(t, g.requireCode(t, accessDenied, "", http.MethodGet, "/videos/open/key", "").Header(), "ETag")
 	})
 }
 

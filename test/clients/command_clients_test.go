@@ -39,12 +39,17 @@ func newCommandRunner(t *testing.T, target endpoint, program ...string) commandR
 
 func (c commandRunner) runCommand(arguments ...string) string {
 	c.t.Helper()
+	output, stderr, err := c.tryCommand(arguments...)
+	require.NoError(c.t, err, "%s %s\n%s\n%s", c.program, arguments, output, stderr)
+	return output
+}
+
+func (c commandRunner) tryCommand(arguments ...string) (stdoutText, stderrText string, _ error) {
 	command := exec.CommandContext(c.t.Context(), c.program[0], slices.Concat(c.program[1:], arguments)...)
 	var stderr bytes.Buffer
 	command.Env, command.Stderr = c.environment, &stderr
 	output, err := command.Output()
-	require.NoError(c.t, err, "%s\n%s%s", command, output, &stderr)
-	return strings.TrimSpace(string(output))
+	return strings.TrimSpace(string(output)), stderr.String(), err
 }
 
 type awsCLI struct {

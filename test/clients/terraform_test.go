@@ -54,6 +54,8 @@ func TestTerraformCreatesChangesAndDestroysABucket(t *testing.T) {
 		terraform.runCommand(append([]string{"plan", "-detailed-exitcode"}, variables...)...)
 	}
 	applyVariables("-var=legal_hold=ON")
+	publicURL := cluster.Nodes[0].GetURL() + "/masters/archive/small"
+	require.Equal(t, http.StatusOK, getAnonymousStatus(t, publicURL))
 
 	// The provider asks for a minimum transition size of 128 KiB.
 	client, bucket := cluster.ConnectS3(cluster.Nodes[0]), new("masters")
@@ -69,6 +71,7 @@ func TestTerraformCreatesChangesAndDestroysABucket(t *testing.T) {
 
 	changed := []string{"-var=legal_hold=OFF"}
 	applyVariables(changed...)
+	require.Equal(t, http.StatusForbidden, getAnonymousStatus(t, publicURL))
 	terraform.runCommand(append([]string{"destroy", "-auto-approve"}, changed...)...)
 	buckets, err := client.ListBuckets(t.Context(), nil)
 	require.NoError(t, err)

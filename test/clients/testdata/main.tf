@@ -112,3 +112,49 @@ resource "aws_s3_object_copy" "spaced" {
   key    = "copy of take"
   source = "${aws_s3_bucket.masters.id}/${aws_s3_object.spaced.key}"
 }
+
+resource "aws_s3_bucket_ownership_controls" "masters" {
+  bucket = aws_s3_bucket.masters.id
+  rule {
+    object_ownership = "BucketOwnerEnforced"
+  }
+}
+
+resource "aws_s3_bucket_public_access_block" "masters" {
+  bucket                  = aws_s3_bucket.masters.id
+  block_public_acls       = true
+  ignore_public_acls      = true
+  block_public_policy     = false
+  restrict_public_buckets = var.legal_hold == "OFF"
+}
+
+data "aws_iam_policy_document" "masters" {
+  statement {
+    actions   = ["s3:GetObject"]
+    resources = ["${aws_s3_bucket.masters.arn}/archive/*"]
+    principals {
+      type        = "*"
+      identifiers = ["*"]
+    }
+  }
+  statement {
+    sid       = "OnlyFromTheOffice${var.legal_hold}"
+    effect    = "Deny"
+    actions   = ["s3:*"]
+    resources = [aws_s3_bucket.masters.arn, "${aws_s3_bucket.masters.arn}/*"]
+    principals {
+      type        = "AWS"
+      identifiers = ["*"]
+    }
+    condition {
+      test     = "NotIpAddress"
+      variable = "aws:SourceIp"
+      values   = ["127.0.0.0/8", "10.0.0.0/8"]
+    }
+  }
+}
+
+resource "aws_s3_bucket_policy" "masters" {
+  bucket = aws_s3_bucket_public_access_block.masters.id
+  policy = data.aws_iam_policy_document.masters.json
+}
