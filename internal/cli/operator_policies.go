@@ -14,7 +14,6 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/poolstore/poolstore/internal/admin"
-	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/iam"
 	"github.com/poolstore/poolstore/internal/settings"
 )
@@ -35,15 +34,6 @@ func readPolicyFile(path string) (*iam.Policy, error) {
 		return nil, operatorUsageError{fmt.Errorf("%s: %w", path, err)}
 	}
 	return policy, nil
-}
-
-// executeSettingsCommand is executeCommand for a command of settings.DefineCommand.
-func (s *operatorSession) executeSettingsCommand(command settings.Command, message string) error {
-	request, err := control.NewSettingsRequest(command)
-	if err != nil {
-		return err
-	}
-	return s.executeCommand(request, message)
 }
 
 func newKeyPolicyCommand() *cobra.Command {

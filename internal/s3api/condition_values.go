@@ -148,7 +148,8 @@ type clientConnection struct {
 
 func (h *Handler) describeClient(r *request) (client clientConnection) {
 	header := r.original.Header // A form's fields replace r.Header.
-	if client.address = parseClientAddress(r.RemoteAddr); !h.isTrustedProxy(client.address) || header["X-Forwarded-For"] == nil {
+	if client.address = parseClientAddress(r.RemoteAddr); !h.isTrustedProxy(client.address) ||
+		header["X-Forwarded-For"] == nil && header["X-Forwarded-Proto"] == nil {
 		if r.TLS != nil {
 			client.isSecure, client.tlsVersion = true, r.TLS.Version
 		}

@@ -166,7 +166,7 @@ func (h *Handler) serveRequest(r *request) error {
 		}
 	}
 	r.attachAttempt()
-	r.attachOrigin()
+	h.attachOrigin(r)
 	h.admission.attachWaiter(r)
 	err := r.route.serve(h, r)
 	if errors.Is(err, catalog.ErrNoSuchBucket) && !r.settingsAreCurrent {

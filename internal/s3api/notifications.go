@@ -2,7 +2,6 @@ package s3api
 
 import (
 	"fmt"
-	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/iam"
 	"github.com/poolstore/poolstore/internal/settings"
 )
 
@@ -158,7 +158,7 @@ func convertKeyFilter(filter *keyFilterXML, rule *clustermap.NotificationRule) e
 
 // attachOrigin puts into the context of a write what its event needs from the gateway. The event's
 // type is attached to a bucket without rules too, because the owner's settings can be newer.
-func (r *request) attachOrigin() {
+func (h *Handler) attachOrigin(r *request) {
 	if r.Method == http.MethodGet || r.Method == http.MethodHead {
 		return
 	}
@@ -178,7 +178,7 @@ func (r *request) attachOrigin() {
 	}
 	origin := &catalog.Origin{EventType: eventType}
 	if hasRules {
-		origin.ClientAddress, _, _ = net.SplitHostPort(r.RemoteAddr)
+		origin.ClientAddress = h.describeClient(r).getValue(iam.KeySourceIP)
 		origin.RequestID = r.id
 	}
 	r.Request = r.WithContext(catalog.WithOrigin(r.Request.Context(), origin))

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -85,6 +86,7 @@ func (h *Handler) startObjectResponse(r *request, version *catalog.Version, sele
 	r.setHeader("Accept-Ranges", "bytes")
 	r.setHeader("Content-Length", strconv.FormatInt(selected.length, 10))
 	r.setStoredHeaders(version.Headers)
+	r.isolatePublicPage()
 	r.setMutableHeaders(&version.Mutable)
 	if !r.query.Has("versionId") {
 		r.setExpirationHeader(h.getCurrentLifecycle(r), &version.Record)
@@ -106,6 +108,17 @@ func (h *Handler) startObjectResponse(r *request, version *catalog.Version, sele
 	}
 	r.setHeader("Content-Range", fmt.Sprintf("bytes %d-%d/%d", selected.offset, selected.offset+selected.length-1, version.Size))
 	r.startResponse(http.StatusPartialContent)
+}
+
+// passiveContentType matches the types that a browser never runs as a page. It does not show them in a sandbox.
+var passiveContentType = regexp.MustCompile(`^((video|audio)/[\w.-]+|application/pdf)$`)
+
+// isolatePublicPage gives a public object an origin of its own, so that its scripts cannot read a
+// token that the console has stored. A virtual-hosted bucket already has one.
+func (r *request) isolatePublicPage() {
+	if r.identity.IsAnonymous() && r.hostBucket == "" && !passiveContentType.MatchString(r.writer.Header().Get("Content-Type")) {
+		r.setHeader("Content-Security-Policy", "sandbox allow-scripts allow-forms allow-popups allow-downloads")
+	}
 }
 
 func selectBytes(r *request, version *catalog.Version, etag string) (selection, error) {

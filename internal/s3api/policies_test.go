@@ -127,6 +127,10 @@ func TestOldVersionsNeedTheirOwnActions(t *testing.T) {
 		g.requireCode(t, accessDenied, "", http.MethodPut, "/videos/copy", "", "X-Amz-Copy-Source", version)
 		g.requireCode(t, accessDenied, "", http.MethodPut, version+"&tagging", formatTagging("a"))
 		g.requireCode(t, accessDenied, "", http.MethodDelete, version, "")
+		for _, method := range []string{http.MethodGet, http.MethodDelete} {
+			g.requireCode(t, accessDenied, "", method, version+"&versionId=", "")
+			g.requireCode(t, "InvalidArgument", "", method, "/videos/key?versionId=&versionId="+versionID, "")
+		}
 		batch := "<Delete><Object><Key>key</Key><VersionId>" + versionID + "</VersionId></Object></Delete>"
 		require.Contains(t, g.requireCode(t, "", "", http.MethodPost, "/videos?delete", batch).Body.String(),
 			"anonymous is not authorized to perform s3:DeleteObjectVersion on arn:aws:s3:::videos/key")
@@ -270,6 +274,7 @@ func TestOnlyTrustedProxiesDescribeTheClient(t *testing.T) {
 		{"10.0.0.1:1", "198.51.100.1, unknown", "https", false, false},
 		{"10.0.0.1:1", "198.51.100.1", "https, http", true, false},
 		{"10.0.0.1:1", "198.51.100.1", "", true, false},
+		{"10.0.0.1:1", "", "https", true, false}, // the proxy is its own client
 	} {
 		httpRequest := newTestRequest(http.MethodGet, "/videos?location", "", "X-Forwarded-For", test.forwardedFor, "X-Forwarded-Proto", test.scheme)
 		if httpRequest.RemoteAddr = test.peer; test.hasTLS {
@@ -308,4 +313,28 @@ func TestPublicAccessBlockAndOwnershipControls(t *testing.T) {
 			"<OwnershipControls><Rule><ObjectOwnership>"+ownership+"</ObjectOwnership></Rule></OwnershipControls>")
 	}
 	require.Contains(t, readSetting("ownershipControls"), ownershipEnforced)
+}
+
+func TestPublicPageDoesNotShareTheOriginOfTheConsole(t *testing.T) {
+	runWithStorage(t, func(t *testing.T, g *testGateway) {
+		g.commitPolicy(t, allowEveryone+`'Action':'s3:GetObject'`)
+		for contentType, isIsolated := range map[string]bool{
+			"text/html": true, "image/svg+xml": true, "video/a+xml": true, "video/mp4, text/html": true, "": true, "video/mp4": false,
+		} {
+			g.requireSuccess(t, http.MethodPut, "/videos/page", "<script></script>", "Content-Type", contentType)
+			policy := g.requireCode(t, "", "", http.MethodGet, "/videos/page", "").Header().Get("Content-Security-Policy")
+			require.Equal(t, isIsolated, strings.HasPrefix(policy, "sandbox "), contentType)
+			require.NotContains(t, policy, "allow-same-origin")
+		}
+	})
+}
+
+func TestAnonymousUploadCannotClaimSignedChunks(t *testing.T) {
+	runWithStorage(t, func(t *testing.T, g *testGateway) {
+		g.commitPolicy(t, allowEveryone+`'Action':'s3:PutObject'`)
+		for _, suffix := range []string{"", "-TRAILER"} {
+			g.requireCode(t, "InvalidArgument", "", http.MethodPut, "/videos/key", "0;chunk-signature=00\r\n\r\n",
+				"X-Amz-Content-Sha256", "STREAMING-AWS4-HMAC-SHA256-PAYLOAD"+suffix, "X-Amz-Decoded-Content-Length", "0")
+		}
+	})
 }

@@ -269,7 +269,7 @@ func TestBucketSummaryHasBoundedSize(t *testing.T) {
 		c.PutBucket(clustermap.Bucket{ID: math.MaxUint32, ObjectLock: clustermap.ObjectLock{DefaultDays: math.MinInt, DefaultYears: math.MinInt},
 			Import: &clustermap.Import{State: clustermap.ImportActive, Pass: math.MaxUint32, SequenceBase: math.MaxUint64}})
 	})
-	require.LessOrEqual(t, s.CountSetBytes(), maxBucketSummaryBytes)
+	require.LessOrEqual(t, s.CountSetBytes()+len(fmt.Sprint(`,"AccessRevision":`, uint64(math.MaxUint64))), maxBucketSummaryBytes)
 }
 
 func TestListChangedOmitsOnlyUnchangedEntries(t *testing.T) {
