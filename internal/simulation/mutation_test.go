@@ -141,7 +141,7 @@ func listSettingsMutations() []mutation {
 		}, `has expired although its rule was deleted`},
 		{"transition commits to an old URL", []edit{{"lifecycle", `!d\.isSameTier\(config\)`, "false"}}, unreadable},
 		{"stale gateway believes an old URL", []edit{insertAtStart("objects", "Service", "CheckSettingsRevision", "return nil")}, unreadable},
-		{"set accepts a revoked key", []edit{{"catalog/statemachine", `!s\.settings\.HasKey\(header\.AccessKey\)`, "false"}},
+		{"set accepts a revoked key", []edit{{"settings", `return ErrPrincipalRevoked`, "continue"}},
 			`has served the revoked key`},
 	}
 }
