@@ -46,6 +46,8 @@ const (
 	routeTiers        = "tiers"
 	routeCheckNodes   = "check-nodes"
 	routeResume       = "resume"
+	routeAbandon      = "abandon"
+	routePlanAbandon  = "plan-abandon"
 	routeRecover      = "recover"
 	routeScrub        = "scrub"
 	routeUsage        = "usage"

@@ -45,8 +45,9 @@ type auditedArguments struct {
 		Bucket string `json:"Bucket"`
 		Prefix string `json:"Prefix"`
 	} `json:"tier,omitzero"`
-	Throttle clustermap.Throttle `json:"throttle,omitzero"`
-	Window   clustermap.Window   `json:"window,omitzero"`
+	Throttle clustermap.Throttle        `json:"throttle,omitzero"`
+	Window   clustermap.Window          `json:"window,omitzero"`
+	Abandon  control.AbandonmentTargets `json:"abandon,omitzero"`
 	// Arguments are those of a settings command.
 	Arguments struct {
 		ID                 string `json:"id,omitempty"`

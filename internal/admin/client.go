@@ -225,6 +225,16 @@ func (c *Client) ForceRecovery(ctx context.Context, clusterSecret string, reques
 	return callLastResortRoute[control.RecoveryPlan](ctx, c, clusterSecret, routeRecover, request, request.IsDryRun)
 }
 
+// AbandonSets gives up lost sets, on the authority of the cluster secret.
+func (c *Client) AbandonSets(ctx context.Context, clusterSecret string, targets control.AbandonmentTargets) (control.Operation, error) {
+	return c.executeSigned(ctx, newSecretSigner(clusterSecret), routeAbandon, control.NewAbandonRequest(targets))
+}
+
+// PlanAbandonment runs the checks of AbandonSets, and changes nothing.
+func (c *Client) PlanAbandonment(ctx context.Context, clusterSecret string, targets control.AbandonmentTargets) (control.AbandonmentPlan, error) {
+	return callLastResortRoute[control.AbandonmentPlan](ctx, c, clusterSecret, routePlanAbandon, targets, true)
+}
+
 // ResumeSets starts sets without the witnesses that they wait for, on the authority of the cluster secret.
 func (c *Client) ResumeSets(ctx context.Context, clusterSecret string, request control.ResumeRequest) (control.ResumeResult, error) {
 	return callLastResortRoute[control.ResumeResult](ctx, c, clusterSecret, routeResume, request, false)

@@ -100,7 +100,7 @@ func callRoute[Reply any](
 		// An override has no operation ID, and a second one can give up further writes.
 		if !failure.isTransient() || (route == routeRecover || route == routeResume) && failure.Code == CodeOutcomeUnknown {
 			// This says nothing about an earlier attempt, which may even have revoked the signing key.
-			if mayBeExecuted && slices.Contains([]string{routeExecute, routeImportStart, routeImportEnd}, route) {
+			if mayBeExecuted && slices.Contains([]string{routeExecute, routeAbandon, routeImportStart, routeImportEnd}, route) {
 				failure.Code = CodeOutcomeUnknown
 			}
 			return reply, failure

@@ -78,6 +78,8 @@ func NewHandler(config Config) *Handler {
 		routeCreateKey:    newBootstrapRoute(control.KindKeyCreate, h.createAdminKey),
 		routeExecute:      newCommandRoute(h.executeCommand),
 		routeRecover:      newSecretRoute(config.Agent.ForceRecovery),
+		routePlanAbandon:  newSecretRoute(config.Agent.PlanAbandonment),
+		routeAbandon:      newSecretRoute(config.Agent.AbandonSets),
 		routeResume:       newSecretRoute(config.Agent.ResumeSets),
 		routePlan:         newQueryRoute(config.Agent.PlanRun),
 		routePlanPool:     newQueryRoute(config.Agent.PlanPool),

@@ -14,6 +14,7 @@ import (
 func newSetCommand() *cobra.Command {
 	return newParentCommand("set", "Recover from the loss of an erasure set",
 		newReleaseHoldCommand(),
+		newSetAbandonCommand(),
 	)
 }
 
@@ -25,14 +26,25 @@ func parseSetID(text string) (clustermap.SetID, error) {
 	return clustermap.SetID(set), nil
 }
 
+func parseSetIDs(arguments []string) (sets []clustermap.SetID, err error) {
+	for _, text := range splitNames(arguments) {
+		set, err := parseSetID(text)
+		if err != nil {
+			return nil, err
+		}
+		sets = append(sets, set)
+	}
+	return sets, nil
+}
+
 func newReleaseHoldCommand() *cobra.Command {
-	command := newOperatorCommand("release-hold SET", "Resume lifecycle rules and deletes in locked buckets after a set has lost changes",
+	command := newOperatorCommand("release-hold SET...", "Resume lifecycle rules and deletes in locked buckets after a set has lost changes",
 		func(s *operatorSession) error {
-			set, err := parseSetID(s.getArgument(0))
+			sets, err := parseSetIDs(s.arguments)
 			if err != nil {
 				return err
 			}
-			request, err := control.NewSettingsRequest(settings.ReleaseDeletionHold{Set: set})
+			request, err := control.NewSettingsRequest(settings.ReleaseDeletionHold{Sets: sets})
 			if err != nil {
 				return err
 			}

@@ -97,6 +97,8 @@ type Pool struct {
 	ParityShards int       `json:"ParityShards"`
 	// FormerAssignments is what a draining pool owned. Stopping the decommission restores it.
 	FormerAssignments []Assignment `json:"FormerAssignments,omitempty"`
+	// IsAbandoned marks a retired pool whose sets were all given up. It needs format version 5.
+	IsAbandoned bool `json:"IsAbandoned,omitempty"`
 }
 
 // Member is one drive of an erasure set.
@@ -168,7 +170,8 @@ type Map struct {
 	// ControlVoters is the desired membership of the control group.
 	ControlVoters []Member      `json:"ControlVoters"`
 	FormerDrives  []FormerDrive `json:"FormerDrives,omitempty"`
-	Diversions    []Diversion   `json:"Diversions,omitempty"` // oldest first
+	Diversions    []Diversion   `json:"Diversions,omitempty"`   // oldest first
+	Abandonments  []Abandonment `json:"Abandonments,omitempty"` // oldest first; they need format version 5
 	LastIDs       LastIDs       `json:"LastIDs"`
 	// FormatVersion is zero in a map of 0.1.0. Read it with GetFormatVersion.
 	FormatVersion FormatVersion `json:"FormatVersion,omitempty"`

@@ -30,6 +30,8 @@ type SetSummary struct {
 	// PositionSkips is at least as new as AppliedIndex.
 	PositionSkips PositionSkips `json:"PositionSkips,omitempty"`
 	Position      uint64        `json:"Position,omitempty"` // as in CommitMark
+	// AbandonmentEpoch is that of the last abandonment whose fence the set has applied.
+	AbandonmentEpoch Epoch `json:"AbandonmentEpoch,omitempty"`
 	// IsUnverified is set only by the release of format version 4, which serves before it has heard the witnesses.
 	// No mark advances to such a summary, because that would refuse the original drives.
 	IsUnverified bool `json:"IsUnverified,omitempty"`

@@ -168,13 +168,23 @@ func (m *Map) StopDecommission(poolName string) error {
 		return fmt.Errorf("%[1]s is %[2]s, not draining; `poolstore decommission status %[1]s` shows its last run",
 			pool.Name, pool.State)
 	}
+	m.reactivateDrainingPools()
+	m.Run = nil
+	return nil
+}
+
+// reactivateDrainingPools gives every draining pool its slots back.
+func (m *Map) reactivateDrainingPools() {
 	owners := m.listOwners()
-	for _, assignment := range pool.FormerAssignments {
-		fillSlots(owners, assignment.Slots, assignment.Owner)
+	for index := range m.Pools {
+		if pool := &m.Pools[index]; pool.State == PoolDraining {
+			for _, assignment := range pool.FormerAssignments {
+				fillSlots(owners, assignment.Slots, assignment.Owner)
+			}
+			pool.State, pool.FormerAssignments = PoolActive, nil
+		}
 	}
 	m.assignOwners(owners)
-	pool.State, pool.FormerAssignments, m.Run = PoolActive, nil, nil
-	return nil
 }
 
 // EndRun ends the active run. A draining pool is retired only if the run is complete.

@@ -143,6 +143,7 @@ func (a *Agent) registerHandlers() {
 	handleOnLeader(a, methodExecute, (*coordinator).handleExecute)
 	handleOnLeader(a, methodGetImport, (*coordinator).handleGetImport)
 	handleOnLeader(a, methodPlan, (*coordinator).handlePlan)
+	handleOnLeader(a, methodPlanAbandonment, (*coordinator).handlePlanAbandonment)
 	handleOnLeader(a, methodPlanPool, (*coordinator).handlePlanPool)
 	handleOnLeader(a, methodGetStatus, (*coordinator).handleGetStatus)
 	handleOnLeader(a, methodListRuns, (*coordinator).handleListRuns)

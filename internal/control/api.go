@@ -10,19 +10,20 @@ import (
 //
 //nolint:revive // Each alias has the documentation of its type.
 type (
-	OperationKind  = controlstate.OperationKind
-	PoolRequest    = controlstate.PoolRequest
-	Request        = controlstate.Request
-	OperationState = controlstate.OperationState
-	Operation      = controlstate.Operation
-	RunState       = controlstate.RunState
-	RunRecord      = controlstate.RunRecord
-	Counts         = controlstate.Counts
-	RunAccount     = controlstate.RunAccount
-	DrainAccount   = controlstate.DrainAccount
-	DrainRun       = controlstate.DrainRun
-	RunStatus      = controlstate.RunStatus
-	FlowStatus     = controlstate.FlowStatus
+	AbandonmentTargets = controlstate.AbandonmentTargets
+	OperationKind      = controlstate.OperationKind
+	PoolRequest        = controlstate.PoolRequest
+	Request            = controlstate.Request
+	OperationState     = controlstate.OperationState
+	Operation          = controlstate.Operation
+	RunState           = controlstate.RunState
+	RunRecord          = controlstate.RunRecord
+	Counts             = controlstate.Counts
+	RunAccount         = controlstate.RunAccount
+	DrainAccount       = controlstate.DrainAccount
+	DrainRun           = controlstate.DrainRun
+	RunStatus          = controlstate.RunStatus
+	FlowStatus         = controlstate.FlowStatus
 )
 
 // The types of the status, which clusterhealth documents.

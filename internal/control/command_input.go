@@ -31,6 +31,8 @@ func (c *mapChanger) gatherInput(ctx context.Context, request controlstate.Reque
 		}
 	case controlstate.KindNodeEvict, controlstate.KindDriveReplace:
 		input.Health = c.monitor.measureHealth(ctx)
+	case controlstate.KindSetAbandon, controlstate.KindPoolAbandon:
+		return c.gatherAbandonmentInput(ctx, request.Abandon)
 	case controlstate.KindClusterUpgrade:
 		input.Health = c.monitor.takeSnapshot(c.monitor.pollNodes(ctx))
 	case controlstate.KindRebalanceStart, controlstate.KindDecommissionStart:

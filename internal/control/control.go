@@ -91,6 +91,7 @@ type SetClient interface {
 	GetUsage(context.Context, clustermap.SetID) (clustermap.SetUsage, error)
 	GetSlotStates(context.Context, clustermap.SetID) ([]catalog.SlotState, error)
 	ResetSlots(context.Context, clustermap.SetID, catalog.ResetSlotsCommand) error
+	FenceAbandonedSets(context.Context, clustermap.SetID, catalog.FenceAbandonedSetsCommand) error
 	DropReleasedSource(context.Context, catalog.Fence) error
 	// CheckEmpty returns why the set cannot be retired, or "".
 	CheckEmpty(context.Context, clustermap.SetID) (string, error)

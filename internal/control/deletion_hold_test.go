@@ -36,7 +36,7 @@ func TestDeletionHoldFollowsItsSlotsUntilItIsReleased(t *testing.T) {
 		sendDelete := func(path string) int { return c.GetGateway().SendS3Request(http.MethodDelete, path, nil).Code }
 		createLockedBucket(c, "locked")
 		locked, unlocked := putVersion(c, "/locked/key", []byte("a")), putVersion(c, "/archive/key", []byte("b"))
-		release := newSettingsRequest(t, settings.ReleaseDeletionHold{Set: 1})
+		release := newSettingsRequest(t, settings.ReleaseDeletionHold{Sets: []clustermap.SetID{1}})
 		c.RequireRefused(release, "set 1 has no deletion hold")
 		c.RequireApplied(newSettingsRequest(t,
 			settings.PlaceDeletionHold{Set: 1, Cause: settings.HoldAfterRestore, Slots: []clustermap.SlotRange{catalog.GetAllSlots()}}))

@@ -56,6 +56,7 @@ const (
 	methodPlanPool
 	methodConfirmChanges
 	methodGetCurrentMark
+	methodPlanAbandonment
 )
 
 func stripVersion(encoded []byte, newest clustermap.FormatVersion) ([]byte, error) {

@@ -89,7 +89,8 @@ func (h *healthMonitor) checkSetsWithSwappedDrives() {
 
 // measureHealth returns a snapshot in which every set has answered anew. It allows time for
 // an election, and for the new leader's check of the drives that are up.
-func (h *healthMonitor) measureHealth(ctx context.Context) *clusterhealth.Snapshot {
+// It checks each of lostSets only once.
+func (h *healthMonitor) measureHealth(ctx context.Context, lostSets ...clustermap.SetID) *clusterhealth.Snapshot {
 	sets, startTime := h.getState().Map.ListLiveSets(), time.Now()
 	for deadline := time.Now().Add(setApplyTimeout); ; {
 		pollNumber := h.pollNodesWithin(ctx, min(time.Since(startTime), getStatusPollAge(h.getState().Map)))
@@ -97,7 +98,8 @@ func (h *healthMonitor) measureHealth(ctx context.Context) *clusterhealth.Snapsh
 		snapshot := h.takeSnapshot(pollNumber)
 		sets = nil
 		for _, set := range snapshot.AssessSets() {
-			if !set.HasQuorum || set.Check.ShardErr != nil || set.CountMembers(clusterhealth.MemberHealth.IsUnconfirmed) > 0 {
+			isUnsettled := !set.HasQuorum || set.Check.ShardErr != nil || set.CountMembers(clusterhealth.MemberHealth.IsUnconfirmed) > 0
+			if isUnsettled && !slices.Contains(lostSets, set.ID) {
 				sets = append(sets, set.ID)
 			}
 		}

@@ -185,6 +185,7 @@ func retryOnLeader[Reply any](
 			waitForSignal(ctx, a.ctx.Done(), probeRetryInterval)
 		}
 		if errors.Is(err, rpc.ErrEvicted) {
+			a.config.Transport.MarkEvicted()
 			return reply, fmt.Errorf("%w: node %s was evicted or removed from the cluster; "+
 				"use the endpoint of another node", failure, a.config.Name)
 		}

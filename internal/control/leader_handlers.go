@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"fmt"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
@@ -29,6 +30,9 @@ func (c *coordinator) executeCommand(
 		request.Kind.IsImportCommand() {
 		operation.State = controlstate.OperationApplied
 		return operation, c.commitCommand(controlstate.Command{Operation: &operation})
+	}
+	if request.Kind.IsAbandonment() {
+		return c.executeAbandonment(ctx, request.Request, operation)
 	}
 	if policy.FindMapTransition(request.Kind) != nil {
 		outcome, err := c.maps.executeMapChange(ctx, request.Request, operation)
@@ -87,6 +91,9 @@ func (c *coordinator) handleListOperations(_ context.Context, id string) ([]cont
 
 // handleGetCurrentMark also uses the set's last summary, which the log may not have yet.
 func (c *coordinator) handleGetCurrentMark(_ context.Context, set clustermap.SetID) (recovery.ControlReply, error) {
+	if c.agent.IsSetFenced(set) {
+		return recovery.ControlReply{}, fmt.Errorf("%w: set %d is abandoned, or this node is evicted", ErrUnavailable, set)
+	}
 	mark, summary := c.getState().GetWitnessedMark(set), c.monitor.getSetObservation(set).Summary
 	mark.AdvanceToSummary(summary)
 	isCurrent := summary.Generation != 0 && mark.Generation == summary.Generation && mark.Index == summary.AppliedIndex

@@ -17,6 +17,7 @@ func (c *coordinator) runMaintenanceLoop() {
 		if !waitForSignal(c.ctx, nil, getMaintenanceInterval(c.getState().Map)) {
 			return
 		}
+		c.logBackgroundError("complete an abandonment", c.completeAbandonments())
 		c.logBackgroundError("rebuild the handoffs", c.maps.rebuildHandoffs())
 		c.logBackgroundError("align the slots of overridden sets", c.maps.alignOverriddenSets())
 		c.logBackgroundError("raise the format version", c.maps.raiseLoggedFormat())

@@ -70,15 +70,14 @@ func (c *mapChanger) decideMapChange(ctx context.Context, request controlstate.R
 		return err
 	}
 	if input.Health != nil && input.Health.Map != c.getState().Map { // another change has had the lock
-		input.Health = c.monitor.measureHealth(ctx)
+		input.Health = c.monitor.measureHealth(ctx, input.Abandonment.Sets...)
 	}
 	change := c.newMapChange(operation)
 	err := policy.DecideMapCommand(c.getState(), request, input, change)
-	if err == nil {
-		err = c.waitForHandoffs(change.Map)
-	}
-	if err == nil && c.getState().Map.Run != nil && change.Map.Run == nil {
-		err = c.waitForAbsentNodes()
+	if err == nil && !request.Kind.IsAbandonment() { // That replaces the handoffs, which may wait for the lost sets.
+		if err = c.waitForHandoffs(change.Map); err == nil && c.getState().Map.Run != nil && change.Map.Run == nil {
+			err = c.waitForAbsentNodes()
+		}
 	}
 	if ctx.Err() != nil || errors.Is(err, errInterrupted) {
 		return errInterrupted

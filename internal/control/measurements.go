@@ -12,13 +12,16 @@ import (
 
 // measureCluster collects the planner's input from every live set and node.
 func (h *healthMonitor) measureCluster(ctx context.Context, m *clustermap.Map) (clustermap.Measurements, error) {
+	return h.measureSets(ctx, m, m.ListLiveSets())
+}
+
+func (h *healthMonitor) measureSets(ctx context.Context, m *clustermap.Map, sets []clustermap.SetID) (clustermap.Measurements, error) {
 	ctx, cancel := context.WithTimeout(ctx, clusterhealth.SetCallTimeout)
 	defer cancel()
 	var pollNumber uint64 // a large cluster fills slowly, so its periodic measurements suffice
 	if len(m.Nodes) <= largeClusterNodeCount {
 		pollNumber = h.requestNodePoll(0)
 	}
-	sets := m.ListLiveSets()
 	usages, errs := mapConcurrently(sets, func(set clustermap.SetID) (clustermap.SetUsage, error) {
 		return h.catalogs.GetUsage(ctx, set)
 	})

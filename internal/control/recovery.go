@@ -107,7 +107,7 @@ type slotHolder struct {
 func (c *mapChanger) rebuildHandoffs() error {
 	s := c.getState()
 	sets := s.Map.ListLiveSets()
-	if !s.AreHandoffsLost || slices.ContainsFunc(sets, func(set clustermap.SetID) bool {
+	if !s.AreHandoffsLost || s.Map.HasPendingAbandonment() || slices.ContainsFunc(sets, func(set clustermap.SetID) bool {
 		return c.monitor.getSetObservation(set).Err != nil
 	}) {
 		return nil
@@ -120,6 +120,9 @@ func (c *mapChanger) rebuildHandoffs() error {
 	}
 	c.mapLock.lock()
 	defer c.mapLock.unlock()
+	if c.getState().Map.GetAbandonmentEpoch() != s.Map.GetAbandonmentEpoch() {
+		return nil
+	}
 	return c.commitRebuiltHandoffs(findSlotHolders(sets, tables))
 }
 
@@ -134,6 +137,10 @@ func (c *mapChanger) fetchSlotTables(ctx context.Context, sets []clustermap.SetI
 func (c *mapChanger) commitRebuiltHandoffs(holders []slotHolder) error {
 	change := c.newMapChange(controlstate.Operation{ID: controlstate.NewOperationID(), Kind: controlstate.KindForcedRecovery, Actor: controlstate.ClusterActor,
 		Subject: "slot ownership"})
+	if change.Map.HasPendingAbandonment() {
+		change.Map.CompleteAbandonments()
+		change.Operation.Kind = controlstate.KindAbandonedSlotsHandoff
+	}
 	handoffs := reassignSlots(change.Map, holders)
 	return c.commitCommand(controlstate.Command{Rebuilt: &controlstate.RebuiltHandoffs{Handoffs: handoffs}, Propose: change, Activate: true})
 }

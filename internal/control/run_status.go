@@ -94,7 +94,7 @@ func (r *runSupervisor) describeRun(m *clustermap.Map, run *controlstate.RunReco
 			"keep its nodes running until that ends", run.PoolName)
 	}
 	for _, set := range slices.Sorted(maps.Keys(run.Reports)) {
-		if report := run.Reports[set]; report.FailedVersions > 0 || report.Remaining != (clustermap.Tally{}) {
+		if report := run.Reports[set]; m.FindAbandonment(set) == nil && (report.FailedVersions > 0 || report.Remaining != (clustermap.Tally{})) {
 			status.SourceSets = append(status.SourceSets, set)
 		}
 	}

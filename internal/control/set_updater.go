@@ -55,6 +55,8 @@ func (u *setUpdater) contactSet(s *controlstate.State, set clustermap.SetID, ste
 	switch step.Kind {
 	case policy.StepApplySettings:
 		err = u.catalogs.ApplySettings(ctx, set, s.Settings)
+	case policy.StepFenceAbandoned:
+		err = u.catalogs.FenceAbandonedSets(ctx, set, policy.BuildFenceCommand(s))
 	case policy.StepAdvanceHandoffs:
 		err = u.advanceHandoffs(ctx, s, set, step.Handoffs)
 	case policy.StepApplyEpoch:

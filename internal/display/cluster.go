@@ -47,6 +47,9 @@ func TabulatePools(status control.ClusterStatus) Table {
 		if pool.State == clustermap.PoolRetired {
 			nodesUp, notes[index] = "", describeRetirement(pool.Name, status.Nodes)
 		}
+		if pool.IsAbandoned {
+			notes[index] = "abandoned with its data"
+		}
 		table.addRow(pool.Name, string(pool.State), nodesUp, fmt.Sprint(pool.SetCount),
 			fmt.Sprintf("%d+%d", pool.DataShards, pool.ParityShards),
 			FormatStatistic(humanize.Comma(pool.VersionCount), pool.Age), FormatStatistic(FormatBytes(pool.UsedBytes), pool.Age),

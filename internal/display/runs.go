@@ -3,6 +3,7 @@ package display
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 
@@ -108,6 +109,11 @@ func DescribeRunReport(run control.RunStatus) RunReport {
 	}
 	if account.Missing != (control.Counts{}) {
 		addRow("Missing after an override", account.Missing)
+	}
+	if len(account.AbandonedSets) > 0 {
+		addRow("Lost with abandoned sets", account.Abandoned)
+		report.Verdict = append(report.Verdict, fmt.Sprintf("The lost versions were on the abandoned sets %s, and are counted from their last reports. "+
+			"`poolstore set lost SET` names the slots whose keys are affected.", strings.Trim(fmt.Sprint(account.AbandonedSets), "[]")))
 	}
 	addRow("Deleted by clients", account.Deleted)
 	addRow("Still on the sources", account.Remaining)

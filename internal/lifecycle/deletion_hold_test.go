@@ -49,7 +49,7 @@ func TestDeletionHoldSuspendsRulesInItsSlots(t *testing.T) {
 				require.True(t, isHeldKeyUnchanged())
 				require.False(t, isOtherKeyUnchanged())
 
-				applyCommand(settings.ReleaseDeletionHold{Set: 7})
+				applyCommand(settings.ReleaseDeletionHold{Sets: []clustermap.SetID{7}})
 				time.Sleep(time.Minute)
 				require.False(t, isHeldKeyUnchanged(), "the release starts a scan")
 			})

@@ -69,7 +69,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	s.CatalogServer = catalogserver.NewServer(catalogserver.ServerConfig{
 		Transport: transport, Host: s.Replicas, View: view, Client: s.Catalog.PeerClient, Packer: s.Packer, Bodies: s.Extents,
 		Drives: s.Extents, SyncView: view.SyncWithLeaderOrPeers, QuarantineDuration: config.QuarantineDuration,
-		IsSlotUndecided: view.IsSlotUndecided, CacheBytes: config.CacheBytes, DriveCount: len(config.Drives),
+		IsSetFenced: view.IsSetFenced, IsSlotUndecided: view.IsSlotUndecided, CacheBytes: config.CacheBytes, DriveCount: len(config.Drives),
 		Now: config.Now, Logger: logger, Registerer: registry,
 	})
 	s.Tiers = tier.NewRegistry(tier.Config{

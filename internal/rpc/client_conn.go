@@ -93,6 +93,10 @@ func (c *clientConn) dialPeer() error {
 	if errors.Is(err, ErrDuplicateNode) {
 		t.recordDuplicate(err)
 	}
+	// A node that is dialled by its address may itself be evicted, and have any map.
+	if errors.Is(err, ErrEvicted) && c.destination.node != 0 {
+		t.MarkEvicted()
+	}
 	if err != nil || c.destination.node == 0 {
 		return err
 	}

@@ -140,3 +140,9 @@ func (i *identity) resolveAddress(id clustermap.NodeID) (string, error) {
 	}
 	return node.Address, nil
 }
+
+// MarkEvicted records that a member has refused this node with ErrEvicted. An evicted node receives no further map, so only that tells it.
+func (t *Transport) MarkEvicted() { t.isEvicted.Store(true) }
+
+// IsEvicted reports whether a member has refused this node with ErrEvicted.
+func (t *Transport) IsEvicted() bool { return t.isEvicted.Load() }

@@ -69,6 +69,7 @@ type Transport struct {
 	incarnation    uint64 // random, and never zero
 	processes      processTable
 	duplicateError atomic.Pointer[error]
+	isEvicted      atomic.Bool
 
 	identity    atomic.Pointer[identity]
 	handlers    [methodCount]atomic.Pointer[registration]

@@ -3,6 +3,7 @@ package settings
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -50,9 +51,9 @@ type PlaceDeletionHold struct {
 	Slots []clustermap.SlotRange `json:"slots"`
 }
 
-// ReleaseDeletionHold deletes the hold of Set, and starts a lifecycle scan for the actions that it has refused.
+// ReleaseDeletionHold deletes the holds of Sets, and starts a lifecycle scan for the actions that they have refused.
 type ReleaseDeletionHold struct {
-	Set clustermap.SetID `json:"set"`
+	Sets []clustermap.SetID `json:"sets"`
 }
 
 func init() {
@@ -78,10 +79,14 @@ func (command PlaceDeletionHold) Apply(c *Change) error {
 
 // Apply implements Command.
 func (command ReleaseDeletionHold) Apply(c *Change) error {
-	name := fmt.Sprint(command.Set)
-	if c.Subject = "set " + name; DeletionHolds.Get(c.Settings, name) == nil {
-		return fmt.Errorf("set %d has no deletion hold; `poolstore status` lists the holds", command.Set)
+	var names []string
+	for _, set := range command.Sets {
+		name := fmt.Sprint(set)
+		if names = append(names, name); DeletionHolds.Get(c.base, name) == nil {
+			return fmt.Errorf("set %d has no deletion hold; `poolstore status` lists the holds", set)
+		}
+		DeletionHolds.Delete(c, name)
 	}
-	DeletionHolds.Delete(c, name)
+	c.Subject = "set " + strings.Join(names, ", ")
 	return StartLifecycleScan{}.Apply(c)
 }

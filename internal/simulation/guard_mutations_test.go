@@ -57,6 +57,16 @@ func listGuardGroups() []guardGroup {
 			{"revision != guard.SettingsRevision", "false"},
 			{"newer == nil && err == nil", "false && newer == nil"},
 		}},
+		{"catalog/statemachine", "AbandonmentFence", [][2]string{
+			{"slices.Contains(s.AbandonedSets, fence.Target)", "false"},
+			{"s.AbandonmentEpoch != 0 && epoch <= s.AbandonmentEpoch", "false"},
+			{"state.RetrySources = omitRetrySource(state.RetrySources, set)", ""},
+			{"a.state.checkSettingsRevision(command.SettingsRevision); err != nil || command.Epoch", "error(nil); err != nil || command.Epoch"},
+			{"if epoch != c.epoch {", "if false {"},
+		}},
+		{"control", "ResealsTheSources", [][2]string{{"state.Epoch < epoch {\n\t\t\t\tresets", "false {\nresets"}}},
+		{"catalog/statemachine", "control DeletionHold", [][2]string{{"k.bucket.ObjectLock.Enabled && !version.value.IsMarker()", "false"}}},
+		{"catalog/statemachine", "lifecycle DeletionHold", [][2]string{{"held.keyWrite = &write", ""}}},
 		{"lifecycle", "Undelete|DeletedDuringAnUpload", [][2]string{
 			{"decided.newerVersion = h.keptVersion", ""},
 			{"d.bucket != nil && !hasSameRules", "false && !hasSameRules"},

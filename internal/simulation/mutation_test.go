@@ -196,6 +196,7 @@ func writeOverlay(t *testing.T, directory string, edits []edit) string {
 func TestCheckersCatchBrokenBuilds(t *testing.T) {
 	checkMutationsAreCaught(t, "TestSeeds", listMutations())
 	checkMutationsAreCaught(t, "TestSettingsChanges", listSettingsMutations())
+	checkMutationsAreCaught(t, "TestAbandonedPool", listAbandonmentMutations())
 	checkMutationsAreCaught(t, "TestRestoredPool", listRestoreMutations())
 	checkMutationsAreCaught(t, "TestSettingsDeltas", listDeltaMutations())
 	checkMutationsAreCaught(t, "TestEvents", listEventMutations())

@@ -56,6 +56,8 @@ type ServerConfig struct {
 	// SyncView, if set, returns once View has every change that the control group had committed.
 	// If it fails, View is at least as new as that of every node that answered.
 	SyncView func(context.Context) error
+	// IsSetFenced, if set, reports whether the node's replica of set must serve no request.
+	IsSetFenced func(set clustermap.SetID) bool
 	// IsSlotUndecided, if set, reports whether the node holds an undecided map, past its
 	// acknowledgement deadline, that takes slot from set. It must not block.
 	IsSlotUndecided    func(set clustermap.SetID, slot clustermap.Slot) bool
@@ -170,7 +172,7 @@ func (s *Server) enterSet(r *codec.Reader, version byte) (*Set, catalog.Opcode, 
 		return nil, 0, r.Err()
 	}
 	set := s.GetSet(id)
-	if set == nil || set.store.Err() != nil || !set.requests.Enter() {
+	if set == nil || set.store.Err() != nil || s.config.IsSetFenced != nil && s.config.IsSetFenced(id) || !set.requests.Enter() {
 		return nil, 0, fmt.Errorf("%w: set %d", catalog.ErrNoReplica, id)
 	}
 	return set, op, nil

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -18,7 +19,7 @@ const (
 
 // A gap states that a key has no live version with a sequence in (floor, top], in
 // any set. Sequences only increase and deletes are permanent, so a gap stays true
-// for ever and needs no invalidation. Skipping gaps makes the search for the latest
+// until a set is abandoned with its tombstones. Skipping gaps makes the search for the latest
 // version take amortized constant time, however many newer versions are deleted.
 type gap struct{ top, floor record.Sequence }
 
@@ -87,19 +88,23 @@ func (k *keyContext) findSourceGaps(page *sourcePage) (gaps []gap, err error) {
 type gapCache struct {
 	mu    sync.RWMutex
 	lists map[string]gapList
+	epoch clustermap.Epoch // the setState.AbandonmentEpoch under which lists were found
 }
 
-func (c *gapCache) get(prefix []byte) gapList {
+func (c *gapCache) get(prefix []byte, epoch clustermap.Epoch) gapList {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
+	if epoch != c.epoch {
+		return nil
+	}
 	return c.lists[string(prefix)]
 }
 
-func (c *gapCache) put(prefix []byte, list gapList) {
+func (c *gapCache) put(prefix []byte, epoch clustermap.Epoch, list gapList) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.lists == nil {
-		c.lists = map[string]gapList{}
+	if c.lists == nil || epoch != c.epoch {
+		c.lists, c.epoch = map[string]gapList{}, epoch
 	}
 	if _, found := c.lists[string(prefix)]; !found && len(c.lists) >= maxGapKeys {
 		for evicted := range c.lists {

@@ -31,6 +31,9 @@ func applyEpoch(a *applyContext, command catalog.EpochCommand) (struct{}, error)
 }
 
 func applySeal(a *applyContext, command catalog.SealCommand) (handoffs []catalog.Handoff, err error) {
+	if err := a.state.checkHandoffEpoch(command.Epoch); err != nil {
+		return nil, err
+	}
 	table, self := a.state.Slots, clustermap.Source{Set: a.store.set, SealEpoch: command.Epoch}
 	for _, slots := range command.Slots {
 		if err := catalog.ValidateSlotRange(slots); err != nil {
@@ -61,6 +64,9 @@ func applySeal(a *applyContext, command catalog.SealCommand) (handoffs []catalog
 }
 
 func applyAcquire(a *applyContext, command catalog.AcquireCommand) (struct{}, error) {
+	if err := a.state.checkHandoffEpoch(command.Epoch); err != nil {
+		return struct{}{}, err
+	}
 	table := a.state.Slots
 	for _, handoff := range command.Handoffs {
 		if err := catalog.ValidateSlotRange(handoff.Slots); err != nil {

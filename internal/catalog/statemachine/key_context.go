@@ -201,11 +201,11 @@ func (a *applyContext) applyKeyWrite(op operation, r *codec.Reader) ([]byte, err
 	// the same ones. Without, they change only the cost.
 	k.gaps, k.hasFixedGaps = k.sourceRecords.gaps, len(k.slotState.Sources) > 0
 	if !k.hasFixedGaps && len(a.gaps.lists) > 0 {
-		k.gaps = a.gaps.get(k.getVersionPrefix())
+		k.gaps = a.gaps.get(k.getVersionPrefix(), a.state.AbandonmentEpoch)
 	}
 	reply, err := op.keyWrite.apply(k, header.Payload)
 	if k.hasNewGap {
-		a.gaps.put(k.getVersionPrefix(), k.gaps)
+		a.gaps.put(k.getVersionPrefix(), a.state.AbandonmentEpoch, k.gaps)
 	}
 	if err != nil {
 		return nil, err

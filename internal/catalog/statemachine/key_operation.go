@@ -86,11 +86,15 @@ func (s *Store) Evaluate(q *KeyOperation, now int64, isCurrent bool) (KeyOutcome
 	}
 	k := &keyContext{Target: q.Header.Target, slot: q.Header.Slot, now: now, location: q.Location, formatVersion: s.GetFormatVersion()}
 	// Neither the gaps nor the position may be newer than the view.
-	k.gaps = s.readerGaps.get(k.getVersionPrefix())
+	abandonmentEpoch := s.GetAbandonmentEpoch()
+	k.gaps = s.readerGaps.get(k.getVersionPrefix(), abandonmentEpoch)
 	position := s.position.Load()
 	q.sourceRecords.gaps, q.sourceRecords.prefetch = k.gaps, prefetch{position: position}
 	var reply []byte
 	err := s.readView(func(view *reader) (err error) {
+		if view.state.AbandonmentEpoch != abandonmentEpoch {
+			k.gaps, q.sourceRecords.gaps = nil, nil
+		}
 		if operation.keyWrite != nil {
 			view.prefetch = &q.sourceRecords.prefetch
 		}
@@ -109,7 +113,7 @@ func (s *Store) Evaluate(q *KeyOperation, now int64, isCurrent bool) (KeyOutcome
 	q.sourceRecords.hasPassedBarrier = q.sourceRecords.hasPassedBarrier || isCurrent
 	q.hasPassedGap = q.hasPassedGap || k.hasNewGap
 	if k.hasNewGap && isCurrent {
-		s.readerGaps.put(k.getVersionPrefix(), k.gaps)
+		s.readerGaps.put(k.getVersionPrefix(), abandonmentEpoch, k.gaps)
 		q.sourceRecords.gaps = k.gaps
 	}
 	outcome, err := NewKeyOutcome(reply, err)

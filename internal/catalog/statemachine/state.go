@@ -23,6 +23,10 @@ type setState struct {
 	// RetryHorizon is at or after the signing time of each attempt that a stored retry supersedes. It is zero before the first.
 	RetryHorizon int64 `json:"RetryHorizon,omitempty"`
 
+	// AbandonmentEpoch and AbandonedSets are those of the last catalog.FenceAbandonedSetsCommand.
+	AbandonmentEpoch clustermap.Epoch   `json:"AbandonmentEpoch,omitempty"`
+	AbandonedSets    []clustermap.SetID `json:"AbandonedSets,omitempty"`
+
 	settings *settings.Settings
 	// committed is non-nil while the batch that produced this state is being
 	// written, and is closed afterwards.

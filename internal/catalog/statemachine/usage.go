@@ -24,6 +24,7 @@ func (s *Store) SummarizeState() clustermap.SetSummary {
 		SettingsDigest:   state.settings.Digest,
 		AppliedIndex:     s.GetAppliedIndex(),
 		Position:         s.GetPosition(),
+		AbandonmentEpoch: state.AbandonmentEpoch,
 	}
 	summary.PositionSkips = *s.positionSkips.Load()
 	for _, slots := range state.Slots {

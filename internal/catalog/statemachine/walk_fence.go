@@ -53,6 +53,9 @@ func (s *setState) checkTargetFence(fence catalog.Fence, entries []catalog.WalkE
 
 // checkSealed is the fence of Remove and Release.
 func (s *setState) checkSealed(fence catalog.Fence) error {
+	if err := s.checkTargetNotAbandoned(fence); err != nil {
+		return err
+	}
 	return s.checkSlots(fence, "sealed at that epoch", func(state catalog.SlotState) bool {
 		return state.Status == catalog.SlotSealed && state.Epoch == fence.Source.SealEpoch
 	})

@@ -142,6 +142,7 @@ func (s *Snapshot) describePools(sets []*SetHealth) []PoolStatus {
 	for index, pool := range s.Map.Pools {
 		statuses[index] = PoolStatus{Name: pool.Name, State: pool.State, DataShards: pool.DataShards,
 			ParityShards: pool.ParityShards, SetCount: len(s.Map.ListPoolSets(pool.ID)), Age: newCurrentAge()}
+		statuses[index].IsAbandoned = pool.IsAbandoned
 		pools[pool.ID] = &statuses[index]
 	}
 	for _, node := range s.Map.Nodes {

@@ -50,6 +50,8 @@ type PoolStatus struct {
 	SetCount       int   `json:"set_count"`
 	DataShards     int   `json:"data_shards"`
 	ParityShards   int   `json:"parity_shards"`
+	// IsAbandoned marks a retired pool that was given up, and not drained.
+	IsAbandoned bool `json:"abandoned,omitempty"`
 	Age
 }
 

@@ -47,13 +47,14 @@ const (
 
 // The map changes that only the cluster itself makes.
 const (
-	KindRunEnd              OperationKind = "run end"
-	KindFullSetHandoff      OperationKind = "full set handoff"
-	KindSlotReturn          OperationKind = "slot return"
-	KindRebalanceCorrection OperationKind = "rebalance correction"
-	KindVoterChange         OperationKind = "control voter change"
-	KindCatalogVoterChange  OperationKind = "catalog voter change"
-	KindAddressChange       OperationKind = "node location change"
+	KindRunEnd                OperationKind = "run end"
+	KindFullSetHandoff        OperationKind = "full set handoff"
+	KindAbandonedSlotsHandoff OperationKind = "abandoned slots handoff"
+	KindSlotReturn            OperationKind = "slot return"
+	KindRebalanceCorrection   OperationKind = "rebalance correction"
+	KindVoterChange           OperationKind = "control voter change"
+	KindCatalogVoterChange    OperationKind = "catalog voter change"
+	KindAddressChange         OperationKind = "node location change"
 )
 
 // The commands that are executed elsewhere, and only added to the history here.
@@ -106,6 +107,8 @@ type Request struct {
 	Tier        clustermap.Tier      `json:"tier,omitzero"`
 	Throttle    clustermap.Throttle  `json:"throttle,omitzero"`
 	Window      clustermap.Window    `json:"window,omitzero"`
+	// Abandon needs format version 5.
+	Abandon AbandonmentTargets `json:"abandon,omitzero"`
 	// Arguments holds a command of settings.DefineCommand, which uses none of the fields above. It needs format version 5.
 	Arguments json.RawMessage `json:"arguments,omitempty"`
 }

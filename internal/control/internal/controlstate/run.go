@@ -47,6 +47,8 @@ type RunRecord struct {
 	PoolMachines []Machine `json:"PoolMachines,omitempty"`
 	// Intervals outlasts Reports, for the last maxRunsWithIntervals runs. It is empty before format version 4.
 	Intervals map[clustermap.SetID]MoveInterval `json:"Intervals,omitempty"`
+	// Abandoned is zero unless a set was abandoned while this was the last run, and not completed.
+	Abandoned AbandonedVersions `json:"Abandoned,omitzero"`
 	// Reports holds the last report of each set, until the next run starts.
 	Reports map[clustermap.SetID]clustermap.WalkReport `json:"Reports"`
 }
@@ -63,9 +65,10 @@ func (r *RunRecord) mergeReports(reports map[clustermap.SetID]clustermap.WalkRep
 		if report.Run != r.ID {
 			continue
 		}
-		// A stop hands a decommission's slots back before the sets learn that the run has
+		// A decommission's stop, and an abandonment, hand slots back before the sets learn that the run has
 		// ended, so they enter that handoff in its account. It is not part of the run.
-		if previous, exists := r.Reports[set]; exists && r.State == RunStopped && r.Kind == clustermap.RunDecommission {
+		if previous, exists := r.Reports[set]; exists && r.State == RunStopped &&
+			(r.Kind == clustermap.RunDecommission || len(r.Abandoned.Sets) > 0) {
 			report.Remaining.Add(previous.Sealed)
 			report.Remaining.Subtract(report.Sealed)
 			report.Sealed = previous.Sealed
@@ -86,6 +89,7 @@ func (r *RunRecord) mergeReports(reports map[clustermap.SetID]clustermap.WalkRep
 		r.Total.SourceDigest += report.SourceDigest
 		r.Total.TargetDigest += report.TargetDigest
 	}
+	r.countAbandonedVersions()
 }
 
 // MaxActiveProgress leaves the last percent to the end of a run, which may extend itself.

@@ -17,12 +17,15 @@ type Counts struct {
 	Bytes    int64 `json:"bytes"`
 }
 
-// RunAccount is the proof of a run: Sealed = Moved + Deleted + Remaining, with equal digests.
+// RunAccount is the proof of a run: Sealed = Moved + Deleted + Remaining + Abandoned, with equal digests.
 type RunAccount struct {
 	Sealed    Counts `json:"sealed"`
 	Moved     Counts `json:"moved"`
 	Deleted   Counts `json:"deleted_by_clients"`
 	Remaining Counts `json:"remaining"` // failed versions included
+	// Abandoned is what AbandonedSets had received, or had yet to move, by their last reports. It is in no other count.
+	Abandoned     Counts             `json:"lost_with_abandoned_sets,omitzero"`
+	AbandonedSets []clustermap.SetID `json:"abandoned_sets,omitempty"`
 	// Missing is what the sources have removed and no target has counted, in an ended run, after an override. It is not part of Moved.
 	Missing Counts `json:"missing_after_override,omitzero"`
 	// Unchecked is the part of Moved that an override may have lost in addition.
@@ -32,7 +35,7 @@ type RunAccount struct {
 	Balanced     bool   `json:"balanced"`
 }
 
-// DrainAccount sums all decommission runs of a pool: Sealed + ChangedBetweenRuns = Moved + Deleted + Remaining.
+// DrainAccount sums all decommission runs of a pool: Sealed + ChangedBetweenRuns = Moved + Deleted + Remaining + Abandoned.
 // Sealed is the first run's and Remaining the last one's. It is balanced only if each run's own account is.
 type DrainAccount struct {
 	RunAccount
@@ -68,10 +71,10 @@ func (s *State) DescribeRunAccount(run *RunRecord) RunAccount {
 	if len(s.ListOverriddenSets(run.StartTime, run.EndTime)) > 0 {
 		loss := s.countLosses(run.ID)[run.ID]
 		if loss.missing != (clustermap.Tally{}) || len(s.ListSetsThatLostAQuorum(run.StartTime, run.EndTime)) > 0 {
-			return describeAccountWithLoss(run.Total, loss)
+			return describeAccountWithLoss(run.Total, loss).subtractAbandoned(run)
 		}
 	}
-	return DescribeAccount(run.Total, run.IsBalanced())
+	return DescribeAccount(run.Total, run.IsBalanced()).subtractAbandoned(run)
 }
 
 func describeAccountWithLoss(total clustermap.WalkReport, loss runLoss) RunAccount {
@@ -121,7 +124,8 @@ func (s *State) listOverrideSubjects(startTime, endTime time.Time, isSelected fu
 func (s *State) DescribeDrain(last *RunRecord, lastState RunState) *DrainAccount {
 	var drain DrainAccount
 	var total clustermap.WalkReport
-	var changed, missing, unchecked clustermap.Tally
+	var changed, missing, unchecked, abandoned clustermap.Tally
+	var abandonedSets []clustermap.SetID
 	var losses map[clustermap.RunID]runLoss
 	isBalanced := true
 	for _, run := range s.Runs {
@@ -139,7 +143,7 @@ func (s *State) DescribeDrain(last *RunRecord, lastState RunState) *DrainAccount
 		}
 		account := s.DescribeRunAccount(&run)
 		if loss := losses[run.ID]; loss.missing != (clustermap.Tally{}) || !account.Balanced {
-			account = describeAccountWithLoss(run.Total, loss)
+			account = describeAccountWithLoss(run.Total, loss).subtractAbandoned(&run)
 		}
 		total.Moved.Add(clustermap.Tally(account.Moved))
 		missing.Add(clustermap.Tally(account.Missing))
@@ -148,7 +152,9 @@ func (s *State) DescribeDrain(last *RunRecord, lastState RunState) *DrainAccount
 		}
 		unchecked.Add(clustermap.Tally(account.Unchecked))
 		total.Deleted.Add(run.Total.Deleted)
-		total.Remaining = run.Total.Remaining
+		total.Remaining = clustermap.Tally(account.Remaining)
+		abandoned.Add(clustermap.Tally(account.Abandoned))
+		abandonedSets = append(abandonedSets, account.AbandonedSets...)
 		total.SourceDigest += run.Total.SourceDigest
 		total.TargetDigest += run.Total.TargetDigest
 		isBalanced = isBalanced && account.Balanced
@@ -160,5 +166,6 @@ func (s *State) DescribeDrain(last *RunRecord, lastState RunState) *DrainAccount
 	drain.Runs[len(drain.Runs)-1].State = lastState
 	drain.RunAccount, drain.ChangedBetweenRuns = DescribeAccount(total, isBalanced), Counts(changed)
 	drain.Missing, drain.Unchecked = Counts(missing), Counts(unchecked)
+	drain.Abandoned, drain.AbandonedSets = Counts(abandoned), abandonedSets
 	return &drain
 }

@@ -181,6 +181,9 @@ func (s *State) activatePending() {
 			run.State, run.Message, run.EndTime, run.EndedBy = end.State, end.Message, change.Operation.Time, change.Operation.Actor
 		})
 	}
+	if change.Operation.Kind.IsAbandonment() {
+		s.recordAbandonments()
+	}
 	if change.Run != nil {
 		s.updateLastRun(func(run *RunRecord) { run.Reports = nil })
 		s.Runs = appendBounded(s.Runs, *change.Run, maxRuns)

@@ -26,7 +26,9 @@ type CommandInput struct {
 	Servers  clustermap.PoolSpec     // the waiting servers that the command adds
 	Measured clustermap.Measurements // for a start
 	Health   *clusterhealth.Snapshot
-	Err      error // why the input is incomplete
+	// Abandonment is the input of `set abandon` and `pool abandon`.
+	Abandonment AbandonmentInput
+	Err         error // why the input is incomplete
 }
 
 // mapCommand is an operator's request with everything that decides it. Its methods perform no I/O.
@@ -52,6 +54,8 @@ func FindMapTransition(kind controlstate.OperationKind) func(*mapCommand) error 
 		controlstate.KindNodeEvict:         (*mapCommand).evictNodes,
 		controlstate.KindNodeReplace:       (*mapCommand).replaceNode,
 		controlstate.KindDriveReplace:      (*mapCommand).replaceDrive,
+		controlstate.KindSetAbandon:        (*mapCommand).abandonSets,
+		controlstate.KindPoolAbandon:       (*mapCommand).abandonSets,
 	}[kind]
 }
 

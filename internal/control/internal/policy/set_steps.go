@@ -16,6 +16,7 @@ type SetStepKind string
 const (
 	stepReadSummary     SetStepKind = "read the summary"
 	StepApplySettings   SetStepKind = "apply the settings"
+	StepFenceAbandoned  SetStepKind = "fence the abandoned sets"
 	StepAdvanceHandoffs SetStepKind = "advance handoffs"
 	StepApplyEpoch      SetStepKind = "apply the epoch"
 	StepNone            SetStepKind = "nothing"
@@ -39,6 +40,9 @@ func ChooseSetStep(s *controlstate.State, set clustermap.SetID, getObservation f
 		return SetStep{Kind: stepReadSummary}
 	case observation.Summary.SettingsRevision < s.Settings.Revision:
 		return SetStep{Kind: StepApplySettings}
+	// The set is new, or an override has removed the fence from its log. A pending abandonment may lack its deletion hold.
+	case observation.Summary.AbandonmentEpoch < s.Map.GetAbandonmentEpoch() && !s.Map.HasPendingAbandonment():
+		return SetStep{Kind: StepFenceAbandoned}
 	case len(handoffs) > 0:
 		return SetStep{StepAdvanceHandoffs, handoffs}
 	case observation.Summary.Epoch < s.Map.Epoch && !slices.ContainsFunc(s.Handoffs, isTargetAwaited):
