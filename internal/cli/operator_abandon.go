@@ -61,8 +61,12 @@ func newAbandonCommand(usage, summary string, parseTargets func([]string) (contr
 		if isDryRun {
 			return s.printResult(plan, func() { s.printLine("This was a dry run: nothing was changed.") })
 		}
-		if err := s.askConfirmation("What only these sets hold will be lost for good. " +
-			"The nodes to evict must be powered off, and not merely cut off."); err != nil {
+		warning := "What only these sets hold will be lost for good. The nodes to evict must be POWERED OFF: " +
+			"if they are merely cut off, they go on acknowledging writes, which are lost too."
+		if plan.OverridesControlGroup {
+			warning += " The control group will be overridden."
+		}
+		if err := s.askConfirmation(warning); err != nil {
 			return err
 		}
 		operation, err := s.client.AbandonSets(s.ctx, clusterSecret, targets)

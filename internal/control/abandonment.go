@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -115,8 +117,8 @@ func (a *Agent) checkAbandonmentFormat() error {
 // planWithoutControlQuorum returns a nil group unless the control group has lost its quorum with the nodes of targets.
 // It then runs the checks of the abandonment and of the override that must precede it.
 //
-// Every other node and set must answer, as for the abandonment itself. Together they hold each acknowledged change of
-// the map and the settings. So the override needs no majority of the nodes, and revokes no admin key.
+// Every other node and set must answer, as for the abandonment itself. Each set has every acknowledged revocation, and
+// the newest view of those nodes must be as new as the sets. So the override needs no majority of the nodes, and revokes no admin key.
 func (a *Agent) planWithoutControlQuorum(ctx context.Context, targets AbandonmentTargets) (plan AbandonmentPlan, _ *recoveryGroup, err error) {
 	if a.recoverer.hasLeader(ctx, 0, refreshTimeout) {
 		return plan, nil, nil
@@ -128,7 +130,9 @@ func (a *Agent) planWithoutControlQuorum(ctx context.Context, targets Abandonmen
 		return plan, nil, err
 	}
 	group := &recoveryGroup{name: "control group", members: m.ControlVoters, fenced: input.Evicted}
-	if len(input.Evicted) == 0 || a.recoverer.hasLeader(ctx, 0, electionTimeout) {
+	survivingVoters := slices.DeleteFunc(clusterhealth.ListVoterNodes(m), func(node clustermap.NodeID) bool { return slices.Contains(input.Evicted, node) })
+	mayElect := len(survivingVoters) > len(m.ControlVoters)/2 // unless the group's membership lags behind the map
+	if len(input.Evicted) == 0 || mayElect && a.recoverer.hasLeader(ctx, 0, electionTimeout) {
 		return plan, nil, nil
 	}
 	recovery, err := a.recoverer.planRecovery(ctx, group, true)
@@ -143,6 +147,9 @@ func (a *Agent) planWithoutControlQuorum(ctx context.Context, targets Abandonmen
 	if input.Tables, err = a.fetchSurvivingTables(ctx, m, input.Sets); err != nil {
 		return plan, nil, err
 	}
+	if err := a.checkViewCoversSets(ctx, slices.Sorted(maps.Keys(input.Tables)), input.Evicted); err != nil {
+		return plan, nil, err
+	}
 	next := m.Derive(m.Epoch + 1)
 	isAny := func(clustermap.Member) bool { return true }
 	if err := next.AbandonSets(policy.BuildAbandonments(m, input, a.config.Now().UTC()), input.Evicted, clustermap.Measurements{}, isAny); err != nil {
@@ -151,6 +158,22 @@ func (a *Agent) planWithoutControlQuorum(ctx context.Context, targets Abandonmen
 	plan = describeAbandonmentPlan(m, next, input.Evicted)
 	plan.OverridesControlGroup = true
 	return plan, group, nil
+}
+
+// checkViewCoversSets returns an error if one of sets has settings that this node lacks. An override would undo those.
+func (a *Agent) checkViewCoversSets(ctx context.Context, sets []clustermap.SetID, lostNodes []clustermap.NodeID) error {
+	ctx, cancel := context.WithTimeout(ctx, clusterhealth.SetCallTimeout)
+	defer cancel()
+	_, errs := mapConcurrently(sets, func(set clustermap.SetID) (struct{}, error) {
+		summary, err := a.services.Catalog.GetSummary(ctx, set)
+		if revision := a.GetSettings().Revision; err == nil && summary.SettingsRevision > revision {
+			err = fmt.Errorf("set %d has revision %d of the settings and the surviving nodes only %d, so they may have missed the revocation "+
+				"of a key; first run `poolstore cluster recover control --powered-off --fence %s`, which revokes every admin key",
+				set, summary.SettingsRevision, revision, strings.Join(getNodeNames(a.GetMap(), lostNodes), ","))
+		}
+		return struct{}{}, err
+	})
+	return cmp.Or(errs...)
 }
 
 // fetchSurvivingTables returns the slot tables of the live sets of m, of which exactly lostSets must not answer.

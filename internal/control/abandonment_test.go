@@ -253,6 +253,7 @@ func TestAbandonedPoolStopsServingWhenItsPartitionHeals(t *testing.T) {
 		time.Sleep(time.Minute)
 		for _, s := range lost {
 			require.NotEqual(t, http.StatusOK, s.SendS3Request(http.MethodPut, "/archive/key-0", []byte("lost")).Code, s.Name)
+			require.Nil(t, s.GetServices().CatalogServer.GetSet(1), "%s could still delete remote objects", s.Name)
 		}
 	})
 }
@@ -446,5 +447,45 @@ func TestAbandonmentResealsTheSourcesThatItLists(t *testing.T) {
 		require.Equal(t, []clustermap.Source{resealed}, getState(2, slot).Sources)
 		require.Equal(t, resealed.SealEpoch, getState(1, slot).Epoch)
 		requireFullService(c)
+	})
+}
+
+// Its nodes stay members, and its catalogs come back.
+func TestAbandonedSetStaysStoppedWhenItsCatalogsReturn(t *testing.T) {
+	runWithTwoDrives(t, func(t *testing.T, c *nodetest.Cluster) {
+		pool := c.Servers[:6]
+		exchangeCatalogs := func(from, to string) {
+			c.CrashServers(pool...)
+			for _, s := range pool {
+				require.NoError(t, s.Drives[1].RemoveAll(to))
+				if _, err := s.Drives[1].List(from); err == nil {
+					require.NoError(t, s.Drives[1].Rename(from, to))
+				}
+			}
+			c.StartServers(pool...)
+			time.Sleep(time.Minute)
+		}
+		exchangeCatalogs("catalog", "original")
+		abandonTargets(c, control.AbandonmentTargets{Sets: []clustermap.SetID{2}})
+		exchangeCatalogs("original", "catalog")
+		for _, s := range pool {
+			require.Nil(t, s.GetServices().CatalogServer.GetSet(2), s.Name)
+		}
+		forgetLostObjects(c)
+		requireFullService(c)
+	})
+}
+
+func TestAbandonmentOverridesNoRevocationThatOnlyASetHasSeen(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{6, 6}, func(t *testing.T, c *nodetest.Cluster) {
+		c.RequireApplied(newKeyRequest("second"))
+		change := c.GetAgent().GetSettings().BeginChange(clustermap.NewestFormatVersion)
+		change.RevokeKeyUnchecked("second")
+		revoked, err := change.Commit()
+		require.NoError(t, err)
+		losePool(c, "pool-1")
+		require.NoError(t, c.GetGateway().GetServices().Catalog.ApplySettings(t.Context(), 2, revoked))
+		_, err = c.GetAgent().AbandonSets(t.Context(), control.Request{ID: "first", Abandon: control.AbandonmentTargets{Pools: []string{"pool-1"}}})
+		require.ErrorContains(t, err, "cluster recover control --powered-off --fence node-1,")
 	})
 }

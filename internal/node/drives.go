@@ -164,7 +164,8 @@ func (d *localDrive) getAssignment() *clustermap.Drive {
 		return nil
 	}
 	assigned := current.GetDriveByUUID(opened.GetUUID())
-	if assigned == nil || assigned.Node != d.node.agent.GetNodeID() || current.GetNode(assigned.Node).Evicted {
+	if assigned == nil || assigned.Node != d.node.agent.GetNodeID() || current.GetNode(assigned.Node).Evicted ||
+		d.node.agent.IsSetFenced(assigned.Set) {
 		return nil
 	}
 	return assigned

@@ -1,0 +1,40 @@
+# Abandoning a set or pool
+
+## Problem
+
+Two scripts on real processes showed it. A wiped pool that had never held a version blocked every later run and CreateBucket. A new pool that was lost just after `decommission start` left all 50 versions
+on the intact old pool unreadable. A lost set can neither seal its slots nor say which sources it had, and every change of ownership waited for that. [The model](lost-set-model.md) gave two rules:
+the sources fence the lost set's receipts, and the new owners' sources come from the sets' own reports.
+
+## Decisions
+
+| Question | Taken | Not taken |
+|---|---|---|
+| The set in the map | It leaves with its drives, and an `Abandonment` stays. Nodes detach the drives as after `pool remove`. | A flag on the set, which every loop over sets or drives would have to know. |
+| Unfinished handoffs | All are dropped and derived again, as after an override of the control group. The fence refuses every older seal and acquisition, so the tables cannot change under that. | Repairing each kind: the lost set can be at either end, before or after the seal, and a late step can still arrive. |
+| The run | It stops, and the operator starts it again. The report sums both runs. | Continuing it. Its plan, its totals and perhaps its only target are gone. |
+| A decommission that has lost a target | It is cancelled, so the slots return to the set that holds their data. | Keeping the pool draining: there may be no other pool, or no room. |
+| The hold | A setting, so it follows slots through handoffs without any change of theirs. The fence entry needs its revision. | A flag in each slot's state, which every seal, reset and rebuild would have to carry. |
+| Other dead nodes | `--evict` in the same command. | `node evict` first: it needs the acknowledgement of the lost pool, which needs the eviction. |
+
+## What the model lacks, found by reading
+
+- **A late release.** An earlier owner drops an empty source, whose release is delayed. The source still reports the slots as sealed, the new owner lists it, and then the release arrives.
+  Nothing would ever drop that source, and reads would fail once its pool is off. So each reported source seals again at the abandonment's epoch, which fences every step of an earlier walk.
+- **Gaps.** A replica caches ranges of sequences that are deleted "for ever". With the lost tombstones, versions in such a range return, and replicas with different caches would apply an entry differently. The caches now end with each abandonment.
+- **An evicted node never learns it.** It gets no further map. A whole pool that returns has its own quorums, perhaps that of the control group too, and its peers refuse it before it could meet their generation.
+  A node that is refused as evicted now stops its catalogs.
+
+## The control group
+
+My first version told the operator to run `cluster recover control` first. The script then failed: in a cluster of two pools, the new one has four of five votes seconds after the start, and half of the nodes are no majority.
+`--powered-off` would have worked, and revoked every admin key in the middle of a disaster. The majority and the revocation guard against survivors that have missed a change. An abandonment needs every surviving node and set anyway,
+and an acknowledged revocation is in every set. So it overrides the group itself, unless a set has newer settings than all surviving nodes.
+
+The first version also took 30 s, in two waits of 15 s for the lost set to become healthy.
+
+## Limits
+
+- The lost versions are counted from the set's last report, and located by slot. Their names were only in its catalog.
+- A cluster at format version 4 cannot abandon, and cannot upgrade while the pool is down.
+- The sealed sources of an ownerless slot forget their stored SDK retries, as after an override.
