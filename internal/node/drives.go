@@ -165,7 +165,7 @@ func (d *localDrive) getAssignment() *clustermap.Drive {
 	}
 	assigned := current.GetDriveByUUID(opened.GetUUID())
 	if assigned == nil || assigned.Node != d.node.agent.GetNodeID() || current.GetNode(assigned.Node).Evicted ||
-		d.node.agent.IsSetFenced(assigned.Set) {
+		d.node.GetTransport().IsEvicted() {
 		return nil
 	}
 	return assigned

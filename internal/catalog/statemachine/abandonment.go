@@ -8,7 +8,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
-func getLossOperation(op catalog.Opcode) operation {
+func getLossOperation(_ catalog.Opcode) operation {
 	return operation{command: newJSONCommand(applyFenceAbandonedSets), minFormat: clustermap.FormatVersion5}
 }
 
