@@ -32,7 +32,8 @@ func (h *Handler) executeCommand(
 ) (control.Operation, error) {
 	request.Actor = actor
 	// These would only be added to the history, or need the cluster secret.
-	if request.Kind.IsImportCommand() || request.Kind == control.KindForcedRecovery || request.Kind.IsAbandonment() {
+	if request.Kind.IsImportCommand() || request.Kind == control.KindForcedRecovery ||
+		request.Kind == control.KindAcceptLoss || request.Kind.IsAbandonment() {
 		return control.Operation{}, fmt.Errorf("command %q has a route of its own", request.Kind)
 	}
 	err := control.ValidateOperationID(request.ID)

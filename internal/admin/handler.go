@@ -79,6 +79,7 @@ func NewHandler(config Config) *Handler {
 		routeExecute:      newCommandRoute(h.executeCommand),
 		routeRecover:      newSecretRoute(config.Agent.ForceRecovery),
 		routePlanAbandon:  newSecretRoute(config.Agent.PlanAbandonment),
+		routeAcceptLoss:   newCommandRoute(h.acceptLoss),
 		routeAbandon:      newSecretRoute(config.Agent.AbandonSets),
 		routeResume:       newSecretRoute(config.Agent.ResumeSets),
 		routePlan:         newQueryRoute(config.Agent.PlanRun),

@@ -104,6 +104,9 @@ func describeLocation(version objects.VersionReport) string {
 	if version.IsMarker {
 		return "(delete marker)"
 	}
+	if version.IsBodyLost {
+		return "(body lost)"
+	}
 	var locations []string
 	if len(version.Ranges) > 0 {
 		location := fmt.Sprintf("%s set %d extent %d", version.Pool, version.Set, version.Ranges[0].Extent)

@@ -27,6 +27,7 @@ func newMigrationCommand() *cobra.Command {
 		}),
 		newOperatorCommand("window HH:MM-HH:MM|always", "Move data only in this part of each day, in UTC", setWindow),
 		newOperatorCommand("failures", "Name each version that the current or last run could not move, with the cause", listFailures),
+		newAcceptLossCommand(),
 		newOperatorCommand("report [RUN|POOL]", "Show the account of a run (default: the last)", showRunReport),
 		newOperatorCommand("history", "Show which key ran which command, and when", func(s *operatorSession) error {
 			operations, err := s.client.ListOperations(s.ctx, "")

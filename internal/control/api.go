@@ -11,6 +11,8 @@ import (
 //nolint:revive // Each alias has the documentation of its type.
 type (
 	AbandonmentTargets = controlstate.AbandonmentTargets
+	LostBody           = controlstate.LostBody
+	LostBodies         = controlstate.LostBodies
 	OperationKind      = controlstate.OperationKind
 	PoolRequest        = controlstate.PoolRequest
 	Request            = controlstate.Request
@@ -75,6 +77,7 @@ const (
 	KindImportFinish      = controlstate.KindImportFinish
 	KindImportAbort       = controlstate.KindImportAbort
 	KindForcedRecovery    = controlstate.KindForcedRecovery
+	KindAcceptLoss        = controlstate.KindAcceptLoss
 	KindScrubStart        = controlstate.KindScrubStart
 	ClusterActor          = controlstate.ClusterActor
 	OperationPending      = controlstate.OperationPending

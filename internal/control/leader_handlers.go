@@ -31,6 +31,13 @@ func (c *coordinator) executeCommand(
 		operation.State = controlstate.OperationApplied
 		return operation, c.commitCommand(controlstate.Command{Operation: &operation})
 	}
+	if request.Kind == controlstate.KindAcceptLoss {
+		if previous, exists := c.getState().FindOperation(request.ID); exists {
+			return previous, nil
+		}
+		operation.State = controlstate.OperationApplied
+		return operation, c.commitCommand(controlstate.Command{Operation: &operation, LostBodies: request.LostBodies})
+	}
 	if request.Kind.IsAbandonment() {
 		return c.executeAbandonment(ctx, request.Request, operation)
 	}

@@ -36,7 +36,7 @@ func (r *runSupervisor) handleListRuns(_ context.Context, query RunQuery) ([]con
 		if query.matchesRun(s.Map, &run) && (query.Limit == 0 || len(statuses) < query.Limit) {
 			statuses = append(statuses, r.describeRun(s.Map, &run))
 			if len(statuses) == 1 {
-				statuses[0].Drain = s.DescribeDrain(&run, statuses[0].State)
+				statuses[0].Drain, statuses[0].LostBodies = s.DescribeDrain(&run, statuses[0].State), s.SumLostBodies(run.ID)
 			}
 		}
 	}

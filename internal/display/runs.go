@@ -15,6 +15,7 @@ import (
 // FailureAdvice accompanies a list of failed versions.
 const FailureAdvice = "These versions stay on their source. Examine one with `poolstore object inspect BUCKET/KEY`; " +
 	"an active run keeps retrying those that only wait, and starting again retries the others. " +
+	"If a body is damaged for good, `poolstore migration accept-loss` lets its version move without it. " +
 	"A row with `upload ID` belongs to an open multipart upload: if it is damaged, abort that upload."
 
 // FormatRunTitle names a run.
@@ -115,9 +116,25 @@ func DescribeRunReport(run control.RunStatus) RunReport {
 		report.Verdict = append(report.Verdict, fmt.Sprintf("The lost versions were on the abandoned sets %s, and are counted from their last reports. "+
 			"`poolstore set lost SET` names the slots whose keys are affected.", strings.Trim(fmt.Sprint(account.AbandonedSets), "[]")))
 	}
+	report.Verdict = append(report.Verdict, describeLostBodies(run.LostBodies)...)
 	addRow("Deleted by clients", account.Deleted)
 	addRow("Still on the sources", account.Remaining)
 	return report
+}
+
+func describeLostBodies(lost control.LostBodies) (sentences []string) {
+	if lost.VersionCount == 0 {
+		return nil
+	}
+	sentences = append(sentences, fmt.Sprintf("The bodies of %s versions (%s) are lost, and only their records move:",
+		humanize.Comma(lost.VersionCount), FormatBytes(lost.Bytes)))
+	for _, version := range lost.Versions {
+		sentences = append(sentences, fmt.Sprintf("  %s/%s, version %s", version.Bucket, version.Key, version.VersionID))
+	}
+	if omittedCount := lost.VersionCount - int64(len(lost.Versions)); omittedCount > 0 {
+		sentences = append(sentences, fmt.Sprintf("  and %s more, which `poolstore migration accept-loss` has printed", humanize.Comma(omittedCount)))
+	}
+	return sentences
 }
 
 func tabulateDrainRuns(runs []control.DrainRun) Table {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/objects"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/tier"
 	"github.com/poolstore/poolstore/internal/wait"
@@ -309,6 +310,6 @@ func (e *executor) recordFailure(j *submittedJob, revision uint64, duration time
 func isObsolete(err error) bool {
 	return slices.ContainsFunc([]error{
 		catalog.ErrPreconditionFailed, catalog.ErrObjectLocked, catalog.ErrNoSuchBucket,
-		catalog.ErrNoSuchKey, catalog.ErrNoSuchVersion, catalog.ErrNoSuchUpload,
+		catalog.ErrNoSuchKey, catalog.ErrNoSuchVersion, catalog.ErrNoSuchUpload, objects.ErrBodyLost,
 	}, func(sentinel error) bool { return errors.Is(err, sentinel) })
 }

@@ -32,6 +32,7 @@ type VersionReport struct {
 	IsMarker     bool             `json:"delete_marker"`
 	Size         int64            `json:"size"`
 	ETag         string           `json:"etag,omitempty"`
+	IsBodyLost   bool             `json:"body_lost,omitempty"`
 	Tier         string           `json:"tier,omitempty"`
 	RemoteObject string           `json:"remote_object,omitempty"`
 	Set          clustermap.SetID `json:"set,omitempty"`
@@ -96,6 +97,7 @@ func (s *Service) describeVersion(version *catalog.Version) VersionReport {
 		VersionID: version.VersionID(), ModTime: time.Unix(0, version.ModTime).UTC(), IsMarker: version.Marker, Size: version.Size,
 		Tier: version.Remote.Tier, RemoteObject: version.Remote.Object, Set: version.BodySet, Pool: s.getPoolName(version.BodySet),
 	}
+	report.IsBodyLost = version.GetStoredSize() > 0 && len(version.Location) == 0 && !version.IsTiered()
 	if remote := s.view.GetSettings().GetTier(report.Tier); remote != nil {
 		report.RemoteObject = remote.FormatObjectKey(report.RemoteObject)
 	}

@@ -174,6 +174,8 @@ func (r *bodyReader) openStream() error {
 			r.stream, err = client.Open(r.ctx, version.Remote.Object, r.offset, length)
 		}
 		return err
+	case len(version.Location) == 0:
+		return fmt.Errorf("%w: version %s of key %q", ErrBodyLost, version.VersionID(), version.Key)
 	default:
 		r.stream = r.openPinnedReader()
 	}

@@ -111,6 +111,7 @@ func (v Value) readMutableFields() (Mutable, error) {
 		RestoreExpiry:       reader.Varint(),
 		LegalHold:           flags&flagLegalHold != 0,
 		IsLegalHoldReleased: flags&flagLegalHoldReleased != 0,
+		IsBodyLost:          flags&flagBodyLost != 0,
 		RestoreOngoing:      flags&flagRestoreOngoing != 0,
 	}
 	return mutable, reader.Finish()
@@ -240,7 +241,7 @@ func appendMutableFields(dst []byte, mutable *Mutable) []byte {
 	start := len(dst)
 	dst = append(dst, selectFlag(mutable.IsTiered(), flagTiered)|selectFlag(mutable.IsRestored(), flagRestored)|
 		selectFlag(mutable.RestoreOngoing, flagRestoreOngoing)|selectFlag(mutable.LegalHold, flagLegalHold)|
-		selectFlag(mutable.IsLegalHoldReleased, flagLegalHoldReleased))
+		selectFlag(mutable.IsLegalHoldReleased, flagLegalHoldReleased)|selectFlag(mutable.IsBodyLost, flagBodyLost))
 	dst = AppendPairs(AppendSequence(dst, mutable.Revision), mutable.Tags)
 	dst = codec.AppendVarint(append(dst, byte(mutable.RetentionMode)), mutable.RetainUntil)
 	dst = codec.AppendString(codec.AppendString(dst, mutable.Remote.Tier), mutable.Remote.Object)

@@ -106,6 +106,8 @@ type Mutable struct {
 	Remote              Remote
 	RestoreOngoing      bool
 	RestoreExpiry       int64 // Unix milliseconds; with RestoreOngoing false, nonzero means a local copy exists
+	// IsBodyLost means that an operator has given up the damaged body. It needs format version 5.
+	IsBodyLost bool
 }
 
 // ExtentID identifies an extent within one set. It is never reused there.

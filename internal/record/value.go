@@ -35,6 +35,7 @@ const (
 	flagRestoreOngoing
 	flagLegalHold
 	flagLegalHoldReleased
+	flagBodyLost      // from format version 5
 	knownMutableFlags = 1<<iota - 1
 )
 
@@ -137,7 +138,8 @@ func (v Value) Slot() clustermap.Slot { return clustermap.Slot(binary.BigEndian.
 
 // NeedsBody reports whether a body for v must exist in the extents of some set.
 func (v Value) NeedsBody() bool {
-	return v.storedSize > 0 && v.getMutableFlags()&(flagTiered|flagRestored) != flagTiered
+	flags := v.getMutableFlags()
+	return v.storedSize > 0 && flags&(flagTiered|flagRestored) != flagTiered && flags&flagBodyLost == 0
 }
 
 // HasLocation reports whether v points into extents. A value that needs a body and

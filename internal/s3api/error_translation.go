@@ -90,6 +90,8 @@ var translations = []struct {
 	{objects.ErrIncompleteBody, errIncompleteBody},
 	{objects.ErrRemoteObjectUnreadable, apiError{status: http.StatusForbidden, code: "InvalidObjectState",
 		message: "The remote tier has lost or archived the body of this version, or denies access to it."}},
+	{objects.ErrBodyLost, apiError{status: http.StatusForbidden, code: "InvalidObjectState",
+		message: "The body of this version is lost. Only its metadata, tags and Object Lock remain."}},
 	{objects.ErrTierUnavailable, errServiceUnavailable.withMessage("The remote tier that holds this version is unavailable.")},
 	{extent.ErrUnavailable, errServiceUnavailable},
 	{extent.ErrClosed, errServiceUnavailable},

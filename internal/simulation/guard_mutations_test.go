@@ -64,6 +64,11 @@ func listGuardGroups() []guardGroup {
 			{"a.state.checkSettingsRevision(command.SettingsRevision); err != nil || command.Epoch", "error(nil); err != nil || command.Epoch"},
 			{"if epoch != c.epoch {", "if false {"},
 		}},
+		{"catalog/statemachine", "NeverMarkedLost", [][2]string{{" || version.stored.HasLocation()", ""}}},
+		{"objects", "control AcceptLoss", [][2]string{
+			{"return ErrBodyNotLost", "return nil"},
+			{"extent.ErrUnavailable):\n\t\treturn fmt.Errorf(\"its body may be intact: %w\", err)", "extent.ErrUnavailable):\nreturn nil"},
+		}},
 		{"control", "ResealsTheSources", [][2]string{{"state.Epoch < epoch {\n\t\t\t\tresets", "false {\nresets"}}},
 		{"catalog/statemachine", "control DeletionHold", [][2]string{{"k.bucket.ObjectLock.Enabled && !version.value.IsMarker()", "false"}}},
 		{"catalog/statemachine", "lifecycle DeletionHold", [][2]string{{"held.keyWrite = &write", ""}}},

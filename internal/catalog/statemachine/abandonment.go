@@ -8,7 +8,10 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
-func getLossOperation(_ catalog.Opcode) operation {
+func getLossOperation(op catalog.Opcode) operation {
+	if op == catalog.OpMarkBodyLost {
+		return operation{keyWrite: newEntryHandler(decodeSequence, evaluateMarkBodyLost), minFormat: clustermap.FormatVersion5}
+	}
 	return operation{command: newJSONCommand(applyFenceAbandonedSets), minFormat: clustermap.FormatVersion5}
 }
 

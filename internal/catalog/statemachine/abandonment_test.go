@@ -101,3 +101,19 @@ func FuzzLossEntries(f *testing.F) {
 		}
 	})
 }
+
+func TestBodyAtItsOwnerIsNeverMarkedLost(t *testing.T) {
+	s := newStoreAtFormat5(t)
+	header := s.newHeader("key", nil)
+	sequence := record.Sequence{Epoch: 1, Position: 1}
+	imported := newEntry("key", header.Slot, func(r *record.Record) {
+		r.Sequence, r.Size, r.Location = sequence, 5, record.Location{{Extent: 1, Length: 5}}
+	})
+	fence := changeFence(importFence, func(f *catalog.Fence) { f.Slots = clustermap.SlotRange{First: header.Slot, Last: header.Slot} })
+	require.NoError(t, s.importEntries(fence, imported))
+
+	// The source's copy was found damaged, and the walk has imported an intact one since.
+	q := &KeyOperation{Op: catalog.OpMarkBodyLost, Header: *s.newHeader("key", record.AppendSequence(nil, sequence))}
+	q.sourceRecords = sourceRecords{epoch: 2, sourceCount: 1, pages: []sourcePage{{lower: imported.Key, upper: record.GetSuccessor(imported.Key)}}}
+	require.ErrorIs(t, s.applyAll(s.EncodeKeyWrite(nil, q, 1))[0].err, catalog.ErrPreconditionFailed)
+}

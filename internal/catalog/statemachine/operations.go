@@ -57,7 +57,7 @@ func buildOperation(op catalog.Opcode) operation {
 		return getRetryOperation(op)
 	case op >= catalog.OpFinishOutbox && op <= catalog.OpListBacklogs:
 		return getOutboxOperation(op)
-	case op >= catalog.OpFenceAbandonedSets && op <= catalog.OpFenceAbandonedSets:
+	case op == catalog.OpFenceAbandonedSets || op == catalog.OpMarkBodyLost:
 		return getLossOperation(op)
 	case op == catalog.OpApplySettingsDelta:
 		return operation{command: newEntryHandler(decodeSettingsDelta, applySettingsDelta), minFormat: clustermap.FormatVersion5}

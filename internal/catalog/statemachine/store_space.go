@@ -227,7 +227,7 @@ func (s *Store) GetRefusalLevel(q *KeyOperation) reserve.Level {
 	case catalog.OpAbortUpload, catalog.OpCompleteUpload, catalog.OpCommitTransition, catalog.OpAbandonTransition,
 		catalog.OpFinishTask:
 		return reserve.LevelExhausted // each removes records
-	case catalog.OpUpdateVersion, catalog.OpBeginTransition:
+	case catalog.OpUpdateVersion, catalog.OpBeginTransition, catalog.OpMarkBodyLost:
 		return reserve.LevelCritical // a step towards freeing space, such as the release of a legal hold
 	}
 	return reserve.LevelFull

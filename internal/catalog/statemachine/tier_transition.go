@@ -39,6 +39,9 @@ func (k *keyContext) checkTransition(t *catalog.Transition) (version *mergedReco
 	if err == nil && (version == nil || version.value.IsMarker() || mutable.Remote.Tier == intent.Remote.Tier) {
 		err = fmt.Errorf("%w: the version is deleted or already in that tier", catalog.ErrPreconditionFailed)
 	}
+	if err == nil && mutable.IsBodyLost {
+		err = fmt.Errorf("%w: the body of the version is lost", catalog.ErrPreconditionFailed)
+	}
 	return version, mutable, err
 }
 

@@ -107,8 +107,9 @@ type Request struct {
 	Tier        clustermap.Tier      `json:"tier,omitzero"`
 	Throttle    clustermap.Throttle  `json:"throttle,omitzero"`
 	Window      clustermap.Window    `json:"window,omitzero"`
-	// Abandon needs format version 5.
-	Abandon AbandonmentTargets `json:"abandon,omitzero"`
+	// Abandon and LostBodies need format version 5.
+	Abandon    AbandonmentTargets `json:"abandon,omitzero"`
+	LostBodies []LostBody         `json:"lost_bodies,omitempty"`
 	// Arguments holds a command of settings.DefineCommand, which uses none of the fields above. It needs format version 5.
 	Arguments json.RawMessage `json:"arguments,omitempty"`
 }

@@ -49,6 +49,8 @@ type RunRecord struct {
 	Intervals map[clustermap.SetID]MoveInterval `json:"Intervals,omitempty"`
 	// Abandoned is zero unless a set was abandoned while this was the last run, and not completed.
 	Abandoned AbandonedVersions `json:"Abandoned,omitzero"`
+	// LostBodies were given up while this was the last run. A later one moves their records.
+	LostBodies LostBodies `json:"LostBodies,omitzero"`
 	// Reports holds the last report of each set, until the next run starts.
 	Reports map[clustermap.SetID]clustermap.WalkReport `json:"Reports"`
 }

@@ -49,6 +49,8 @@ type RunStatus struct {
 	Account           RunAccount `json:"account"`
 	// Drain is set only in the first result of a query, if its pool had earlier decommission runs.
 	Drain *DrainAccount `json:"drain,omitempty"`
+	// LostBodies is set only in the first result of a query. Once its versions have moved, they count as moved, with their sizes.
+	LostBodies LostBodies `json:"lost_bodies,omitzero"`
 	// SafeToPowerOff is set if the account balances, the pool was proven empty and retired, and no GET needs it.
 	SafeToPowerOff bool `json:"safe_to_power_off"`
 }

@@ -84,6 +84,9 @@ type Command struct {
 	Generations map[clustermap.SetID]uint64                `json:"Generations,omitempty"`
 	Statistics  map[clustermap.SetID]SetStatistics         `json:"Figures,omitempty"`
 
+	// LostBodies are added to the last run. They need format version 5.
+	LostBodies []LostBody `json:"LostBodies,omitempty"`
+
 	// In the log, SettingsDelta replaces Settings that have a digest. It needs format version 5.
 	SettingsDelta []byte `json:"SettingsDelta,omitempty"`
 	// SettingsPage is a delta of State.IncomingSettings. It needs format version 5.
@@ -149,6 +152,9 @@ func (s *State) ApplyCommand(c *Command) (*State, bool) {
 	}
 	if c.Measurement != nil {
 		next.updateLastRun(func(run *RunRecord) { run.applyMeasurement(c.Measurement) })
+	}
+	if c.LostBodies != nil {
+		next.updateLastRun(func(run *RunRecord) { run.LostBodies = run.LostBodies.addVersions(c.LostBodies) })
 	}
 	if c.Import != nil {
 		next.applyImportUpdate(c.Import)
