@@ -1,7 +1,8 @@
 // Package admission puts clients ahead of background work: moves, repair, staging, compaction and scrubs.
 //
 // Each resource, such as a node's link, a drive or a set's log, has a Gate on the node that owns it. Clients never
-// pass the Gate. Background work passes it in small pieces, which it spaces evenly, and it steers their rate towards
+// pass the Gate. Background work passes it in small pieces, which it spaces evenly. If the resource's capacity is known,
+// their rate is a share of it: see Budget. Otherwise the Gate steers their rate towards
 //
 //	rate = Resource.QueuedCost / the resource's queueing delay.
 //
@@ -57,6 +58,7 @@ type Gate struct {
 	*nodeState
 
 	mutex     sync.Mutex
+	account   *budgetAccount // nil if the delay steers the rate
 	rate      float64
 	maxGrowth float64 // of the next step
 	// nextTime is when the admitted work has been paid for.
@@ -76,9 +78,11 @@ type Gate struct {
 }
 
 type waiter struct {
-	cost, startTag float64
-	arrivalTime    time.Time
-	admitted       chan struct{}
+	cost        float64
+	chargedCost float64 // less than cost for a class that may exceed the rate
+	startTag    float64
+	arrivalTime time.Time
+	admitted    chan struct{}
 }
 
 // Statistics describes a Gate.
@@ -130,7 +134,7 @@ func (g *Gate) Wait(ctx context.Context, cost float64) error {
 	if !g.IsLimited(class) {
 		return nil
 	}
-	w := g.addWaiter(class, cost/class.getRateFactor())
+	w := g.addWaiter(class, cost)
 	select {
 	case <-w.admitted:
 		return nil
@@ -145,8 +149,8 @@ func (g *Gate) Wait(ctx context.Context, cost float64) error {
 func (g *Gate) addWaiter(class Class, cost float64) *waiter {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	w := &waiter{cost, max(g.virtualTime, g.finishTags[class]), time.Now(), make(chan struct{})}
-	g.finishTags[class] = w.startTag + cost/class.GetShare()
+	w := &waiter{cost, cost / class.getRateFactor(), max(g.virtualTime, g.finishTags[class]), time.Now(), make(chan struct{})}
+	g.finishTags[class] = w.startTag + w.chargedCost/class.GetShare()
 	g.waiters = append(g.waiters, w)
 	g.admitWaiters(w.arrivalTime)
 	return w
@@ -164,12 +168,14 @@ func (g *Gate) admitWaiters(now time.Time) {
 	if earliest := now.Add(-maxBurst); g.nextTime.Before(earliest) {
 		g.nextTime = earliest
 	}
-	for len(g.waiters) > 0 && !g.nextTime.After(now) {
+	for len(g.waiters) > 0 && !g.nextTime.After(now) && g.payDebt(now) {
 		index := g.selectWaiter(now)
 		w := g.waiters[index]
 		g.waiters = slices.Delete(g.waiters, index, index+1)
-		g.nextTime = g.nextTime.Add(time.Duration(w.cost / g.rate * float64(time.Second)))
-		g.admittedCost += w.cost
+		g.postponeNextPiece(w.chargedCost)
+		if g.admittedCost += w.chargedCost; g.account != nil {
+			g.account.recordPiece(w.cost, w.chargedCost)
+		}
 		close(w.admitted)
 	}
 	if len(g.waiters) == 0 {
@@ -183,6 +189,22 @@ func (g *Gate) admitWaiters(now time.Time) {
 	} else {
 		g.timer.Reset(g.nextTime.Sub(now))
 	}
+}
+
+func (g *Gate) postponeNextPiece(cost float64) {
+	g.nextTime = g.nextTime.Add(time.Duration(cost / g.rate * float64(time.Second)))
+}
+
+// payDebt postpones the next piece for the other users of a Budget, and reports whether it is still due.
+func (g *Gate) payDebt(now time.Time) bool {
+	if g.account == nil {
+		return true
+	}
+	payment, isAtFloor := g.account.takePayment(now)
+	if g.postponeNextPiece(payment); isAtFloor {
+		g.lastFloor.Store(&floorEvent{g.resource.Name, now})
+	}
+	return !g.nextTime.After(now)
 }
 
 // selectWaiter returns the index of the next piece, and advances the virtual time.
@@ -199,11 +221,19 @@ func (g *Gate) selectWaiter(now time.Time) (selected int) {
 	return selected
 }
 
-// endDueStep moves the rate towards the one at which the queue holds QueuedCost.
 func (g *Gate) endDueStep(now time.Time) {
 	if g.stepStart.IsZero() || now.Sub(g.stepStart) < stepInterval {
 		return
 	}
+	if g.account == nil {
+		g.adjustRate()
+	}
+	g.statistics.LimitedTime += stepInterval
+	g.stepStart, g.delaySum, g.sampleCount = time.Time{}, 0, 0
+}
+
+// adjustRate moves the rate towards the one at which the queue holds QueuedCost.
+func (g *Gate) adjustRate() {
 	delay := g.delaySum / time.Duration(max(g.sampleCount, 1))
 	factor := math.Pow(g.rate*(delay+g.resource.UnseenDelay).Seconds()/g.resource.QueuedCost, -stepGain)
 	if g.maxGrowth = min(g.maxGrowth+growthRecovery, maxStepGrowth); factor < stallFactor {
@@ -218,6 +248,4 @@ func (g *Gate) endDueStep(now time.Time) {
 		g.lastFloor.Store(&floorEvent{g.resource.Name, g.stepStart.Add(stepInterval)})
 	}
 	g.statistics.Delay += time.Duration(stepGain * float64(delay-g.statistics.Delay))
-	g.statistics.LimitedTime += stepInterval
-	g.stepStart, g.delaySum, g.sampleCount = time.Time{}, 0, 0
 }

@@ -102,6 +102,7 @@ func (o *serverOptions) buildNodeConfig(limits serverLimits) (config node.Config
 	if config.TrustedProxies, err = o.parseTrustedProxies(); err != nil {
 		return config, err
 	}
+	config.Link = o.getLinkConfig(config.Logger)
 	config.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	if config.Secret, err = readSecretInput(o.ClusterSecretFile, "cluster-secret-file", "POOLSTORE_CLUSTER_SECRET"); err != nil {
 		return config, err
@@ -134,7 +135,7 @@ func (o *serverOptions) buildNodeConfig(limits serverLimits) (config node.Config
 		if err != nil { // the node reports this drive as failed and serves with the others
 			config.Logger.Error("cannot create the drive's directory", "drive", path, "error", err)
 		}
-		config.Drives = append(config.Drives, node.DriveConfig{Path: path, FS: filesystem})
+		config.Drives = append(config.Drives, node.DriveConfig{Path: path, FS: filesystem, Limit: o.getVolumeLimit(path)})
 	}
 	return config, o.checkDirectIO(config.Logger, drive.CheckDirectIO)
 }

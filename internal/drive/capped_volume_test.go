@@ -48,7 +48,7 @@ func TestBackgroundWorkStaysBelowTheLimitOfACappedVolume(t *testing.T) {
 		nodeGate := admission.NewGate(admission.Resource{})
 		ctx, cancel := context.WithTimeout(t.Context(), testDuration)
 		defer cancel()
-		load := &schedulerLoad{ctx: ctx, scheduler: drive.NewScheduler(nodeGate), disk: &cappedVolume{}}
+		load := &schedulerLoad{ctx: ctx, scheduler: drive.NewScheduler(nodeGate, drive.VolumeLimit{}), disk: &cappedVolume{}}
 		nodeGate.RecordClient()
 		load.startClients(20)
 		load.startStreams(admission.ClassMove, 8)
@@ -67,7 +67,7 @@ func TestBackgroundWorkStaysBelowTheLimitOfACappedVolume(t *testing.T) {
 func TestConcurrentReadsThroughThePageCacheDoNotBurstPastTheGate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		nodeGate, volume := admission.NewGate(admission.Resource{}), &cappedVolume{}
-		scheduler := drive.NewScheduler(nodeGate)
+		scheduler := drive.NewScheduler(nodeGate, drive.VolumeLimit{})
 		nodeGate.RecordClient()
 		var readers sync.WaitGroup
 		defer readers.Wait()
@@ -102,7 +102,7 @@ func (v *stalledVolume) ReadAt(destination []byte, _ int64) (int, error) {
 func TestBackgroundRequestsDoNotQueueInAStalledVolume(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		nodeGate, volume := admission.NewGate(admission.Resource{}), &stalledVolume{}
-		load := &schedulerLoad{scheduler: drive.NewScheduler(nodeGate), disk: volume}
+		load := &schedulerLoad{scheduler: drive.NewScheduler(nodeGate, drive.VolumeLimit{}), disk: volume}
 		nodeGate.RecordClient()
 		defer load.tasks.Wait()
 		for index := range int64(50) {

@@ -90,7 +90,7 @@ func runReclaimerTest(t *testing.T, fileBytes int64, test func(*testing.T, recla
 		filesystem.availableBytes.Store(reclaimerTotalBytes / 2)
 		gate := admission.NewGate(admission.Resource{QueuedCost: 1, MinRate: 1})
 		reclaimer := drive.NewReclaimer(drive.ReclaimerConfig{
-			FS: filesystem, NodeGate: gate, Scheduler: drive.NewScheduler(gate), MaxOpenFiles: reclaimerOpenFiles,
+			FS: filesystem, NodeGate: gate, Scheduler: drive.NewScheduler(gate, drive.VolumeLimit{}), MaxOpenFiles: reclaimerOpenFiles,
 		})
 		gate.RecordClient()
 		test(t, reclaimerFixture{reclaimer, filesystem, gate})

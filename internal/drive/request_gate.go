@@ -1,9 +1,11 @@
 package drive
 
 import (
+	"context"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/admission"
+	"github.com/poolstore/poolstore/internal/trial"
 )
 
 // deviceResource is the reads or the writes of a drive that is not a hard disk. Its unit is the request.
@@ -24,13 +26,39 @@ const fullStallTime = 20 * time.Millisecond
 // limit the two separately. On the others, a stall delays both kinds of request, so both gates notice it.
 type requestGate struct {
 	*admission.Gate
+	budget *admission.Gate
 	// locks keeps one request of each gated class in the device. The gate learns of a stall only when it ends,
 	// and of a read through the page cache only afterwards. Without the locks, a second of requests could queue meanwhile.
 	locks [admission.ClassCount]chan struct{}
 }
 
-func newRequestGate(nodeGate *admission.Gate) *requestGate {
-	gate := &requestGate{Gate: nodeGate.NewSibling(deviceResource)}
+// VolumeLimit is the declared limit of the device that holds a drive. With the zero value, its stalls reveal the limit.
+type VolumeLimit struct {
+	// RequestsPerSecond covers reads and writes together.
+	RequestsPerSecond float64
+	// ReadRequestCount returns the device's total, for all processes. It may be nil.
+	ReadRequestCount func() float64
+}
+
+func newRequestGates(nodeGate *admission.Gate, limit VolumeLimit) (readGate, writeGate *requestGate) {
+	if limit.RequestsPerSecond == 0 {
+		return newRequestGate(nodeGate.NewSibling(deviceResource)), newRequestGate(nodeGate.NewSibling(deviceResource))
+	}
+	shared := nodeGate.NewBudgetSibling(admission.Budget{
+		Name: deviceResource.Name, Capacity: limit.RequestsPerSecond, ReadUsage: limit.ReadRequestCount,
+	})
+	trial.OnChange(func() {
+		if count := trial.Get("iops"); count > 0 {
+			shared.SetCapacity(count)
+		}
+	})
+	readGate, writeGate = newRequestGates(nodeGate, VolumeLimit{})
+	readGate.budget, writeGate.budget = shared, shared
+	return readGate, writeGate
+}
+
+func newRequestGate(rateGate *admission.Gate) *requestGate {
+	gate := &requestGate{Gate: rateGate}
 	for class := range gate.locks {
 		gate.locks[class] = make(chan struct{}, 1)
 	}
@@ -41,4 +69,12 @@ func newRequestGate(nodeGate *admission.Gate) *requestGate {
 func (g *requestGate) recordRequest(startTime time.Time, byteCount int) {
 	delay := max(time.Since(startTime)-fastLatency-getTransferTime(int64(byteCount), fastBytesPerSecond), 0)
 	g.RecordDelay(delay * min(delay, fullStallTime) / fullStallTime)
+}
+
+// Wait uses the budget unless the trial says otherwise.
+func (g *requestGate) Wait(ctx context.Context, cost float64) error {
+	if g.budget != nil && trial.Get("stalls") == 0 {
+		return g.budget.Wait(ctx, cost)
+	}
+	return g.Gate.Wait(ctx, cost)
 }

@@ -68,11 +68,10 @@ type Scheduler struct {
 }
 
 // NewScheduler returns the Scheduler of a drive on the node of nodeGate. It starts no goroutine.
-func NewScheduler(nodeGate *admission.Gate) *Scheduler {
-	return &Scheduler{
-		largeTransferLock: make(chan struct{}, 1), readGate: newRequestGate(nodeGate), writeGate: newRequestGate(nodeGate),
-		device: newDeviceModel(), accountTime: time.Now(),
-	}
+func NewScheduler(nodeGate *admission.Gate, limit VolumeLimit) *Scheduler {
+	s := &Scheduler{largeTransferLock: make(chan struct{}, 1), device: newDeviceModel(), accountTime: time.Now()}
+	s.readGate, s.writeGate = newRequestGates(nodeGate, limit)
+	return s
 }
 
 // GetAdmittedRates returns the background requests per second that a drive admits if it is not a hard disk.

@@ -62,7 +62,7 @@ type schedulerLoad struct {
 func runLoad(t *testing.T, isSSD bool, start func(*schedulerLoad)) (load *schedulerLoad) {
 	synctest.Test(t, func(t *testing.T) {
 		load = &schedulerLoad{
-			scheduler: drive.NewScheduler(admission.NewGate(admission.Resource{})),
+			scheduler: drive.NewScheduler(admission.NewGate(admission.Resource{}), drive.VolumeLimit{}),
 			disk:      &testDisk{isSSD: isSSD, actuator: make(chan struct{}, 1)},
 		}
 		for index := range int64(20) {

@@ -80,11 +80,8 @@ func (w *walk) divideLimits(t *target, sourceLimit, targetLimit float64) int {
 
 // getTaskLimit returns the number of batches and segments that may be in flight to t.
 func (w *walk) getTaskLimit(t *target, isStream bool) int {
-	switch {
-	case isStream && w.hasClients():
-		return max(1, w.divideLimits(t, pacedStreamsPerSource, pacedStreamsPerTarget))
-	case isStream:
-		return max(1, w.divideLimits(t, maxStreamsPerSource, maxStreamsPerTarget))
+	if isStream {
+		return max(1, w.divideLimits(t, maxStreamsPerSource, w.chooseStreamsPerTarget(t)))
 	}
 	memberCount := len(w.config.View.GetMap().GetSet(w.set.ID()).Members)
 	return max(2, w.divideLimits(t, float64(keyOrderBatchesPerMember*memberCount), math.MaxInt32))

@@ -57,9 +57,6 @@ const (
 
 // While there are clients, every node's link paces the walk.
 const (
-	// A paced worker is slower, so a target needs more streams for the same rate.
-	pacedStreamsPerSource = 2 * maxStreamsPerSource
-	pacedStreamsPerTarget = 3 * maxStreamsPerTarget
 	// A source needs about pacedStartDuration to read the first batch of each stream. Starting them over that
 	// time gives the targets work at once, and keeps the streams from all reading, and then all writing.
 	pacedStartDuration = 4 * time.Second
@@ -82,14 +79,26 @@ const (
 	entryConcurrency = 4
 )
 
+// The streams of one target. A stream is a batch in extent order, or a segment.
+const (
+	// maxStreamRate is what a worker sends for one stream, parity included.
+	maxStreamRate = 400e6
+	// hardDiskWriteRate leaves the other half of a disk's time for the read-back.
+	hardDiskWriteRate = 78e6
+	// streamCopyShare of a stream's time is spent sending. The rest is its first read, the read-back and the import.
+	streamCopyShare = 2.0 / 3
+	// A hard disk always has a stream to write and one to read back. Other drives lose nothing by more.
+	minStreamsPerHardDiskTarget = 4
+	minStreamsPerTarget         = 8
+	maxStreamsPerTarget         = 24
+)
+
 // What a source has in flight. Its targets share each limit that is per source.
 const (
 	// keyOrderBatchesPerMember lets each worker copy one batch while it imports another.
 	keyOrderBatchesPerMember = 2
-	// A stream is a batch in extent order or a segment. A target needs enough of them to fill its disks from nodes that
-	// send 200 MB/s. More would shorten each run of its write queue. A source's queue stays below two seconds.
-	maxStreamsPerSource = 32
-	maxStreamsPerTarget = 8
+	// maxStreamsPerSource keeps a source's queue below three seconds.
+	maxStreamsPerSource = 48
 	// maxInFlightEncodedBytes bounds the leader's memory for batches.
 	maxInFlightEncodedBytes = 48 << 20
 	// inFlightDurationFactor times a batch's duration is in flight under a throttle: one batch for each

@@ -18,8 +18,6 @@ const (
 	minSlowness = 1.5
 	// speedSampleLifetime gives a slow worker another batch, and so a new sample, once a minute.
 	speedSampleLifetime = time.Minute
-	// drainingLinkWeight is the free capacity of a link in a pool that takes no writes, relative to one that does.
-	drainingLinkWeight = 1.5
 )
 
 // workerPool chooses the node for each attempt of one walk.
@@ -104,7 +102,7 @@ func computeSourceShare(clusterMap *clustermap.Map, source, target clustermap.Se
 	var sourceLinks, targetLinks float64
 	for _, node := range clusterMap.ListMemberNodes() {
 		if node.Pool == sourcePool.ID {
-			sourceLinks += drainingLinkWeight
+			sourceLinks++
 		} else if clusterMap.GetPool(node.Pool).AcceptsSlots() {
 			targetLinks++
 		}

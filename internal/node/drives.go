@@ -257,7 +257,9 @@ func (d *localDrive) serveSet(opened *drive.Drive, assigned clustermap.Drive) {
 	}
 	defer d.endAttachment(attached)
 
-	config := drivestore.DriveConfig{Set: assigned.Set, Path: d.Path, FS: opened, IsHung: d.isHung, OnFailure: opened.MarkFailed}
+	config := drivestore.DriveConfig{
+		Set: assigned.Set, Path: d.Path, FS: opened, Limit: d.Limit, IsHung: d.isHung, OnFailure: opened.MarkFailed,
+	}
 	if ssd := d.node.config.CatalogFS; ssd != nil {
 		config.Staging = &drivestore.StagingDirectory{FS: ssd, Name: GetStagingDirectory(opened.GetUUID()), Path: "catalog-dir"}
 	}

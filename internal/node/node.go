@@ -30,6 +30,7 @@ type Config struct {
 	Release            string // of this binary
 	Rack               string // may be empty
 	Network            rpc.Network
+	Link               rpc.LinkConfig
 	ListenAddress      string   // for node-to-node traffic
 	Address            string   // at which other nodes reach ListenAddress; defaults to the listener's
 	Endpoint           string   // the host:port on which the caller serves the node's HTTP handler
@@ -62,8 +63,9 @@ type Config struct {
 
 // DriveConfig is one drive. Path identifies it to the operator.
 type DriveConfig struct {
-	Path string
-	FS   drive.FS
+	Path  string
+	FS    drive.FS
+	Limit drive.VolumeLimit
 }
 
 // Node is a running server. It is the http.Handler for S3 and for everything under /_poolstore/.
@@ -115,7 +117,7 @@ func (n *Node) startAgent() (err error) {
 		return err
 	}
 	n.transport, err = rpc.NewTransport(rpc.Config{
-		Network: config.Network, ListenAddress: config.ListenAddress, Address: config.Address,
+		Network: config.Network, ListenAddress: config.ListenAddress, Address: config.Address, Link: config.Link,
 		Faults: &n.faults, Logger: config.Logger, Registerer: config.Registry,
 	})
 	if err != nil {

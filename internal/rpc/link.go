@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -17,31 +18,62 @@ const (
 	probeInterval = 20 * time.Millisecond
 )
 
-// linkResource is a node's link, in both directions, together with the processors that serve it. Its unit is the byte.
-var linkResource = admission.Resource{
-	Name: "network link",
-	// With 2 ms of delay in a round trip, background work gets 50 MB/s. See journal/admission.md for other values.
+// DefaultLinkBytesPerSecond is assumed for a link that reports no speed: 1 Gbit/s.
+const DefaultLinkBytesPerSecond = 125e6
+
+// backgroundLinkShare of each direction is for background work, so a client's message waits for half a piece on average.
+const backgroundLinkShare = 0.5
+
+// processorResource is the CPU time of a node. Its unit is the time that it takes to transfer a byte.
+var processorResource = admission.Resource{
+	Name: "CPU",
+	// With 2 ms of delay in a round trip, scans get 40% of a core.
 	QueuedCost: pieceBytes,
-	// At the floor, 16 nodes store 400 MB/s with 12+4, and the largest transfers end within their timeouts.
-	MinRate: 32 << 20,
+	MinRate:    32 << 20,
 }
 
-// Link admits a node's background work by the delay that clients' messages meet.
+// LinkConfig describes the network interface of a node.
+type LinkConfig struct {
+	// BytesPerSecond is the speed of each direction. Zero selects DefaultLinkBytesPerSecond.
+	BytesPerSecond float64
+	// ReadSentBytes and ReadReceivedBytes return the interface's totals, for all processes. They may be nil.
+	ReadSentBytes, ReadReceivedBytes func() float64
+}
+
+// Link admits a node's background transfers, and the CPU time of its scans.
 //
 // Each background class has connections of its own, and both ends pass every piece through their Link: the sender
-// before it writes, and the receiver before it reads on. The delay is the excess of a round trip on the clients'
-// connections over the shortest one. So it includes the queues of the network, the kernel and Go's scheduler.
+// before it writes, and the receiver before it reads on. Each direction has an admission.Budget.
+//
+// The embedded Gate admits CPU time, by the excess of a round trip on the clients' connections over the shortest one.
+// That includes the queues of the kernel and of Go's scheduler.
 type Link struct {
 	*admission.Gate
-	transport *Transport
+	sendGate, receiveGate *admission.Gate
+	transport             *Transport
 	probes
+	trial linkTrial
 }
+
+func (l *Link) initialize(transport *Transport, config LinkConfig) {
+	l.Gate, l.transport = admission.NewGate(processorResource), transport
+	newGate := func(name string, readUsage func() float64) *admission.Gate {
+		return l.NewBudgetSibling(admission.Budget{
+			Name: name, Capacity: cmp.Or(config.BytesPerSecond, DefaultLinkBytesPerSecond), MaxShare: backgroundLinkShare,
+			ReadUsage: readUsage,
+		})
+	}
+	l.sendGate, l.receiveGate = newGate("outgoing link", config.ReadSentBytes), newGate("incoming link", config.ReadReceivedBytes)
+	l.startTrial()
+}
+
+// GetBudget returns the bytes per second that background work may send, and receive, while the node has clients.
+func (l *Link) GetBudget() float64 { return l.sendGate.GetStatistics().Rate }
 
 // GetLink returns the node's Link.
 func (t *Transport) GetLink() *Link { return &t.link }
 
-// Admit returns when work in the class of ctx may start that loads the node as much as a transfer of byteCount.
-// The transport calls it for transfers. Other callers pay for their CPU time with it.
+// Admit returns when work in the class of ctx may start that takes as much CPU time as a transfer of byteCount.
 func (l *Link) Admit(ctx context.Context, byteCount int64) error {
 	for ; byteCount > 0 && l.IsLimited(admission.GetClass(ctx)); byteCount -= pieceBytes {
 		if l.isProbeDue.CompareAndSwap(false, true) {

@@ -106,6 +106,7 @@ func (l *Link) recordProbe(peer *clientConn, roundTrip time.Duration, reply []by
 	peer.minRoundTrip = min(cmp.Or(peer.minRoundTrip, roundTrip), roundTrip)
 	delay := min(roundTrip-peer.minRoundTrip, maxDelaySample)
 	l.RecordDelay(delay)
+	l.trial.recordDelay(delay, roundTrip)
 	l.meanDelay.addSample(delay)
 	l.addLongTermSample(delay)
 	l.baseRoundTrip.addSample(peer.estimateIdleRoundTrip())

@@ -234,7 +234,7 @@ func (s *stream) writeChunk(chunk []byte) error {
 				return err
 			}
 		}
-		if err := s.link.Admit(s.ctx, pieceBytes); err != nil {
+		if err := s.link.admitPiece(s.ctx, s.link.sendGate); err != nil {
 			return err
 		}
 		s.writeCredit += pieceBytes
@@ -247,7 +247,7 @@ func (s *stream) writeChunk(chunk []byte) error {
 // Read records progress, so that a large frame on a slow link counts as activity.
 func (s *stream) Read(destination []byte) (int, error) {
 	for ; s.isBackground && s.readCredit <= 0; s.readCredit += pieceBytes {
-		if err := s.link.Admit(s.ctx, pieceBytes); err != nil {
+		if err := s.link.admitPiece(s.ctx, s.link.receiveGate); err != nil {
 			return 0, err
 		}
 	}

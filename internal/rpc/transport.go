@@ -14,7 +14,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/fault"
 )
@@ -48,6 +47,7 @@ type Config struct {
 	// Address is the host:port at which peers reach this node. It defaults to the listener's.
 	Address    string
 	Faults     *fault.Registry // gets the failed links; may be nil
+	Link       LinkConfig
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -120,7 +120,7 @@ func NewTransport(config Config) (*Transport, error) {
 		tasks:    make(chan func()),
 	}
 	t.startTime, t.incarnation = time.Now(), rand.Uint64()|1
-	t.link.Gate, t.link.transport = admission.NewGate(linkResource), t
+	t.link.initialize(t, config.Link)
 	registerLinkMetrics(config.Registerer, &t.link)
 	t.HandleAsync(methodProbe, t.link.handleProbe)
 	t.HandleAsync(methodRelay, t.handleRelay)

@@ -33,6 +33,8 @@ type DriveConfig struct {
 	// Path names the drive in fault reports.
 	Path string
 	FS   drive.FS
+	// Limit applies unless the drive is a hard disk.
+	Limit drive.VolumeLimit
 	// IsHung, if set, makes the drive refuse all requests while it returns true.
 	IsHung func() bool
 	// OnFailure, if set, is called once after the drive's first write error. It must not block.

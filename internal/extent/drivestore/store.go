@@ -104,7 +104,7 @@ func openStore(server *Server, config DriveConfig) (*store, error) {
 		synced:            newSyncTable(fs),
 		readBuffers:       semaphore.NewWeighted(maxReadBufferBytes),
 		backgroundBuffers: semaphore.NewWeighted(maxReadBufferBytes),
-		scheduler:         drive.NewScheduler(server.config.Transport.GetLink().Gate),
+		scheduler:         drive.NewScheduler(server.config.Transport.GetLink().Gate, config.Limit),
 		appends:           map[record.ExtentID]*appendState{},
 		repairs:           map[record.ExtentID]*repairState{},
 		locks:             map[record.ExtentID]chan struct{}{},

@@ -1,0 +1,40 @@
+package migration
+
+import (
+	"math"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/trial"
+)
+
+// chooseStreamsPerTarget returns how many streams, of all sources together, fill the drives or the links of t.
+// Each further one would shorten the runs of its drives' write queues. The leader's node stands for all others.
+func (w *walk) chooseStreamsPerTarget(t *target) float64 {
+	if count := trial.Get("streams"); count > 0 {
+		return count
+	}
+	clusterMap := w.config.View.GetMap()
+	memberCount := float64(len(clusterMap.GetSet(t.id).Members))
+	streamRate, setRate, minCount := float64(maxStreamRate), math.Inf(1), float64(minStreamsPerTarget)
+	if _, isHardDisk := w.sourceQueue.countWaitingRuns(); isHardDisk {
+		setRate, minCount = memberCount*hardDiskWriteRate, minStreamsPerHardDiskTarget
+	}
+	if w.hasClients() {
+		budget := w.config.Transport.GetLink().GetBudget()
+		streamRate = min(streamRate, budget)
+		setRate = min(setRate, budget*countNodesPerSet(clusterMap, clusterMap.GetSetPool(t.id).ID))
+	} else if math.IsInf(setRate, 1) {
+		return minCount
+	}
+	return min(max(math.Ceil(setRate/streamRate/streamCopyShare), minCount), maxStreamsPerTarget)
+}
+
+// countNodesPerSet returns how many links of pool each of its sets can fill.
+func countNodesPerSet(clusterMap *clustermap.Map, pool clustermap.PoolID) (count float64) {
+	for _, node := range clusterMap.ListMemberNodes() {
+		if node.Pool == pool {
+			count++
+		}
+	}
+	return count / float64(len(clusterMap.ListPoolSets(pool)))
+}
