@@ -28,7 +28,9 @@ const (
 	// Below these limits, the largest background transfers would not end within their timeouts.
 	minLinkSpeed linkSpeedFlag = 250e6
 	minDriveIOPS               = 50
+	// Higher values are taken for a mistake in the unit.
 	maxLinkSpeed linkSpeedFlag = 10e12
+	maxDriveIOPS               = 10_000_000
 	// loopbackSpeed is for a cluster on one machine.
 	loopbackSpeed linkSpeedFlag = 10e9
 	// processorSpeed keeps one core busy with a move's transfers in both directions. It bounds a reported speed,
@@ -77,8 +79,8 @@ func (o *serverOptions) getLinkConfig(logger *slog.Logger) (config rpc.LinkConfi
 		speed, source = loopbackSpeed, "loopback"
 	} else if name != "" {
 		directory := os.DirFS("/sys/class/net")
-		config.ReadSentBytes = newCounterReader(directory, name+"/statistics/tx_bytes", 0)
-		config.ReadReceivedBytes = newCounterReader(directory, name+"/statistics/rx_bytes", 0)
+		config.ReadSentBytes = func() float64 { return readNumbers(directory, name+"/statistics/tx_bytes", 1)[0] }
+		config.ReadReceivedBytes = func() float64 { return readNumbers(directory, name+"/statistics/rx_bytes", 1)[0] }
 		if reported := readInterfaceSpeed(directory, name); reported > 0 {
 			speed, source = max(min(reported, processorSpeed*linkSpeedFlag(runtime.GOMAXPROCS(0))), minLinkSpeed), "interface"
 		}
@@ -116,7 +118,7 @@ func findInterface(host string) (name string, isLoopback bool) {
 // readInterfaceSpeed returns zero unless hardware backs the interface's speed. A veth or a tunnel reports an arbitrary one.
 // A bond, a bridge or a VLAN is at most as fast as the interfaces below it.
 func readInterfaceSpeed(interfaces fs.FS, name string) linkSpeedFlag {
-	speed := linkSpeedFlag(1e6 * max(newCounterReader(interfaces, name+"/speed", 0)(), 0))
+	speed := linkSpeedFlag(1e6 * max(readNumbers(interfaces, name+"/speed", 1)[0], 0))
 	if _, err := fs.Stat(interfaces, name+"/device"); err == nil {
 		return speed
 	}
@@ -128,6 +130,41 @@ func readInterfaceSpeed(interfaces fs.FS, name string) linkSpeedFlag {
 	return min(speed, lowerSpeed)
 }
 
+// driveIOPSFlag is a pflag.Value such as "150", or "read=3000,write=1000" for a volume that limits the two separately.
+type driveIOPSFlag drive.VolumeLimit
+
+var driveIOPSPattern = regexp.MustCompile(`(?i)^\s*(?:([0-9]+)|read\s*=\s*([0-9]+)\s*,\s*write\s*=\s*([0-9]+))\s*$`)
+
+func (f *driveIOPSFlag) Type() string { return "count" }
+
+func (f *driveIOPSFlag) String() string {
+	switch {
+	case f.ReadsPerSecond == 0:
+		return ""
+	case f.IsShared:
+		return fmt.Sprintf("%.0f", f.ReadsPerSecond)
+	}
+	return fmt.Sprintf("read=%.0f,write=%.0f", f.ReadsPerSecond, f.WritesPerSecond)
+}
+
+// MarshalText returns a value that Set accepts.
+func (f driveIOPSFlag) MarshalText() ([]byte, error) { return []byte(f.String()), nil }
+
+func (f *driveIOPSFlag) Set(text string) error {
+	match := driveIOPSPattern.FindStringSubmatch(text)
+	if match == nil {
+		return fmt.Errorf("%q is neither a whole number such as 150, nor of the form read=3000,write=1000", text)
+	}
+	// A number that is too large becomes infinite.
+	readCount, _ := strconv.ParseFloat(match[1]+match[2], 64)
+	writeCount, _ := strconv.ParseFloat(match[1]+match[3], 64)
+	if min(readCount, writeCount) < minDriveIOPS || max(readCount, writeCount) > maxDriveIOPS {
+		return fmt.Errorf("%q is not between %d and %d", text, minDriveIOPS, maxDriveIOPS)
+	}
+	*f = driveIOPSFlag{ReadsPerSecond: readCount, WritesPerSecond: writeCount, IsShared: match[1] != ""}
+	return nil
+}
+
 // getVolumeLimit finds the device of directory in the background, because it may hang.
 func (o *serverOptions) getVolumeLimit(directory string) drive.VolumeLimit {
 	const readCountColumn, writeCountColumn = 0, 4
@@ -137,21 +174,21 @@ func (o *serverOptions) getVolumeLimit(directory string) drive.VolumeLimit {
 			deviceNumber.Store(uint64(status.Dev))
 		}
 	}()
-	return drive.VolumeLimit{RequestsPerSecond: float64(o.DriveIOPS), ReadRequestCount: func() float64 {
+	limit := drive.VolumeLimit(o.DriveIOPS)
+	limit.CountRequests = func() (readCount, writeCount float64) {
 		name := fmt.Sprintf("%d:%d/stat", unix.Major(deviceNumber.Load()), unix.Minor(deviceNumber.Load()))
-		return newCounterReader(os.DirFS("/sys/dev/block"), name, readCountColumn, writeCountColumn)()
-	}}
+		columns := readNumbers(os.DirFS("/sys/dev/block"), name, writeCountColumn+1)
+		return columns[readCountColumn], columns[writeCountColumn]
+	}
+	return limit
 }
 
-// newCounterReader returns a function that sums columns of a file in sysfs. What cannot be read counts as zero.
-func newCounterReader(directory fs.FS, name string, columns ...int) func() float64 {
-	return func() (sum float64) {
-		content, _ := fs.ReadFile(directory, name)
-		for index, field := range strings.Fields(string(content)) {
-			if value, err := strconv.ParseFloat(field, 64); err == nil && slices.Contains(columns, index) {
-				sum += value
-			}
-		}
-		return sum
+// readNumbers returns the first count numbers of a file in sysfs. What cannot be read is zero.
+func readNumbers(directory fs.FS, name string, count int) []float64 {
+	content, _ := fs.ReadFile(directory, name)
+	numbers, fields := make([]float64, count), strings.Fields(string(content))
+	for index := range min(count, len(fields)) {
+		numbers[index], _ = strconv.ParseFloat(fields[index], 64)
 	}
+	return numbers
 }

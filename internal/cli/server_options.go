@@ -57,8 +57,8 @@ type serverOptions struct {
 	Domains            []string      `json:"domains"`
 	TrustedProxies     []string      `json:"trusted-proxies"`
 	CacheBytes         byteSizeFlag  `json:"cache-size"`
-	LinkSpeed          linkSpeedFlag `json:"link-speed,omitempty"`
-	DriveIOPS          uint          `json:"drive-iops"`
+	LinkSpeed          linkSpeedFlag `json:"link-speed"`
+	DriveIOPS          driveIOPSFlag `json:"drive-iops"`
 	AuditLog           string        `json:"audit-log"`
 	AuditLogBytes      byteSizeFlag  `json:"audit-log-size"`
 	AuditReads         bool          `json:"audit-reads"`
@@ -88,7 +88,7 @@ func (o *serverOptions) defineFlags(flags *pflag.FlagSet) {
 	o.CacheBytes = 192 << 20
 	flags.Var(&o.CacheBytes, "cache-size", "memory limit of the catalog block cache")
 	flags.Var(&o.LinkSpeed, "link-speed", "speed of the node-to-node link, such as 25Gbit; background work takes half (default: what the interface reports, or 1Gbit)")
-	flags.UintVar(&o.DriveIOPS, "drive-iops", 0, "`count` of operations per second to which each drive's volume is limited; background work stays below it (default: measured)")
+	flags.Var(&o.DriveIOPS, "drive-iops", "operations per second to which each drive's volume is limited, such as 150 or read=3000,write=1000 (default: found by its stalls)")
 	flags.StringVar(&o.AuditLog, "audit-log", "", "`file` that gets a JSON line for each change, admin command and refused credential")
 	o.AuditLogBytes = defaultAuditLogBytes
 	flags.Var(&o.AuditLogBytes, "audit-log-size", "limit of the audit log and its rotated files together")
@@ -129,9 +129,6 @@ func (o *serverOptions) resolveDefaults() error {
 	}
 	if o.CacheBytes < minCacheBytes {
 		return fmt.Errorf("cache-size: %s is below the minimum of %d MiB; add a unit, as in 512MiB", &o.CacheBytes, minCacheBytes>>20)
-	}
-	if o.DriveIOPS > 0 && o.DriveIOPS < minDriveIOPS {
-		return fmt.Errorf("drive-iops: %d is below the minimum of %d", o.DriveIOPS, minDriveIOPS)
 	}
 	if strings.ContainsFunc(o.Region, unicode.IsSpace) {
 		return fmt.Errorf("region: %q must be one name, such as us-east-1", o.Region)

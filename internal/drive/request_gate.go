@@ -26,7 +26,7 @@ const fullStallTime = 20 * time.Millisecond
 // limit the two separately. On the others, a stall delays both kinds of request, so both gates notice it.
 type requestGate struct {
 	*admission.Gate
-	budget *admission.Gate
+	budget, shared *admission.Gate
 	// locks keeps one request of each gated class in the device. The gate learns of a stall only when it ends,
 	// and of a read through the page cache only afterwards. Without the locks, a second of requests could queue meanwhile.
 	locks [admission.ClassCount]chan struct{}
@@ -34,26 +34,34 @@ type requestGate struct {
 
 // VolumeLimit is the declared limit of the device that holds a drive. With the zero value, its stalls reveal the limit.
 type VolumeLimit struct {
-	// RequestsPerSecond covers reads and writes together.
-	RequestsPerSecond float64
-	// ReadRequestCount returns the device's total, for all processes. It may be nil.
-	ReadRequestCount func() float64
+	// ReadsPerSecond and WritesPerSecond are both set, or neither.
+	ReadsPerSecond, WritesPerSecond float64
+	// IsShared means that the two are equal, and are one limit on the sum of reads and writes.
+	IsShared bool
+	// CountRequests returns the device's totals, for all processes. It is set with the limits.
+	CountRequests func() (readCount, writeCount float64)
 }
 
 func newRequestGates(nodeGate *admission.Gate, limit VolumeLimit) (readGate, writeGate *requestGate) {
-	if limit.RequestsPerSecond == 0 {
+	if limit.ReadsPerSecond == 0 {
 		return newRequestGate(nodeGate.NewSibling(deviceResource)), newRequestGate(nodeGate.NewSibling(deviceResource))
 	}
-	shared := nodeGate.NewBudgetSibling(admission.Budget{
-		Name: deviceResource.Name, Capacity: limit.RequestsPerSecond, ReadUsage: limit.ReadRequestCount,
-	})
-	trial.OnChange(func() {
-		if count := trial.Get("iops"); count > 0 {
-			shared.SetCapacity(count)
-		}
-	})
+	newBudget := func(capacity, readWeight, writeWeight float64) *admission.Gate {
+		gate := nodeGate.NewBudgetSibling(admission.Budget{Name: deviceResource.Name, Capacity: capacity, ReadUsage: func() float64 {
+			readCount, writeCount := limit.CountRequests()
+			return readWeight*readCount + writeWeight*writeCount
+		}})
+		trial.OnChange(func() {
+			if count := trial.Get("iops"); count > 0 {
+				gate.SetCapacity(count)
+			}
+		})
+		return gate
+	}
 	readGate, writeGate = newRequestGates(nodeGate, VolumeLimit{})
-	readGate.budget, writeGate.budget = shared, shared
+	shared := newBudget(limit.ReadsPerSecond, 1, 1)
+	readGate.shared, writeGate.shared = shared, shared
+	readGate.budget, writeGate.budget = newBudget(limit.ReadsPerSecond, 1, 0), newBudget(limit.WritesPerSecond, 0, 1)
 	return readGate, writeGate
 }
 
@@ -73,6 +81,9 @@ func (g *requestGate) recordRequest(startTime time.Time, byteCount int) {
 
 // Wait uses the budget unless the trial says otherwise.
 func (g *requestGate) Wait(ctx context.Context, cost float64) error {
+	if g.shared != nil && trial.Get("shared") > 0 {
+		return g.shared.Wait(ctx, cost)
+	}
 	if g.budget != nil && trial.Get("stalls") == 0 {
 		return g.budget.Wait(ctx, cost)
 	}
