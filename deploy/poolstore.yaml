@@ -18,6 +18,10 @@ listen: ":9000"
 peer-listen: ":9001"
 cache-size: 192MiB
 
+# On virtual machines: the link's speed, and the limit of each volume. Moves and repairs keep below them.
+# link-speed: 10Gbit
+# drive-iops: 500
+
 # Who changed or deleted what. The oldest entries are deleted at this size.
 audit-log: /var/log/poolstore/audit.log
 audit-log-size: 4GiB

@@ -16,6 +16,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -56,6 +57,8 @@ type Resource struct {
 type Gate struct {
 	resource Resource
 	*nodeState
+	// busyTime sums the time that the admitted work, and the other users of a Budget, have cost.
+	busyTime atomic.Int64
 
 	mutex     sync.Mutex
 	account   *budgetAccount // nil if the delay steers the rate
@@ -192,7 +195,9 @@ func (g *Gate) admitWaiters(now time.Time) {
 }
 
 func (g *Gate) postponeNextPiece(cost float64) {
-	g.nextTime = g.nextTime.Add(time.Duration(cost / g.rate * float64(time.Second)))
+	duration := time.Duration(cost / g.rate * float64(time.Second))
+	g.nextTime = g.nextTime.Add(duration)
+	g.busyTime.Add(int64(duration))
 }
 
 // payDebt postpones the next piece for the other users of a Budget, and reports whether it is still due.

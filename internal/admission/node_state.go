@@ -14,6 +14,7 @@ type nodeState struct {
 	hasNewClient, hasClients atomic.Bool
 	isMoveUnlimited          atomic.Bool
 	lastFloor                atomic.Pointer[floorEvent]
+	usageMeters
 }
 
 // floorEvent is a step in which the delay asked for less than a resource's floor.

@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/spf13/cobra"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/audit"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/governor"
@@ -211,6 +212,7 @@ func runServer(ctx context.Context, options *serverOptions) error {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		go limits.adjustMemoryLimit(ctx, host, started.GetAgent())
 	}
+	started.GetTransport().GetLink().AddUsageMeter(admission.ResourceCPU, 0, governor.NewBusyTimeReader())
 	go governor.Run(ctx, governor.MinNodeProcessors, started.ReleaseCaches)
 	server := httpserver.New(listener.(*net.TCPListener), httpserver.Config{
 		Handler: started, TLS: certificate.getTLSConfig(), MaxConnections: limits.maxConnections, LimitRemedy: limits.connectionRemedy,

@@ -27,10 +27,10 @@ import (
 const (
 	// Below these limits, the largest background transfers would not end within their timeouts.
 	minLinkSpeed linkSpeedFlag = 250e6
-	minDriveIOPS               = 50
+	minDriveIOPS float64       = 50
 	// Higher values are taken for a mistake in the unit.
 	maxLinkSpeed linkSpeedFlag = 10e12
-	maxDriveIOPS               = 10_000_000
+	maxDriveIOPS float64       = 10_000_000
 	// loopbackSpeed is for a cluster on one machine.
 	loopbackSpeed linkSpeedFlag = 10e9
 	// processorSpeed keeps one core busy with a move's transfers in both directions. It bounds a reported speed,
@@ -73,7 +73,8 @@ func (s *linkSpeedFlag) Set(text string) error {
 
 // getLinkConfig describes the interface that has the advertised address.
 func (o *serverOptions) getLinkConfig(logger *slog.Logger) (config rpc.LinkConfig) {
-	speed, source := linkSpeedFlag(8*rpc.DefaultLinkBytesPerSecond), "default"
+	var speed linkSpeedFlag
+	var source string
 	name, isLoopback := findInterface(o.AdvertiseHost)
 	if isLoopback {
 		speed, source = loopbackSpeed, "loopback"
@@ -88,8 +89,11 @@ func (o *serverOptions) getLinkConfig(logger *slog.Logger) (config rpc.LinkConfi
 	if o.LinkSpeed > 0 {
 		speed, source = o.LinkSpeed, "link-speed"
 	}
-	logger.Info("background work takes up to half of the link", "speed", speed.String(), "source", source, "interface", name)
-	config.BytesPerSecond = float64(speed) / 8
+	if config.BytesPerSecond = float64(speed) / 8; speed == 0 {
+		logger.Info("link reports no speed; with link-speed, background work can use a fast one better", "interface", name)
+	} else {
+		logger.Info("background work takes up to half of the link", "speed", speed.String(), "source", source, "interface", name)
+	}
 	return config
 }
 
@@ -100,7 +104,7 @@ func findInterface(host string) (name string, isLoopback bool) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
 	defer cancel()
-	// After any of these errors, the default speed applies.
+	// After any of these errors, the speed is unknown.
 	hostAddresses, _ := net.DefaultResolver.LookupIP(ctx, "ip", host)
 	interfaces, _ := net.Interfaces()
 	for _, candidate := range interfaces {
@@ -159,7 +163,7 @@ func (f *driveIOPSFlag) Set(text string) error {
 	readCount, _ := strconv.ParseFloat(match[1]+match[2], 64)
 	writeCount, _ := strconv.ParseFloat(match[1]+match[3], 64)
 	if min(readCount, writeCount) < minDriveIOPS || max(readCount, writeCount) > maxDriveIOPS {
-		return fmt.Errorf("%q is not between %d and %d", text, minDriveIOPS, maxDriveIOPS)
+		return fmt.Errorf("%q is not between %.0f and %.0f", text, minDriveIOPS, maxDriveIOPS)
 	}
 	*f = driveIOPSFlag{ReadsPerSecond: readCount, WritesPerSecond: writeCount, IsShared: match[1] != ""}
 	return nil

@@ -87,7 +87,7 @@ func (o *serverOptions) defineFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&o.TrustedProxies, "trusted-proxies", nil, "`CIDR` of proxies whose X-Forwarded-For and X-Forwarded-Proto policies use")
 	o.CacheBytes = 192 << 20
 	flags.Var(&o.CacheBytes, "cache-size", "memory limit of the catalog block cache")
-	flags.Var(&o.LinkSpeed, "link-speed", "speed of the node-to-node link, such as 25Gbit; background work takes half (default: what the interface reports, or 1Gbit)")
+	flags.Var(&o.LinkSpeed, "link-speed", "speed of the node-to-node link, such as 25Gbit; background work takes half (default: what the interface reports)")
 	flags.Var(&o.DriveIOPS, "drive-iops", "operations per second to which each drive's volume is limited, such as 150 or read=3000,write=1000 (default: found by its stalls)")
 	flags.StringVar(&o.AuditLog, "audit-log", "", "`file` that gets a JSON line for each change, admin command and refused credential")
 	o.AuditLogBytes = defaultAuditLogBytes

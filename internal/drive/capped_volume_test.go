@@ -27,6 +27,7 @@ type cappedVolume struct {
 	mutex     sync.Mutex
 	slice     time.Time
 	usedCount int
+	readCount atomic.Int64
 }
 
 func (v *cappedVolume) ReadAt(destination []byte, _ int64) (int, error) {
@@ -40,6 +41,7 @@ func (v *cappedVolume) ReadAt(destination []byte, _ int64) (int, error) {
 	delay := max(time.Until(v.slice), 0)
 	v.mutex.Unlock()
 	time.Sleep(delay + 500*time.Microsecond)
+	v.readCount.Add(1)
 	return len(destination), nil
 }
 
@@ -62,6 +64,38 @@ func TestBackgroundWorkStaysBelowTheLimitOfACappedVolume(t *testing.T) {
 		require.Less(t, load.latencies[len(load.latencies)*9/10], time.Millisecond)
 		require.Less(t, load.getP99(), capSlice/4)
 	})
+}
+
+func TestDeclaredLimitLeavesRoomForClientsFromTheFirstRequest(t *testing.T) {
+	for _, isShared := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			const capacity, clientRate = 150, 20
+			nodeGate, volume := admission.NewGate(admission.Resource{}), &cappedVolume{}
+			ctx, cancel := context.WithTimeout(t.Context(), testDuration)
+			defer cancel()
+			startTime := time.Now()
+			load := &schedulerLoad{ctx: ctx, disk: volume, scheduler: drive.NewScheduler(nodeGate, drive.VolumeLimit{
+				ReadsPerSecond: capacity, WritesPerSecond: capacity, IsShared: isShared,
+				CountRequests: func() (float64, float64) { // Another process writes 30 times a second.
+					return float64(volume.readCount.Load()), 30 * time.Since(startTime).Seconds()
+				},
+			})}
+			nodeGate.RecordClient()
+			load.startClients(clientRate)
+			load.startStreams(admission.ClassMove, 8)
+			for wait.Sleep(ctx, capSlice) == nil {
+				nodeGate.RecordClient()
+			}
+			load.tasks.Wait()
+			slices.Sort(load.latencies)
+			expectedRate := 0.8 * capacity
+			if isShared {
+				expectedRate -= 30
+			}
+			require.InEpsilon(t, expectedRate, float64(volume.readCount.Load())/testDuration.Seconds(), 0.05)
+			require.Less(t, load.getP99(), time.Millisecond)
+		})
+	}
 }
 
 func TestConcurrentReadsThroughThePageCacheDoNotBurstPastTheGate(t *testing.T) {

@@ -1,17 +1,14 @@
 package drive
 
 import (
-	"context"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/admission"
-	"github.com/poolstore/poolstore/internal/trial"
 )
 
-// deviceResource is the reads or the writes of a drive that is not a hard disk. Its unit is the request.
+// deviceResource is the reads or the writes of a drive that is not a hard disk, and has no VolumeLimit. Its unit is the request.
 // A volume with a limited rate answers at once until the limit, and then stalls everyone.
 var deviceResource = admission.Resource{
-	Name: "drive",
 	// Requests are stalled for this fraction of the time.
 	QueuedCost: 0.02,
 	// Reads and writes together get three fifths of what a hard disk or a small cloud volume serves.
@@ -26,7 +23,6 @@ const fullStallTime = 20 * time.Millisecond
 // limit the two separately. On the others, a stall delays both kinds of request, so both gates notice it.
 type requestGate struct {
 	*admission.Gate
-	budget, shared *admission.Gate
 	// locks keeps one request of each gated class in the device. The gate learns of a stall only when it ends,
 	// and of a read through the page cache only afterwards. Without the locks, a second of requests could queue meanwhile.
 	locks [admission.ClassCount]chan struct{}
@@ -43,26 +39,22 @@ type VolumeLimit struct {
 }
 
 func newRequestGates(nodeGate *admission.Gate, limit VolumeLimit) (readGate, writeGate *requestGate) {
-	if limit.ReadsPerSecond == 0 {
-		return newRequestGate(nodeGate.NewSibling(deviceResource)), newRequestGate(nodeGate.NewSibling(deviceResource))
-	}
-	newBudget := func(capacity, readWeight, writeWeight float64) *admission.Gate {
-		gate := nodeGate.NewBudgetSibling(admission.Budget{Name: deviceResource.Name, Capacity: capacity, ReadUsage: func() float64 {
+	newGate := func(name string, capacity, readWeight, writeWeight float64) *admission.Gate {
+		if resource := deviceResource; capacity == 0 {
+			resource.Name = name
+			return nodeGate.NewSibling(resource)
+		}
+		return nodeGate.NewBudgetSibling(admission.Budget{Name: name, Capacity: capacity, ReadUsage: func() float64 {
 			readCount, writeCount := limit.CountRequests()
 			return readWeight*readCount + writeWeight*writeCount
 		}})
-		trial.OnChange(func() {
-			if count := trial.Get("iops"); count > 0 {
-				gate.SetCapacity(count)
-			}
-		})
-		return gate
 	}
-	readGate, writeGate = newRequestGates(nodeGate, VolumeLimit{})
-	shared := newBudget(limit.ReadsPerSecond, 1, 1)
-	readGate.shared, writeGate.shared = shared, shared
-	readGate.budget, writeGate.budget = newBudget(limit.ReadsPerSecond, 1, 0), newBudget(limit.WritesPerSecond, 0, 1)
-	return readGate, writeGate
+	if limit.IsShared {
+		shared := newGate(admission.ResourceDrive, limit.ReadsPerSecond, 1, 1)
+		return newRequestGate(shared), newRequestGate(shared)
+	}
+	return newRequestGate(newGate(admission.ResourceDriveReads, limit.ReadsPerSecond, 1, 0)),
+		newRequestGate(newGate(admission.ResourceDriveWrites, limit.WritesPerSecond, 0, 1))
 }
 
 func newRequestGate(rateGate *admission.Gate) *requestGate {
@@ -77,15 +69,4 @@ func newRequestGate(rateGate *admission.Gate) *requestGate {
 func (g *requestGate) recordRequest(startTime time.Time, byteCount int) {
 	delay := max(time.Since(startTime)-fastLatency-getTransferTime(int64(byteCount), fastBytesPerSecond), 0)
 	g.RecordDelay(delay * min(delay, fullStallTime) / fullStallTime)
-}
-
-// Wait uses the budget unless the trial says otherwise.
-func (g *requestGate) Wait(ctx context.Context, cost float64) error {
-	if g.shared != nil && trial.Get("shared") > 0 {
-		return g.shared.Wait(ctx, cost)
-	}
-	if g.budget != nil && trial.Get("stalls") == 0 {
-		return g.budget.Wait(ctx, cost)
-	}
-	return g.Gate.Wait(ctx, cost)
 }

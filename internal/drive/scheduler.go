@@ -74,6 +74,18 @@ func NewScheduler(nodeGate *admission.Gate, limit VolumeLimit) *Scheduler {
 	return s
 }
 
+// ReportUsage adds the drive, which belongs to set, to its node's list of admission.Usage.
+func (s *Scheduler) ReportUsage(set uint32) {
+	s.readGate.ReportUsage(set)
+	s.writeGate.ReportUsage(set)
+	s.readGate.AddUsageMeter(admission.ResourceHardDisk, set, func() (total time.Duration) {
+		for class := range admission.ClassCount {
+			total += s.GetUsedTime(class)
+		}
+		return total
+	})
+}
+
 // GetAdmittedRates returns the background requests per second that a drive admits if it is not a hard disk.
 func (s *Scheduler) GetAdmittedRates() (readRate, writeRate float64) {
 	return s.readGate.GetStatistics().Rate, s.writeGate.GetStatistics().Rate

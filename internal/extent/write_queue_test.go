@@ -40,8 +40,8 @@ func (c *testCluster) writeQueued(data []byte) error {
 
 func TestQueueJoinsTheWritesOfEachStreamWithinItsLimit(t *testing.T) {
 	runCluster(t, 2, 1, func(t *testing.T, c *testCluster) {
-		const streamCount, limitBytes = 3, 32 << 20
-		c.driveCount = 256 << 20 / limitBytes // The drives of a node share 256 MiB.
+		const streamCount, limitBytes = 3, 64 << 20
+		c.driveCount = 12 // Each has a whole queue.
 		for member, disk := range c.drives {
 			c.restartMember(member, disk)
 		}
@@ -59,7 +59,7 @@ func TestQueueJoinsTheWritesOfEachStreamWithinItsLimit(t *testing.T) {
 		})
 		var streams sync.WaitGroup
 		for range streamCount {
-			data := c.generateData(32 << 20)
+			data := c.generateData(limitBytes)
 			streams.Go(func() { require.NoError(t, c.writeQueued(data)) })
 		}
 		streams.Wait()

@@ -40,6 +40,12 @@ const (
 	releaseSampleCount = 60
 )
 
+// NewBusyTimeReader returns a function for the process's CPU time, divided by its processors. It must precede Run.
+func NewBusyTimeReader() func() time.Duration {
+	processorCount := time.Duration(runtime.GOMAXPROCS(0))
+	return func() time.Duration { return readCPUTime() / processorCount }
+}
+
 // Run adjusts the runtime until ctx ends. The initial GOMAXPROCS is the upper limit, and
 // GOGC in the environment stays in effect. releaseCaches is called when a busy node has become idle.
 func Run(ctx context.Context, minProcessors int, releaseCaches func()) {

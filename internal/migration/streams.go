@@ -4,15 +4,11 @@ import (
 	"math"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/trial"
 )
 
 // chooseStreamsPerTarget returns how many streams, of all sources together, fill the drives or the links of t.
 // Each further one would shorten the runs of its drives' write queues. The leader's node stands for all others.
 func (w *walk) chooseStreamsPerTarget(t *target) float64 {
-	if count := trial.Get("streams"); count > 0 {
-		return count
-	}
 	clusterMap := w.config.View.GetMap()
 	memberCount := float64(len(clusterMap.GetSet(t.id).Members))
 	streamRate, setRate, minCount := float64(maxStreamRate), math.Inf(1), float64(minStreamsPerTarget)

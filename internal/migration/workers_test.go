@@ -49,7 +49,7 @@ func TestWorkersAvoidTheLeadersOfAllSets(t *testing.T) {
 }
 
 func TestWorkersOfLargeBodiesUseTheSideWithFreeLinks(t *testing.T) {
-	for poolCount, expectedSourceCount := range map[int]int{2: 88, 3: 36, 5: 0} {
+	for poolCount, expectedSourceCount := range map[int]int{2: 57, 3: 9, 5: 0} {
 		clusterMap, pool, sourceCount := buildPools(t, poolCount, 1), newWorkerPool(), 0
 		require.InDelta(t, 1, computeSourceShare(clusterMap, 1, 2), 0, "rebalance")
 		clusterMap.Pools[0].State = clustermap.PoolDraining

@@ -46,7 +46,7 @@ type BackgroundCommand struct {
 }
 
 var logResource = admission.Resource{
-	Name: "catalog log", QueuedCost: queuedBackgroundCost, UnseenDelay: unseenDelay, MinRate: minBackgroundRate,
+	Name: admission.ResourceLog, QueuedCost: queuedBackgroundCost, UnseenDelay: unseenDelay, MinRate: minBackgroundRate,
 }
 
 // ProposeBackground is Propose for a command that yields to all others. It first passes the gate, in the class of ctx.

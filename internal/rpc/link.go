@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -18,15 +17,16 @@ const (
 	probeInterval = 20 * time.Millisecond
 )
 
-// DefaultLinkBytesPerSecond is assumed for a link that reports no speed: 1 Gbit/s.
-const DefaultLinkBytesPerSecond = 125e6
+// MinUnknownLinkRate is what each direction of a link of unknown speed always admits. On virtual machines whose
+// network uses their own cores, 40 and 55 MB/s kept the clients' p99, and 65 MB/s did not. See journal/budgets.md.
+const MinUnknownLinkRate = 50e6
 
 // backgroundLinkShare of each direction is for background work, so a client's message waits for half a piece on average.
 const backgroundLinkShare = 0.5
 
 // processorResource is the CPU time of a node. Its unit is the time that it takes to transfer a byte.
 var processorResource = admission.Resource{
-	Name: "CPU",
+	Name: admission.ResourceScans,
 	// With 2 ms of delay in a round trip, scans get 40% of a core.
 	QueuedCost: pieceBytes,
 	MinRate:    32 << 20,
@@ -34,7 +34,7 @@ var processorResource = admission.Resource{
 
 // LinkConfig describes the network interface of a node.
 type LinkConfig struct {
-	// BytesPerSecond is the speed of each direction. Zero selects DefaultLinkBytesPerSecond.
+	// BytesPerSecond is the speed of each direction. It is zero if that is unknown.
 	BytesPerSecond float64
 	// ReadSentBytes and ReadReceivedBytes return the interface's totals, for all processes. They may be nil.
 	ReadSentBytes, ReadReceivedBytes func() float64
@@ -43,28 +43,47 @@ type LinkConfig struct {
 // Link admits a node's background transfers, and the CPU time of its scans.
 //
 // Each background class has connections of its own, and both ends pass every piece through their Link: the sender
-// before it writes, and the receiver before it reads on. Each direction has an admission.Budget.
+// before it writes, and the receiver before it reads on. Each direction has an admission.Budget. Without a
+// known speed it has MinUnknownLinkRate, and more while the probes meet less than a millisecond of delay.
 //
 // The embedded Gate admits CPU time, by the excess of a round trip on the clients' connections over the shortest one.
 // That includes the queues of the kernel and of Go's scheduler.
 type Link struct {
 	*admission.Gate
 	sendGate, receiveGate *admission.Gate
-	transport             *Transport
+	// pieceTime is how long a piece occupies the link. It is zero if the speed is unknown.
+	pieceTime time.Duration
+	transport *Transport
 	probes
-	trial linkTrial
 }
 
 func (l *Link) initialize(transport *Transport, config LinkConfig) {
-	l.Gate, l.transport = admission.NewGate(processorResource), transport
+	l.Gate, l.transport = admission.NewGate(processorResource).ReportUsage(0), transport
 	newGate := func(name string, readUsage func() float64) *admission.Gate {
+		if config.BytesPerSecond == 0 {
+			return l.NewSibling(admission.Resource{Name: name, QueuedCost: pieceBytes / 2, MinRate: MinUnknownLinkRate}).ReportUsage(0)
+		}
 		return l.NewBudgetSibling(admission.Budget{
-			Name: name, Capacity: cmp.Or(config.BytesPerSecond, DefaultLinkBytesPerSecond), MaxShare: backgroundLinkShare,
-			ReadUsage: readUsage,
-		})
+			Name: name, Capacity: config.BytesPerSecond, MaxShare: backgroundLinkShare, ReadUsage: readUsage,
+		}).ReportUsage(0)
 	}
-	l.sendGate, l.receiveGate = newGate("outgoing link", config.ReadSentBytes), newGate("incoming link", config.ReadReceivedBytes)
-	l.startTrial()
+	l.sendGate = newGate(admission.ResourceOutgoingLink, config.ReadSentBytes)
+	l.receiveGate = newGate(admission.ResourceIncomingLink, config.ReadReceivedBytes)
+	if config.BytesPerSecond > 0 {
+		l.pieceTime = time.Duration(pieceBytes / config.BytesPerSecond * float64(time.Second))
+	}
+}
+
+// admitPiece returns when a background connection may transfer its next piece in the direction of gate.
+func (l *Link) admitPiece(ctx context.Context, gate *admission.Gate) error {
+	if l.IsLimited(admission.GetClass(ctx)) {
+		if l.pieceTime == 0 {
+			l.scheduleProbe()
+		}
+		return gate.Wait(ctx, pieceBytes)
+	}
+	gate.RecordUngatedTime(l.pieceTime)
+	return context.Cause(ctx)
 }
 
 // GetBudget returns the bytes per second that background work may send, and receive, while the node has clients.
@@ -76,12 +95,16 @@ func (t *Transport) GetLink() *Link { return &t.link }
 // Admit returns when work in the class of ctx may start that takes as much CPU time as a transfer of byteCount.
 func (l *Link) Admit(ctx context.Context, byteCount int64) error {
 	for ; byteCount > 0 && l.IsLimited(admission.GetClass(ctx)); byteCount -= pieceBytes {
-		if l.isProbeDue.CompareAndSwap(false, true) {
-			time.AfterFunc(probeInterval, l.sendProbe)
-		}
+		l.scheduleProbe()
 		if err := l.Wait(ctx, float64(min(byteCount, pieceBytes))); err != nil {
 			return err
 		}
 	}
 	return context.Cause(ctx)
+}
+
+func (l *Link) scheduleProbe() {
+	if l.isProbeDue.CompareAndSwap(false, true) {
+		time.AfterFunc(probeInterval, l.sendProbe)
+	}
 }

@@ -57,8 +57,8 @@ func TestEitherEndPacesBackgroundTransfersAndClientsPassThem(t *testing.T) {
 				require.NoError(t, err)
 				require.Zero(t, time.Since(startTime))
 			})
-			// Both directions count, and without a delay the rate grows from 48 MiB/s by a tenth in each of 30 steps.
-			require.InEpsilon(t, 131<<20, rate, 0.15)
+			// Without a delay, the rate of each direction grows from 75 MB/s by a tenth in each of 30 steps.
+			require.InEpsilon(t, 411e6, rate, 0.15)
 		})
 	}
 }
@@ -71,9 +71,17 @@ func TestJitterLowersTheRateAndAConstantDelayDoesNot(t *testing.T) {
 			require.NoError(t, call())
 			cluster.SetConditions(conditions)
 			link := cluster.GetTransport(1).GetLink()
-			initialRate := link.GetStatistics().Rate
 			echoInBackground(t, cluster, 1, func() {})
-			require.Equal(t, isCongested, link.GetStatistics().Rate < initialRate)
+			require.Equal(t, isCongested, link.GetBudget() == rpc.MinUnknownLinkRate)
 		})
 	}
+}
+
+func TestLinkOfKnownSpeedGivesHalfOfEachDirection(t *testing.T) {
+	runWithPair(t, func(t *testing.T, cluster *rpctest.Cluster, _ func() error) {
+		cluster.Link.BytesPerSecond = 250e6
+		cluster.RestartNode(1)
+		rate := echoInBackground(t, cluster, 1, func() {})
+		require.InEpsilon(t, 125e6, rate, 0.05)
+	})
 }

@@ -46,12 +46,14 @@ func (m *metrics) countMessage(method Method) {
 func registerLinkMetrics(registerer prometheus.Registerer, link *Link) {
 	factory := promauto.With(registerer)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "poolstore_link_admitted_bytes_per_second", Help: "Rate at which the node sends and receives background work while it has clients.",
-	}, func() float64 { return link.GetStatistics().Rate })
+		Name: "poolstore_link_admitted_bytes_per_second", Help: "Rate at which the node may send background work, and receive it, while it has clients.",
+	}, link.GetBudget)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "poolstore_link_queue_delay_seconds", Help: "Recent excess of a round trip to other nodes over the shortest one.",
-	}, func() float64 { return link.GetStatistics().Delay.Seconds() })
+	}, func() float64 { return link.meanDelay.getValue().Seconds() })
 	factory.NewCounterFunc(prometheus.CounterOpts{
-		Name: "poolstore_link_limited_seconds_total", Help: "Time in which the node's link held background work back.",
-	}, func() float64 { return link.GetStatistics().LimitedTime.Seconds() })
+		Name: "poolstore_link_limited_seconds_total", Help: "Time in which the node's link held background work back, summed over both directions.",
+	}, func() float64 {
+		return (link.sendGate.GetStatistics().LimitedTime + link.receiveGate.GetStatistics().LimitedTime).Seconds()
+	})
 }

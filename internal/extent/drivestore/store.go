@@ -113,13 +113,9 @@ func openStore(server *Server, config DriveConfig) (*store, error) {
 		nameSyncLock:      make(chan struct{}, 1),
 		directories:       map[string]bool{},
 	}
-	s.clientWrites, s.backgroundWrites = newWriteQueue(
-		s,
-		server.config.DriveCount,
-	), newWriteQueue(
-		s,
-		server.config.DriveCount,
-	)
+	s.clientWrites = newWriteQueue(s, min(maxDriveWriteQueueBytes, maxNodeUploadQueueBytes/max(server.config.DriveCount, 1)))
+	s.backgroundWrites = newWriteQueue(s, maxDriveWriteQueueBytes)
+	s.scheduler.ReportUsage(uint32(s.set))
 	s.stripeLock.mutex = semaphore.NewWeighted(1)
 	s.cellBuffers = semaphore.NewWeighted(int64(s.clientWrites.limitBytes))
 	s.ctx, s.cancel = context.WithCancel(context.Background())

@@ -16,11 +16,12 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 )
 
-// A drive acknowledges queued writes up to its share of maxNodeWriteQueueBytes. With n streams and a full
-// queue, a run has about 2/n of it: 10 MiB for 12 streams, for which a hard disk seeks a tenth of the time.
+// A drive acknowledges queued writes up to maxDriveWriteQueueBytes, which is half of its share of the node's memory. With
+// n streams and a full queue, a run has about 2/n of it: 32 MiB for 4 streams, for which a hard disk seeks 3% of the time.
 const (
 	maxDriveWriteQueueBytes = 64 << 20
-	maxNodeWriteQueueBytes  = 256 << 20
+	// maxNodeUploadQueueBytes is divided among the drives' queues for uploads.
+	maxNodeUploadQueueBytes = 256 << 20
 	// Paced streams never fill the queue, so background writes wait up to maxCollectionTime for a sync or for most of it.
 	// They do not wait for an idle drive of a node without clients, whose seeks delay nobody.
 	maxCollectionTime = time.Second
@@ -60,8 +61,7 @@ type queuedWrite struct {
 	respond func([]byte, error) // nil once it is acknowledged
 }
 
-func newWriteQueue(s *store, driveCount int) *writeQueue {
-	limitBytes := min(maxDriveWriteQueueBytes, maxNodeWriteQueueBytes/max(driveCount, 1))
+func newWriteQueue(s *store, limitBytes int) *writeQueue {
 	return &writeQueue{store: s, limitBytes: limitBytes, arrived: make(chan struct{}, 1), files: map[record.ExtentID]*queuedFile{}}
 }
 

@@ -21,6 +21,7 @@ type Cluster struct {
 	Transports []*rpc.Transport
 	test       testing.TB
 	nodes      *clustermap.Map
+	Link       rpc.LinkConfig // of each node that starts from now on
 }
 
 // GetAddress returns the address of a Cluster's node, which names it in faults.
@@ -41,7 +42,7 @@ func NewCluster(test testing.TB, nodeCount int) *Cluster {
 }
 
 func (c *Cluster) startTransport(node clustermap.NodeID) *rpc.Transport {
-	transport, err := rpc.NewTransport(rpc.Config{Network: c.NewHost(GetAddress(node))})
+	transport, err := rpc.NewTransport(rpc.Config{Network: c.NewHost(GetAddress(node)), Link: c.Link})
 	require.NoError(c.test, err)
 	c.test.Cleanup(func() { require.NoError(c.test, transport.Close()) })
 	transport.SetIdentity(ClusterID, node, staticDirectory{c.nodes})
