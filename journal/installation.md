@@ -30,6 +30,9 @@ reads the existing key first and leaves those two values to it.
 The first probe matched the leader's drives against the local map, and skipped failed ones. A swapped drive is failed until its automatic replacement, and then
 leaves the map. Its test failed once in 20 runs: the next node was stopped just after that replacement, and the set lost its quorum. The probe now reads one status alone, and waits for a swapped drive.
 
+In five runs of the chart's test, 2 to 8 of about 2,900 requests ended with EOF, and every audit was clean. The client never retries and keeps its connections
+to a terminating pod, so the likely cause is a request that crosses the close of an idle connection. That was not confirmed.
+
 The setup Job is not a Helm hook. `--wait` runs hooks after the pods are ready, and they are not ready before the Job.
 `join` changes with the list of pools, so both the chart and the role leave it out of the checksum that causes a restart.
 The role stores that checksum on the host instead of using a handler, which a failed run would forget.

@@ -47,7 +47,7 @@ func TestRetiredNodesStopAlerting(t *testing.T) {
 			for _, series := range reply.Data.Result {
 				urls = append(urls, "http://"+series.Metric.Instance)
 			}
-			if slices.Sort(urls); err == nil && !slices.Equal(urls, devcluster.ListURLs(nodes)) {
+			if slices.Sort(urls); err == nil && !slices.Equal(urls, slices.Sorted(slices.Values(devcluster.ListURLs(nodes)))) {
 				err = fmt.Errorf("found %q", urls)
 			}
 			return err
