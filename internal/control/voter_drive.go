@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -63,13 +64,46 @@ func (h *voterHost) canRestartVoter() bool {
 		(votingCount == len(m.ControlVoters) || votingCount-1 > len(m.ControlVoters)/2)
 }
 
+// isHungAndReplaced reports whether `drive replace` has given the vote of hung to a working drive of this node.
+func isHungAndReplaced(m *clustermap.Map, drives []LocalDrive, hung LocalDrive) bool {
+	return m.GetDriveByUUID(hung.UUID) == nil &&
+		slices.ContainsFunc(drives, func(local LocalDrive) bool { return local.UUID == hung.UUID && local.MayReturn }) &&
+		slices.ContainsFunc(drives, func(local LocalDrive) bool { return !local.Failed && isVoterDrive(m, local) })
+}
+
+var errDriveReplaced = errors.New("the drive hangs, and was replaced")
+
+// runUnlessReplaced returns the result of operation, or errDriveReplaced as soon as local is hung and replaced. The voter loop then
+// ignores that drive until operation ends. Once commit has returned true, operation is not given up, and must not wait for the drive.
+func (h *voterHost) runUnlessReplaced(local LocalDrive, operation func(commit func() bool) error) error {
+	var isDecided atomic.Bool
+	result, isGivenUp := make(chan error), make(chan struct{})
+	h.agent.workers.Go(func() {
+		select {
+		case result <- operation(func() bool { return !isDecided.Swap(true) }):
+		case <-isGivenUp:
+			h.abandonedDrives.Delete(local.UUID)
+		}
+	})
+	for {
+		select {
+		case err := <-result:
+			return err
+		case <-time.After(voterRetryInterval):
+		}
+		if isHungAndReplaced(h.agent.GetMap(), h.config.GetDrives(), local) && !isDecided.Swap(true) {
+			h.abandonedDrives.Store(local.UUID, true)
+			close(isGivenUp)
+			return fmt.Errorf("%s: %w", local.Path, errDriveReplaced)
+		}
+	}
+}
+
 // abandonReplacedVoter stops a replica on a hung drive once `drive replace` has given its vote to a working drive of this node.
 // It can be neither closed nor copied, so its successor starts empty, as after a failure of the drive.
 func (h *voterHost) abandonReplacedVoter(m *clustermap.Map, drives []LocalDrive) {
 	current := h.voter.Load()
-	if current == nil || m.GetDriveByUUID(current.drive.UUID) != nil ||
-		!slices.ContainsFunc(drives, func(local LocalDrive) bool { return local.UUID == current.drive.UUID && local.MayReturn }) ||
-		!slices.ContainsFunc(drives, func(local LocalDrive) bool { return !local.Failed && isVoterDrive(m, local) }) {
+	if current == nil || !isHungAndReplaced(m, drives, current.drive) {
 		return
 	}
 	h.config.Logger.Warn("abandoning the control replica of a hung drive that was replaced", "drive", current.drive.Path)

@@ -152,11 +152,12 @@ func (h *voterHost) reconcileVoter() error {
 // deleteVoter calls a method of replica.Storage, which has the proof that the group no longer needs the files.
 func (h *voterHost) deleteVoter(local LocalDrive, deleteFiles func(replica.Storage, context.Context) error) error {
 	voters, current := clusterhealth.ListVoterNodes(h.agent.GetMap()), h.voter.Load()
-	err := deleteFiles(replica.Storage{
+	storage := replica.Storage{
 		Host: h.agent.services.Replicas, Group: replica.ControlGroup, Node: h.agent.GetNodeID(),
 		FS: local.FS, Directory: voterDirectory, Voters: voters, CopyCount: len(voters)/2 + 1,
 		IsOnOtherDrive: current != nil && current.drive.UUID != local.UUID,
-	}, h.ctx)
+	}
+	err := h.runUnlessReplaced(local, func(func() bool) error { return deleteFiles(storage, h.ctx) })
 	if errors.Is(err, replica.ErrStillNeeded) {
 		h.config.Logger.Info("keeping the files of a stopped control replica", "drive", local.Path, "reason", err)
 		return nil
@@ -175,13 +176,17 @@ func (h *voterHost) openVoter(local LocalDrive) error {
 		}
 		err = h.startVoter(local)
 	}
-	if err != nil && !errors.Is(err, drive.ErrCorrupt) {
+	if err != nil && !errors.Is(err, drive.ErrCorrupt) && !errors.Is(err, errDriveReplaced) {
 		host.MarkStopped(replica.ControlGroup, local.FS, voterLogDirectory)
 	}
 	return err
 }
 
 func (h *voterHost) startVoter(local LocalDrive) error {
+	return h.runUnlessReplaced(local, func(commit func() bool) error { return h.startReplica(local, commit) })
+}
+
+func (h *voterHost) startReplica(local LocalDrive, mayStart func() bool) error {
 	machine, err := openStateMachine(local.FS)
 	if err != nil {
 		return err
@@ -190,7 +195,7 @@ func (h *voterHost) startVoter(local LocalDrive) error {
 	defer close(started)
 	opened.group, err = h.agent.services.Replicas.StartGroup(replica.GroupConfig{
 		ID: replica.ControlGroup, Node: h.agent.GetNodeID(), FS: local.FS, Directory: voterLogDirectory,
-		StateMachine: machine, LogBytes: voterLogBytes, KeepsSuperseded: true,
+		StateMachine: machine, LogBytes: voterLogBytes, KeepsSuperseded: true, MayStart: mayStart,
 		// Only the view that `cluster init` installed has version 0.
 		MayBootstrap:    h.agent.view.Load().stamp.Version == 0,
 		GetVoters:       func() []clustermap.NodeID { return h.listDesiredVoters(machine) },

@@ -418,7 +418,7 @@ func (c *testCluster) requireFullProtection() {
 }
 
 // awaitReconnection outlasts the transport's redial delay and the clients' opinion of a drive.
-func awaitReconnection() { time.Sleep(slowPenalty + staleProbeAge) }
+func awaitReconnection() { time.Sleep(minSlowPenalty + staleProbeAge) }
 
 func skipPause(context.Context) error { return nil }
 

@@ -53,10 +53,11 @@ type memberHealth struct {
 	// packerRetryTime is until when its Packer counts as behind, in Unix nanoseconds.
 	packerRetryTime atomic.Int64
 
-	mutex      sync.Mutex
-	probeTime  time.Time     // when the last probe ended
-	probeDone  chan struct{} // set while a probe runs
-	penaltyEnd time.Time
+	mutex       sync.Mutex
+	probeTime   time.Time     // when the last probe ended
+	probeDone   chan struct{} // set while a probe runs
+	penaltyEnd  time.Time
+	slowPenalty time.Duration // the last one
 	// unresponsiveSince is when the member became unresponsive, or zero while it responds.
 	unresponsiveSince time.Time
 }

@@ -13,8 +13,10 @@ const (
 	longStallTime = 5 * time.Second
 	// A drive is slow only if it also takes stallFactor times as long as the other drives needed.
 	stallFactor = 4
-	// slowPenalty is how long a slow drive gets no new extents.
-	slowPenalty = 10 * time.Second
+	// A slow drive gets no new extents for minSlowPenalty. Only a client's write can show whether
+	// it has recovered, so the penalty doubles while the drive stalls soon after each.
+	minSlowPenalty = 10 * time.Second
+	maxSlowPenalty = 5 * time.Minute
 )
 
 // stragglerPolicy says when a write to many members gives up on one of the last.
@@ -97,7 +99,7 @@ func (s *setClient) checkStragglers(
 			if policy.isJournalWrite {
 				health.suspendStaging()
 			} else {
-				s.markDown(member, failure, slowPenalty)
+				s.markDown(member, failure, health.chooseSlowPenalty())
 			}
 		} else if health.isDown.Load() && s.getUnresponsiveTime(member) >= policy.maxIdleTime &&
 			s.countDownMembers() <= s.parityShards {
@@ -105,6 +107,18 @@ func (s *setClient) checkStragglers(
 		}
 	}
 	return failure
+}
+
+func (h *memberHealth) chooseSlowPenalty() time.Duration {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	switch sinceEnd := time.Since(h.penaltyEnd); {
+	case sinceEnd > minSlowPenalty:
+		h.slowPenalty = minSlowPenalty
+	case sinceEnd > 0:
+		h.slowPenalty = min(2*h.slowPenalty, maxSlowPenalty)
+	}
+	return h.slowPenalty
 }
 
 func (s *setClient) countDownMembers() (count int) {

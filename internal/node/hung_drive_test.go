@@ -14,7 +14,6 @@ import (
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/fault"
-	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
 
@@ -183,7 +182,7 @@ func TestReplacedDriveThatResumesLeavesItsSpareAlone(t *testing.T) {
 					var isFrozen, isControlOpen atomic.Bool
 					freezeAtPrefix := func(_ drivetest.Operation, name string) error {
 						if strings.HasPrefix(name, "control") && !isControlOpen.Load() {
-							return nil // TestKnownIssueSpareLacksTheControlVoteOfADriveThatHungAtTheStart covers that
+							return nil // TestSpareTakesTheControlVoteOfADriveThatHungAtTheStart covers that
 						}
 						if strings.HasPrefix(name, "catalog/db/") || !isFrozen.Load() && !strings.HasPrefix(name, prefix) {
 							return nil // Pebble performs its I/O with a mutex held, which would stop the simulated clock
@@ -224,7 +223,7 @@ func TestReplacedDriveThatResumesLeavesItsSpareAlone(t *testing.T) {
 	}
 }
 
-func TestKnownIssueSpareLacksTheControlVoteOfADriveThatHungAtTheStart(t *testing.T) {
+func TestSpareTakesTheControlVoteOfADriveThatHungAtTheStart(t *testing.T) {
 	for _, result := range []error{nil, syscall.EIO} {
 		nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
 			c.PutObjects(5, 1<<20)
@@ -247,10 +246,9 @@ func TestKnownIssueSpareLacksTheControlVoteOfADriveThatHungAtTheStart(t *testing
 			time.Sleep(time.Minute)
 			c.RequireApplied(control.Request{Kind: control.KindDriveReplace, Name: "node-1:/d1"})
 			time.Sleep(2 * time.Minute)
-			var violation error
 			for _, drive := range c.GetStatus().Drives {
-				if drive.Path == "/d2" && drive.State == control.HealthRecovering {
-					violation = fmt.Errorf("the spare is %s two minutes after the replacement", drive.State)
+				if drive.Path == "/d2" {
+					require.Equal(t, control.HealthUp, drive.State)
 				}
 			}
 			spareReplica := s.GetServices().CatalogServer.GetSet(1)
@@ -261,7 +259,6 @@ func TestKnownIssueSpareLacksTheControlVoteOfADriveThatHungAtTheStart(t *testing
 			require.Same(t, spareReplica, s.GetServices().CatalogServer.GetSet(1))
 			c.PutObjects(5, 1<<20)
 			requireSpareServes(c)
-			knownissue.ExpectFailure(t, "bug-drive-hangs-while-the-control-replica-opens.md", violation)
 		})
 	}
 }

@@ -78,6 +78,8 @@ type GroupConfig struct {
 	// If GetVoters can later return only new nodes, it must be false on those
 	// nodes, or Witness must be set.
 	MayBootstrap bool
+	// MayStart, if set, is called once the log is read, and before the replica sends or answers anything. It must not block.
+	MayStart func() bool
 	// Witness, if set, supplies the commit marks that reveal a rollback of most voters.
 	Witness Witness
 	// RecordOverride, if set, must succeed before the replica accepts an operator's override.

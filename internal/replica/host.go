@@ -108,6 +108,9 @@ func (h *Host) StartGroup(config GroupConfig) (*Group, error) {
 	if h.groups[config.ID] != nil {
 		return nil, fmt.Errorf("group %d already has a replica on this node", config.ID)
 	}
+	if config.MayStart != nil && !config.MayStart() {
+		return nil, fmt.Errorf("the replica of group %d was given up while its log was read", config.ID)
+	}
 	h.groups[config.ID] = g
 	h.ClearMark(config.ID)
 	g.start()

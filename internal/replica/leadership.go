@@ -72,7 +72,7 @@ func (l *raftLoop) advanceLeadership() time.Time {
 	case !isTickDue || l.now.Sub(s.transferDeadline) <= transferTimeout:
 	case mustLeave:
 		l.transferToBestVoter()
-	case (l.wasStarvedWithin(2*heartbeatInterval) || l.group.isLocallyFull()) &&
+	case (l.wasImpairedWithin(2*heartbeatInterval) || l.group.isLocallyFull()) &&
 		l.followers.tickCount > minTicksBeforeStarvedTransfer:
 		l.startOptionalTransfer(l.followers.findBestVoter(l.now))
 	}
@@ -139,9 +139,9 @@ func (l *raftLoop) isFitToLead() bool {
 		l.state.commit < l.storage.appliedIndex+maxApplyLag/4
 }
 
-// wasStarvedWithin reports whether the node has lacked CPU time within period, or loses packets.
-func (l *raftLoop) wasStarvedWithin(period time.Duration) bool {
-	return l.group.host.starvation.wasStarvedSince(l.now.Add(-period)) || l.group.host.transport.HasLostPackets()
+// wasImpairedWithin reports whether the node has lacked CPU time within period, loses packets, or has a slow log.
+func (l *raftLoop) wasImpairedWithin(period time.Duration) bool {
+	return l.group.host.starvation.wasStarvedSince(l.now.Add(-period)) || l.slowLog.isSlow() || l.group.host.transport.HasLostPackets()
 }
 
 func (l *raftLoop) transferToBestVoter() bool {
@@ -159,22 +159,22 @@ func (l *raftLoop) startTransfer(id uint64) bool {
 		return false
 	}
 	if s := l.leadership; s.transferTarget == 0 {
-		l.group.logger.Info("transferring leadership", "to", getNode(id), "stalled", l.detectStall(), "starved",
-			l.wasStarvedWithin(2*heartbeatInterval))
+		l.group.logger.Info("transferring leadership", "to", getNode(id), "stalled", l.detectStall(), "impaired",
+			l.wasImpairedWithin(2*heartbeatInterval))
 		s.transferTarget, s.transferStarted, s.transferDeadline = id, false, l.now.Add(transferTimeout)
 	}
 	return true
 }
 
 // advanceTransfer hands over once all entries are with the applier, so that no
-// proposal ends with an unknown outcome. A stalled leader cannot wait for that.
+// proposal ends with an unknown outcome. A stalled or slow leader cannot wait for that.
 func (l *raftLoop) advanceTransfer() {
 	switch s := l.leadership; {
 	case s.transferTarget == 0:
 	case !l.now.Before(s.transferDeadline):
 		s.transferTarget = 0
 		l.raft.TransferLeader(l.state.id) // aborts the transfer
-	case !s.transferStarted && (len(s.proposed) == 0 || l.detectStall()):
+	case !s.transferStarted && (len(s.proposed) == 0 || l.detectStall() || l.slowLog.isSlow()):
 		s.transferStarted = true
 		l.raft.TransferLeader(s.transferTarget)
 	}

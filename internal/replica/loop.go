@@ -43,9 +43,10 @@ type raftLoop struct {
 	// unappliedMarks are the witnesses' marks that compareAppliedMarks has yet to compare.
 	unappliedMarks []clustermap.CommitMark
 
-	pacing pacing
-	timer  electionTimer
-	stalls stallDetector
+	pacing  pacing
+	timer   electionTimer
+	stalls  stallDetector
+	slowLog slowLogDetector
 
 	dialledResponseTime time.Time // see isDialledResponse
 	publishedMembership membership
@@ -176,6 +177,7 @@ func (l *raftLoop) processReady() {
 		if hardState := ready.HardState; hardState != nil {
 			l.state.term, l.state.vote, l.state.commit = hardState.GetTerm(), hardState.GetVote(), hardState.GetCommit()
 			l.clearFailedRestore()
+			l.slowLog.observeCommit(l.state.commit, l.now)
 		}
 		if ready.SoftState != nil {
 			l.updateLeader(ready.SoftState)

@@ -38,7 +38,7 @@ func (l *raftLoop) sendMessage(m *raftpb.Message) {
 		if l.isFitToLead() {
 			m.Index = new(uint64(1))
 		}
-		if l.wasStarvedWithin(stallCooldown) {
+		if l.wasImpairedWithin(stallCooldown) {
 			m.LogTerm = new(uint64(1))
 		}
 		if l.now.Sub(l.dialledResponseTime) >= heartbeatInterval/2 {

@@ -178,6 +178,10 @@ func (l *raftLoop) startWrite() {
 	if write := a.pending; !a.busy && (write.hasFrame || len(write.released) > 0) {
 		write.frame.state = *l.state
 		a.pending, a.busy, l.stalls.writeStartTime = &logWrite{}, true, l.now
+		if l.leadership != nil && len(write.frame.entries) > 0 {
+			l.slowLog.startWrite(l.storage.getLast().Index)
+			l.slowLog.observeCommit(l.state.commit, l.now)
+		}
 		a.requests <- write
 	}
 }
@@ -187,6 +191,7 @@ func (l *raftLoop) finishWrite(write *logWrite) {
 	l.detectStall()
 	a.busy = false
 	if write.hasFrame {
+		l.slowLog.finishWrite(l.stalls.writeStartTime, l.now)
 		l.storage.setLocations(write.frame.entries, write.locations)
 		l.recordSegmentWrite(write.segment)
 	}

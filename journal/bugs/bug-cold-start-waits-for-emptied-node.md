@@ -1,4 +1,4 @@
-# Open: after a power loss, one emptied node delays its sets by 10 s
+# Accepted: after a power loss, one emptied node delays its sets by 10 s
 
 **Found by** a model running the independent check.
 
@@ -11,3 +11,5 @@ The node gets its identity back from the control group, which may wait for it in
 Skipping the wait on that evidence would trade 10 s for a risk of lost writes, so it was not tried.
 
 **Test.** `TestSetsServeSoonAfterAPowerLossThatEmptiesOneNode`, an expected failure. It also requires service within 15 s, and every object.
+
+**Accepted,** not fixed. [Guarantees](../../docs/guarantees.md#fault-model) states the behaviour, and `TestSetsServeAfterOneGracePeriodIfAPowerLossEmptiesOneNode` replaces the expected failure.

@@ -19,3 +19,5 @@ extents that it was reading are freed up to 75 s later.
 **Test:** `TestReadKeepsItsExtentWhileItsGatewayIsSilent` and `TestReadOfADeletedVersionIsRetried` in `internal/objects`.
 
 **Still open:** a gateway that is silent for over 65 s loses the GET. `TestKnownIssueReadLosesItsExtentAfterALongPauseOfItsGateway` is expected to fail.
+
+**Accepted,** not fixed. [Guarantees](../../docs/guarantees.md#fault-model) states the behaviour, and `TestLeaseOfAReadEndsAfterALongPauseOfItsGateway` replaces the expected failure.
