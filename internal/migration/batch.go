@@ -49,9 +49,23 @@ func (l batchLimit) needsSegments(bodyBytes int64) bool {
 // hasSpace reports whether a batch of size, which is not empty, takes the next record.
 // A body that needs segments is alone in its batch.
 func (l batchLimit) hasSpace(size batchSize, next recordSize) bool {
+	return l.hasSpaceInStretch(size, next) && !l.needsSegments(next.bodyBytes) && !l.needsSegments(size.getBodyBytes())
+}
+
+// hasSpaceInStretch is hasSpace for a reference that needs no segments of its own.
+func (l batchLimit) hasSpaceInStretch(size batchSize, next recordSize) bool {
 	return size.work.Records < l.records && size.encodedBytes < maxBatchEncodedBytes &&
-		size.work.Bytes+next.bodyBytes/2 < l.bytes && l.limiter.EstimateDuration(size.work) < l.duration &&
-		!l.needsSegments(next.bodyBytes) && !l.needsSegments(size.getBodyBytes())
+		size.work.Bytes+next.bodyBytes/2 < l.bytes && l.limiter.EstimateDuration(size.work) < l.duration
+}
+
+// spreadEvenly divides totalBytes into equal batches. A short last one would cost the target's disks as many seeks as a long one.
+func (l batchLimit) spreadEvenly(totalBytes int64) batchLimit {
+	if evenBytes := divideEvenly(totalBytes, l.bytes); evenBytes < totalBytes {
+		l.bytes = evenBytes
+	} else {
+		l.bytes += l.bytes / 2
+	}
+	return l
 }
 
 // batchHeader is what a worker needs besides the records.

@@ -2,7 +2,6 @@ package migration
 
 import (
 	"context"
-	"encoding/json"
 	"sync"
 	"time"
 
@@ -10,22 +9,21 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
-// moveToTarget moves and releases the ranges of one target. It dispatches one range in key order
-// at a time, so that the catalogs work on neighbouring keys, or rangesPerTarget in extent order.
+// moveToTarget moves and releases the ranges of one target, rangesPerTarget at a time.
 func (w *walk) moveToTarget(t *target) {
 	defer w.activeTargetCount.Add(-1)
 	var ranges sync.WaitGroup
 	defer ranges.Wait()
 	dispatchSlots := semaphore.NewWeighted(rangesPerTarget)
 	for _, r := range t.ranges {
+		// Key order takes one range at a time, so that the catalogs work on neighbouring keys.
 		weight, dispatch := int64(rangesPerTarget), w.dispatchInKeyOrder
 		if w.hasLargeBodies(r.Slots) {
-			weight, dispatch = 1, w.dispatchInExtentOrder
+			weight, dispatch = 1, w.dispatchByPosition
 		}
 		// The holders return when the walk ends, and every range must then leave w.borders.
 		_ = dispatchSlots.Acquire(context.Background(), weight)
@@ -45,7 +43,12 @@ func (w *walk) moveToTarget(t *target) {
 	}
 }
 
-// hasLargeBodies chooses extent order, which costs the drives fewer seeks. Key order costs the catalogs less.
+// getScanBytes returns the memory for the references of a range that takes weight of a target's rangesPerTarget.
+func (w *walk) getScanBytes(weight int) int {
+	return weight * w.limits.scanBytes / (rangesPerTarget * max(2, len(w.targets)))
+}
+
+// hasLargeBodies chooses the order of positions, which costs the drives fewer seeks. Key order costs the catalogs less.
 func (w *walk) hasLargeBodies(slots clustermap.SlotRange) bool {
 	return w.set.CountBytes(slots) > largeBodyBytes*w.set.CountRecords(slots)
 }
@@ -68,37 +71,9 @@ func (w *walk) dispatchInKeyOrder(r *slotRange) error {
 			b.groupSlots = w.groupSlots
 		}
 		after, unreadCount = b.last, unreadCount-b.work.Records
-		if err := w.startBatch(r, b, limit); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (w *walk) dispatchInExtentOrder(r *slotRange) error {
-	nextExtent, err := w.set.GetNextExtentID()
-	if err != nil {
-		return err
-	}
-	scanner := &extentOrderScanner{
-		set: w.set, fence: r.Fence, lastExtent: nextExtent, pace: w.admitScanStep,
-		limitBytes: w.limits.scanBytes / (rangesPerTarget * max(2, len(w.targets))),
-	}
-	for uncutBytes := w.set.CountBytes(r.Slots); w.ctx.Err() == nil; {
-		limit := w.chooseBatchLimit(r.target, true)
-		// A short last batch would cost the target's disks as many seeks as a long one.
-		if evenBytes := divideEvenly(uncutBytes, limit.bytes); evenBytes < uncutBytes {
-			limit.bytes = evenBytes
-		} else {
-			limit.bytes += limit.bytes / 2
-		}
-		b, err := scanner.cutBatch(w.ctx, limit.hasSpace)
-		if b == nil {
-			return err
-		}
-		b.groupSlots = w.groupSlots
-		uncutBytes -= b.getBodyBytes()
-		if err := w.startBatch(r, b, limit); err != nil {
+		if b.work.Records == 1 && limit.needsSegments(b.getBodyBytes()) {
+			w.startLargeBody(r, b)
+		} else if err := w.startBatch(r, b, nil); err != nil {
 			return err
 		}
 	}
@@ -139,31 +114,57 @@ func (w *walk) chooseBatchLimit(t *target, isStream bool) batchLimit {
 	return limit
 }
 
-// startBatch returns when the batch is in flight.
-func (w *walk) startBatch(r *slotRange, b *batch, limit batchLimit) error {
-	if b.work.Records == 1 && limit.needsSegments(b.getBodyBytes()) {
-		w.startLargeBody(r, b)
-		return nil
+// startBatch returns when the records of b, which may be nil, and parts are in flight.
+func (w *walk) startBatch(r *slotRange, b *batch, parts []stretchPart) error {
+	t := &task{slotRange: r, batch: b}
+	if b != nil {
+		t.size = b.batchSize
 	}
-	t := &task{slotRange: r, batch: b, size: b.batchSize, isStream: b.isScattered}
+	for _, part := range parts {
+		t.size.work.Bytes += sumLengths(part.spans)
+		part.body.stretches.Add(1)
+	}
+	t.isStream = len(parts) > 0 || b.isScattered && b.getBodyBytes() > 0
 	return w.startTask(&r.batches, t, func() error {
-		w.metrics.recordsInFlight.Add(float64(b.work.Records))
-		defer w.metrics.recordsInFlight.Sub(float64(b.work.Records))
+		for _, part := range parts {
+			defer part.body.stretches.Done()
+		}
+		w.metrics.recordsInFlight.Add(float64(t.size.work.Records))
+		defer w.metrics.recordsInFlight.Sub(float64(t.size.work.Records))
 		var failures []catalog.FailedSpan
-		err := w.runTask(t, func(a *attempt) error {
-			header := a.batch.appendHeader(codec.AppendUint64([]byte{formatVersion}, a.id))
-			return w.callWorker(a, func(node clustermap.NodeID) error {
-				reply, err := w.config.Transport.Call(a.ctx, node, rpc.ClassBulk, methodMoveBatch, header,
-					a.batch.encoded)
-				if err != nil {
-					return err
-				}
-				return json.Unmarshal(reply, &failures)
-			})
+		err := w.runTask(t, func(a *attempt) (err error) {
+			failures, err = w.sendBatch(a, parts)
+			return err
 		})
 		if err != nil {
 			return err
 		}
 		return w.recordFailures(r, failures)
 	})
+}
+
+// sendBatch has a worker move the records of an attempt, and save the segments of parts.
+func (w *walk) sendBatch(a *attempt, parts []stretchPart) ([]catalog.FailedSpan, error) {
+	r, b := a.task.slotRange, a.batch
+	if b == nil {
+		b = &batch{batchHeader: batchHeader{r.Fence, true, w.groupSlots}}
+	}
+	segments, bodies, err := w.listMissingSegments(a.ctx, r, parts)
+	if err != nil {
+		return nil, err
+	}
+	extension := batchExtension{segments: segments}
+	header := b.appendHeader(extension.appendPrefix(nil, a.id))
+	var result batchResult
+	err = w.callWorker(a, func(node clustermap.NodeID) error {
+		reply, err := w.config.Transport.Call(a.ctx, node, rpc.ClassBulk, methodMoveBatch, header, b.encoded)
+		if err == nil {
+			result, err = extension.decodeResult(reply)
+		}
+		return err
+	})
+	for index, failure := range result.SegmentFailures {
+		bodies[index].recordSegment(a, segments[index].Ranges.Size(), failure)
+	}
+	return result.FailedSpans, err
 }

@@ -32,6 +32,8 @@ type fixture struct {
 	client   *catalogclient.Client
 	services map[clustermap.NodeID]*Service
 	lastRun  clustermap.RunID
+	// extentCount seeds the bytes of each extent of putExtent.
+	extentCount byte
 }
 
 // storedVersion is an acknowledged write.
@@ -44,8 +46,14 @@ type storedVersion struct {
 func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) { runWithSets(t, 3, 1, test) }
 
 func runWithSets(t *testing.T, setCount, parityShards int, test func(*testing.T, *fixture)) {
+	runWithCluster(t, func(t *testing.T) *catalogtest.Cluster {
+		return catalogtest.NewClusterWithParity(t, setCount, parityShards)
+	}, test)
+}
+
+func runWithCluster(t *testing.T, startCluster func(*testing.T) *catalogtest.Cluster, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := catalogtest.NewClusterWithParity(t, setCount, parityShards)
+		cluster := startCluster(t)
 		f := &fixture{
 			Cluster: cluster, t: t, client: cluster.Gateway.Client, services: map[clustermap.NodeID]*Service{},
 		}

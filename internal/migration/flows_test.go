@@ -70,9 +70,9 @@ func TestSourcesWithUnequalCostsKeepTheirTargetBusyUntilTheEnd(t *testing.T) {
 			report := f.getSummary(set).Walk
 			require.True(t, report.Finished, "set %d has %d versions left", set, report.Remaining.Versions)
 		}
-		nextExtent, err := f.WaitForLeader(target).Set.GetNextExtentID()
+		totals, err := f.WaitForLeader(target).Set.GetExtentTotals()
 		require.NoError(t, err)
-		require.LessOrEqual(t, int(nextExtent), 8, "each extent costs the target's drives a sync")
+		require.LessOrEqual(t, int(totals.NextID), 8, "each extent costs the target's drives a sync")
 	})
 }
 

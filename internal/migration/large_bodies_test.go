@@ -1,7 +1,6 @@
 package migration
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -55,7 +54,7 @@ func (f *fixture) listRangeKeys(count int) (keys []string) {
 
 func (f *fixture) reduceLimits() {
 	for _, service := range f.services {
-		service.limits = limits{batchShardBytes: 150_000, scanBytes: 2800}
+		service.limits = limits{batchShardBytes: 150_000, scanBytes: 2800, partBytes: 100_000}
 	}
 }
 
@@ -64,38 +63,6 @@ func (f *fixture) listFailedKeys(set clustermap.SetID) (keys []string) {
 		keys = append(keys, failure.Key)
 	}
 	return keys
-}
-
-func TestScansReturnEachRecordOnceInExtentOrder(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		keys := f.listRangeKeys(60)
-		bodiless, expected := keys[:20], keys[20:]
-		for _, key := range expected {
-			f.putVersion(key, "body")
-		}
-		for _, key := range bodiless {
-			f.putVersion(key, "")
-		}
-		for _, limitBytes := range []int{1, 700, maxScanBytes} {
-			s := &extentOrderScanner{
-				set: f.WaitForLeader(1).Set, fence: catalog.Fence{Slots: record.GetPartition(0).Slots()},
-				limitBytes: limitBytes, lastExtent: 3, pace: context.Context.Err,
-			}
-			var actual []string
-			for {
-				b, err := s.cutBatch(t.Context(), func(batchSize, recordSize) bool { return false })
-				if require.NoError(t, err); b == nil {
-					break
-				}
-				require.LessOrEqual(t, len(s.pending)*scannedRecordOverhead, 2*limitBytes)
-				actual = append(actual, b.first.ObjectKey())
-			}
-			require.ElementsMatch(t, keys, actual)
-			isBodiless := func(key string) bool { return slices.Contains(bodiless, key) }
-			require.True(t, slices.ContainsFunc(actual[20:], isBodiless))
-			require.Equal(t, expected, slices.DeleteFunc(actual, isBodiless))
-		}
-	})
 }
 
 func TestRangeOfMediumBodiesIsMovedInExtentOrder(t *testing.T) {

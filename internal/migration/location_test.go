@@ -31,7 +31,7 @@ func TestVersionWhoseNewLocationIsWrongStaysOnItsSource(t *testing.T) {
 				leader := f.WaitForLeader(1).ID
 				m := f.services[leader].newMover(leader, 1, batchHeader{fence: fence, groupSlots: 1}, entries)
 				m.reportTime.Store(time.Now().UnixNano()) // it then asks for no permit
-				g := m.groupBodies()[0]
+				g := m.groupBodies(nil)[0]
 				g.copier = m.newCopier(t.Context(), fence, g.slots, g.listRanges(), false)
 				defer g.copier.writer.Close()
 				require.NoError(t, g.copier.copyAndVerify(t.Context(), len(g.bodies)))

@@ -27,6 +27,7 @@ type metrics struct {
 	stepRecords     *prometheus.CounterVec
 	copiedBytes     prometheus.Counter
 	rewrittenBytes  prometheus.Counter
+	scannedRecords  prometheus.Counter
 	retries         prometheus.Counter
 	recordsInFlight prometheus.Gauge
 }
@@ -47,6 +48,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			"Body bytes that this node's workers copied, repeated copies included."),
 		rewrittenBytes: newCounter("rewritten_bytes_total",
 			"Body bytes that stay on a source and were rewritten to free the space of moved ones."),
+		scannedRecords: newCounter("scanned_records_total",
+			"Records that this node read from a source's catalog to order their bodies by position."),
 		retries: newCounter("retries_total", "Batches that this node dispatched again after a failure."),
 		recordsInFlight: factory.NewGauge(prometheus.GaugeOpts(describe("records_in_flight",
 			"Records in the unfinished batches that this node has dispatched."))),

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"slices"
 
@@ -45,8 +44,15 @@ type body struct {
 type bodyGroup struct {
 	slots      clustermap.SlotRange
 	bodies     []body
+	segments   []groupedSegment
 	objectKeys []record.Key // one for each object, in order
 	copier     *copier
+}
+
+// groupedSegment is a segment's part of the ranges that a batch copies.
+type groupedSegment struct {
+	*segmentSource
+	index, firstRange int
 }
 
 func (s *Service) newMover(
@@ -62,8 +68,7 @@ func (s *Service) newMover(
 func (s *Service) handleMoveBatch(ctx context.Context, from clustermap.NodeID, request []byte) ([]byte, error) {
 	ctx = admission.WithClass(ctx, admission.ClassMove)
 	r := codec.NewReader(request)
-	r.ExpectVersion("migration batch", formatVersion)
-	attempt := r.Uint64()
+	extension, attempt := readBatchPrefix(r)
 	if err := (&worker{Service: s, leader: from, attempt: attempt}).acquireSlots(ctx, s.batchSlots, 1); err != nil {
 		return nil, cmp.Or(r.Err(), err)
 	}
@@ -73,7 +78,7 @@ func (s *Service) handleMoveBatch(ctx context.Context, from clustermap.NodeID, r
 		return nil, err
 	}
 	m := s.newMover(from, attempt, header, entries)
-	groups := m.groupBodies()
+	groups := m.groupBodies(extension.segments)
 	var copies errgroup.Group
 	for _, g := range groups {
 		g.copier = m.newCopier(ctx, m.fence, g.slots, g.listRanges(), m.isScattered)
@@ -91,15 +96,32 @@ func (s *Service) handleMoveBatch(ctx context.Context, from clustermap.NodeID, r
 	for _, g := range groups {
 		m.checkBodies(g)
 	}
+	// The leader repeats a batch only while it has records, so the segments come first.
+	segmentFailures, err := m.saveSegments(ctx, groups, len(extension.segments))
+	if err != nil {
+		return nil, err
+	}
 	if err := m.commitRecords(ctx); err != nil {
 		return nil, err
 	}
-	return json.Marshal(m.listFailedSpans())
+	return extension.encodeResult(batchResult{m.listFailedSpans(), segmentFailures})
 }
 
-// groupBodies fails the damaged records, and divides the bodies of the others by slot group.
-func (m *mover) groupBodies() (groups []*bodyGroup) {
+// groupBodies fails the damaged records, and divides the bodies of the others, and segments, by slot group.
+func (m *mover) groupBodies(segments []segmentSource) (groups []*bodyGroup) {
 	byIndex := make([]*bodyGroup, record.PartitionSlots/m.groupSlots)
+	addToGroup := func(slot clustermap.Slot, key record.Key) *bodyGroup {
+		index := int(slot) % record.PartitionSlots / m.groupSlots
+		if byIndex[index] == nil {
+			byIndex[index] = &bodyGroup{slots: m.getSlotGroup(slot)}
+			groups = append(groups, byIndex[index])
+		}
+		g := byIndex[index]
+		if count := len(g.objectKeys); count == 0 || !bytes.Equal(g.objectKeys[count-1].Prefix(), key.Prefix()) {
+			g.objectKeys = append(g.objectKeys, key)
+		}
+		return g
+	}
 	var location record.Location
 	for i := range m.entries {
 		entry := &m.entries[i]
@@ -107,25 +129,24 @@ func (m *mover) groupBodies() (groups []*bodyGroup) {
 		if m.moveFailures[i] = checkSourceRecord(entry.Value, location); len(location) == 0 || m.moveFailures[i].isFailure() {
 			continue
 		}
-		index := int(entry.Value.Slot()) % record.PartitionSlots / m.groupSlots
-		if byIndex[index] == nil {
-			byIndex[index] = &bodyGroup{slots: m.getSlotGroup(entry.Value.Slot())}
-			groups = append(groups, byIndex[index])
-		}
-		g := byIndex[index]
+		g := addToGroup(entry.Value.Slot(), entry.Key)
 		g.bodies = append(g.bodies, body{&entry.Value, int32(i), int32(len(location))})
-		if count := len(g.objectKeys); count == 0 || !bytes.Equal(g.objectKeys[count-1].Prefix(), entry.Key.Prefix()) {
-			g.objectKeys = append(g.objectKeys, entry.Key)
-		}
+	}
+	for index := range segments {
+		g := addToGroup(segments[index].Body.Slot, segments[index].Body.Key)
+		g.segments = append(g.segments, groupedSegment{segmentSource: &segments[index], index: index})
 	}
 	return groups
 }
 
-// listRanges returns the concatenation of the bodies.
+// listRanges returns the concatenation of the bodies and the segments.
 func (g *bodyGroup) listRanges() record.Location {
 	ranges := make(record.Location, 0, len(g.bodies))
 	for _, body := range g.bodies {
 		ranges = body.value.AppendRanges(ranges)
+	}
+	for index := range g.segments {
+		g.segments[index].firstRange, ranges = len(ranges), append(ranges, g.segments[index].Ranges...)
 	}
 	return ranges
 }
@@ -135,6 +156,9 @@ func (g *bodyGroup) addRemoteRanges() {
 	for _, body := range g.bodies {
 		g.copier.addRemoteRanges(start, start+int(body.rangeCount), findRemote(*body.value), 0)
 		start += int(body.rangeCount)
+	}
+	for _, segment := range g.segments {
+		g.copier.addRemoteRanges(segment.firstRange, segment.firstRange+len(segment.Ranges), segment.Remote, segment.Offset)
 	}
 }
 

@@ -40,6 +40,9 @@ func (s *Service) handleRequestPermit(_ context.Context, _ clustermap.NodeID, re
 	a := found.(*attempt)
 	defer a.walk.tasks.recordRequest(a, request.CopiedBytes)()
 	defer a.walk.tasks.subtractCopiedBytes(a, request.CommitBytes)
+	if a.task.isStream && request.CommitRecords > 0 {
+		a.task.target.leaveQueue(a.task)
+	}
 	// The worker may not know of a pause. Permits that were given during one would all be used at its end.
 	for {
 		err := a.walk.gate.waitUntilResumed(a.ctx)

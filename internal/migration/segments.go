@@ -23,10 +23,17 @@ import (
 type largeBody struct {
 	*walk
 	slotRange *slotRange
+	key       record.Key
 	batch     *batch
 	failure   atomic.Pointer[moveFailure] // the first of any segment
 	// savedBytes is this body's part of taskTracker.segmentBytes.
 	savedBytes atomic.Int64
+	// dispatchedBytes is what stretches have already taken from target.undispatched.
+	dispatchedBytes int64
+}
+
+func (w *walk) newLargeBody(r *slotRange, b *batch) *largeBody {
+	return &largeBody{walk: w, slotRange: r, key: b.first, batch: b}
 }
 
 // byteSpan is a part of a body.
@@ -38,7 +45,7 @@ func (w *walk) startLargeBody(r *slotRange, b *batch) {
 	onDispatched := sync.OnceFunc(func() { close(dispatched) })
 	w.runInGroup(&r.batches, func() error {
 		defer onDispatched()
-		return (&largeBody{walk: w, slotRange: r, batch: b}).moveRecord(onDispatched)
+		return w.newLargeBody(r, b).moveRecord(onDispatched)
 	})
 	<-dispatched
 }
@@ -53,7 +60,7 @@ func (l *largeBody) moveRecord(onDispatched func()) error {
 			return err
 		})
 		if isFirstRound {
-			l.slotRange.target.skipWork(throttle.Work{Bytes: l.batch.getBodyBytes() - sumLengths(gaps), Records: 1})
+			l.slotRange.target.skipWork(throttle.Work{Bytes: l.batch.getBodyBytes() - sumLengths(gaps) - l.dispatchedBytes, Records: 1})
 		}
 		if err != nil || len(gaps) == 0 {
 			return cmp.Or(err, l.recordFailures(l.slotRange, failures))
@@ -151,16 +158,28 @@ func (l *largeBody) startSegments(segments *sync.WaitGroup, gaps []byteSpan) err
 	return nil
 }
 
+// segmentSource says where the source has a part of a body.
+type segmentSource struct {
+	Body   catalog.BodyID  `json:"Body"`
+	Offset int64           `json:"Offset"`
+	Ranges record.Location `json:"Ranges"`
+	// Remote is the remote object of a restored copy.
+	Remote *record.Remote `json:"Remote,omitempty"`
+}
+
+func newSegmentSource(entry catalog.WalkEntry, span byteSpan) segmentSource {
+	return segmentSource{
+		Body: catalog.GetBodyID(entry), Offset: span.offset,
+		Ranges: entry.Value.Location().Slice(span.offset, span.length), Remote: findRemote(entry.Value),
+	}
+}
+
 // segmentRequest asks a worker to copy, verify and save one segment.
 type segmentRequest struct {
 	Attempt uint64               `json:"Attempt"`
 	Fence   catalog.Fence        `json:"Fence"`
 	Slots   clustermap.SlotRange `json:"Slots"` // of the new extent
-	Body    catalog.BodyID       `json:"Body"`
-	Offset  int64                `json:"Offset"`
-	Ranges  record.Location      `json:"Ranges"` // on the source
-	// Remote is the remote object of a restored copy.
-	Remote *record.Remote `json:"Remote,omitempty"`
+	segmentSource
 }
 
 func (l *largeBody) copySegment(a *attempt, span byteSpan) error {
@@ -168,23 +187,25 @@ func (l *largeBody) copySegment(a *attempt, span byteSpan) error {
 	if err != nil {
 		return err
 	}
-	request := segmentRequest{
-		Attempt: a.id, Fence: l.slotRange.Fence, Body: catalog.GetBodyID(entries[0]),
-		Slots:  a.batch.getSlotGroup(entries[0].Value.Slot()),
-		Offset: span.offset, Ranges: entries[0].Value.Location().Slice(span.offset, span.length),
-		Remote: findRemote(entries[0].Value),
-	}
+	request := segmentRequest{a.id, l.slotRange.Fence, a.batch.getSlotGroup(entries[0].Value.Slot()), newSegmentSource(entries[0], span)}
 	return l.callWorker(a, func(node clustermap.NodeID) error {
 		failure, err := rpc.CallJSON[moveFailure](a.ctx, l.config.Transport, node, rpc.ClassBulk, methodCopySegment,
 			request)
-		if failure.isFailure() {
-			l.failure.CompareAndSwap(nil, &failure)
-		} else if err == nil {
-			l.savedBytes.Add(span.length)
-			l.tasks.saveSegment(a, span.length)
+		if err == nil {
+			l.recordSegment(a, span.length, failure)
 		}
 		return err
 	})
+}
+
+// recordSegment takes a worker's verdict on a segment of byteCount.
+func (l *largeBody) recordSegment(a *attempt, byteCount int64, failure moveFailure) {
+	if failure.isFailure() {
+		l.failure.CompareAndSwap(nil, &failure)
+		return
+	}
+	l.savedBytes.Add(byteCount)
+	l.tasks.saveSegment(a, byteCount)
 }
 
 func (s *Service) handleCopySegment(
@@ -199,15 +220,21 @@ func (s *Service) handleCopySegment(
 	if err := c.copyAndVerify(ctx, 0); err != nil {
 		return moveFailure{}, err
 	}
-	crc, failure := c.joinResults(0, len(request.Ranges))
+	return c.saveSegment(ctx, request.Fence, &request.segmentSource, 0)
+}
+
+// saveSegment saves the copy of source, whose ranges start at the index firstRange, unless it returns a failure.
+func (c *copier) saveSegment(ctx context.Context, fence catalog.Fence, source *segmentSource, firstRange int) (moveFailure, error) {
+	end := firstRange + len(source.Ranges)
+	crc, failure := c.joinResults(firstRange, end)
 	if failure.isFailure() {
 		return failure, nil
 	}
-	segment := catalog.Segment{Offset: request.Offset, CRC: crc, Location: c.AppendLocation(nil, 0, len(request.Ranges))}
+	segment := catalog.Segment{Offset: source.Offset, CRC: crc, Location: c.AppendLocation(nil, firstRange, end)}
 	if !c.HasBody(segment.Location, crc) {
 		return wrongLocation, nil
 	}
-	if err := s.config.Catalog.SaveSegment(ctx, request.Fence, request.Body, segment); err != nil {
+	if err := c.config.Catalog.SaveSegment(ctx, fence, source.Body, segment); err != nil {
 		return moveFailure{}, fmt.Errorf("save segment: %w", err)
 	}
 	return moveFailure{}, nil

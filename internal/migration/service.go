@@ -14,9 +14,9 @@
 //  4. Verify the records: the target reads them back and returns receipts.
 //  5. Remove the records that the receipts cover, in the source's log.
 //
-// Small records are batched in key order, and large ones in extent order. A body that is larger
-// than a batch is divided into segments. Each segment takes steps 1 and 2 on a worker of its own
-// and is then saved in the target's log, so that no failure repeats it.
+// Small records are batched in key order. Large ones are batched by the position of their bodies, in
+// stretches of the source's extents. A body that is larger than a batch, or lies in several stretches, is
+// divided into segments. Each takes steps 1 and 2 and is then saved in the target's log, so that no failure repeats it.
 //
 // # Why this is safe
 //
@@ -68,8 +68,6 @@ import (
 	"github.com/poolstore/poolstore/internal/tier"
 )
 
-const formatVersion = 2
-
 const (
 	methodMoveBatch = rpc.MethodBaseMigration + iota
 	methodRequestPermit
@@ -111,6 +109,7 @@ type Service struct {
 type limits struct {
 	batchShardBytes int64
 	scanBytes       int
+	partBytes       int64
 }
 
 // New registers the package's handlers on the transport.
@@ -130,7 +129,7 @@ func New(config Config) *Service {
 	s := &Service{
 		config:     config,
 		metrics:    newMetrics(config.Registerer),
-		limits:     limits{maxBatchShardBytes, maxScanBytes},
+		limits:     limits{maxBatchShardBytes, maxScanBytes, maxPartBytes},
 		gate:       pauseGate{view: config.View, now: config.Now},
 		batchSlots: semaphore.NewWeighted(maxBatchesPerNode),
 		copySlots:  semaphore.NewWeighted(maxCopiesPerNode),

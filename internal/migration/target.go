@@ -15,13 +15,12 @@ const admissionInterval = streamStartInterval
 
 // target holds the ranges that go to one set, and counts their batches and segments in flight.
 type target struct {
-	id        clustermap.SetID
-	ranges    []*slotRange
-	admission chan struct{} // held by the caller of startTask that is first in line
-	released  chan struct{}
+	id     clustermap.SetID
+	ranges []*slotRange
+	// Streams wait for the drives and other batches for the logs, so neither kind waits behind the other.
+	streams, batches taskQueue
 
 	mutex           sync.Mutex
-	taskCount       int
 	encodedBytes    int64
 	inFlight        throttle.Work
 	undispatched    throttle.Work // counts only the bytes of bodies
@@ -29,8 +28,26 @@ type target struct {
 	sourceShare     float64 // of the walk's remaining work
 }
 
+// taskQueue admits the tasks of one kind.
+type taskQueue struct {
+	admission chan struct{} // held by the caller of startTask that is first in line
+	released  chan struct{}
+	// unfinishedCount also counts the tasks that have left the queue. Both are guarded by target.mutex.
+	taskCount, unfinishedCount int
+}
+
 func newTarget(id clustermap.SetID) *target {
-	return &target{id: id, admission: make(chan struct{}, 1), released: make(chan struct{}, 1)}
+	newQueue := func() taskQueue {
+		return taskQueue{admission: make(chan struct{}, 1), released: make(chan struct{}, 1)}
+	}
+	return &target{id: id, streams: newQueue(), batches: newQueue()}
+}
+
+func (t *task) getQueue() *taskQueue {
+	if t.isStream {
+		return &t.target.streams
+	}
+	return &t.target.batches
 }
 
 func (t *target) getSourceShare() float64 {
@@ -99,12 +116,12 @@ func (w *walk) isWindowFull(t *target) bool {
 
 // startTask waits until the target has room for next, and then calls run in the background.
 func (w *walk) startTask(group *sync.WaitGroup, next *task, run func() error) error {
-	t := next.target
-	t.admission <- struct{}{}
-	defer func() { <-t.admission }()
+	t, queue := next.target, next.getQueue()
+	queue.admission <- struct{}{}
+	defer func() { <-queue.admission }()
 	for !w.tryAdmit(next) {
 		select {
-		case <-t.released:
+		case <-queue.released:
 		case <-time.After(admissionInterval):
 		case <-w.ctx.Done():
 			return context.Cause(w.ctx)
@@ -118,7 +135,7 @@ func (w *walk) startTask(group *sync.WaitGroup, next *task, run func() error) er
 }
 
 func (w *walk) tryAdmit(next *task) bool {
-	t, targetCount := next.target, w.countActiveTargets()
+	t, queue, targetCount := next.target, next.getQueue(), w.countActiveTargets()
 	if !next.isStream && w.hasClients() && w.isWindowFull(t) {
 		return false
 	}
@@ -133,14 +150,16 @@ func (w *walk) tryAdmit(next *task) bool {
 	durationLimit := inFlightDurationFactor * stepDuration / time.Duration(targetCount)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.taskCount >= taskLimit || t.encodedBytes >= maxInFlightEncodedBytes/int64(targetCount) ||
+	if queue.taskCount >= taskLimit || queue.unfinishedCount >= unfinishedTaskFactor*taskLimit ||
+		t.encodedBytes >= maxInFlightEncodedBytes/int64(targetCount) ||
 		w.limiter.EstimateDuration(t.inFlight) >= durationLimit {
 		return false
 	}
-	if next.isStream && !w.sourceQueue.tryStartStream(t.taskCount == 0) {
+	if next.isStream && !w.sourceQueue.tryStartStream(queue.taskCount == 0) {
 		return false
 	}
-	t.taskCount++
+	queue.taskCount++
+	queue.unfinishedCount++
 	t.encodedBytes += next.size.encodedBytes
 	t.inFlight.Add(next.size.work)
 	t.dispatchedBytes += next.size.getBodyBytes()
@@ -158,16 +177,29 @@ func (t *target) excludeFailedTask(failed *task) {
 	}
 }
 
-func (t *target) releaseTask(finished *task) {
+// leaveQueue lets the next task of its kind start. A stream leaves when it has verified its
+// copies, because its removals may wait for seconds, until the target has archived the imports.
+func (t *target) leaveQueue(leaving *task) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.taskCount--
+	queue := leaving.getQueue()
+	if !leaving.hasLeftQueue {
+		leaving.hasLeftQueue = true
+		queue.taskCount--
+	}
+	select {
+	case queue.released <- struct{}{}:
+	default:
+	}
+}
+
+func (t *target) releaseTask(finished *task) {
+	defer t.leaveQueue(finished)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	finished.getQueue().unfinishedCount--
 	t.encodedBytes -= finished.size.encodedBytes
 	if !finished.hasFailed {
 		t.inFlight.Subtract(finished.size.work)
-	}
-	select {
-	case t.released <- struct{}{}:
-	default:
 	}
 }

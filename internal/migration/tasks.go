@@ -26,6 +26,8 @@ type task struct {
 	isStream bool
 	// hasFailed takes size.work out of target.inFlight. It is guarded by target.mutex.
 	hasFailed bool
+	// hasLeftQueue takes it out of taskQueue.taskCount. It is guarded by target.mutex.
+	hasLeftQueue bool
 
 	// The remaining fields are guarded by taskTracker.mutex.
 	batch        *batch // the records that wait for the task, or nil

@@ -30,6 +30,8 @@ const (
 	maxKeyOrderBatchDuration = 2 * time.Minute
 	// maxSegments bounds the ranges that a move adds to the location of one body.
 	maxSegments = 1024
+	// maxPartBytes is the longest range that shares a stretch with other bodies. A longer upload has its own extent.
+	maxPartBytes = extent.MinOwnedBytes
 	// largeBodyBytes is the mean body size from which drives and network limit a range, and not the catalogs.
 	// Key order reads each body by itself: at a mean of 60 KB, capped disks delivered 25 MB/s instead of 500.
 	largeBodyBytes = 16 << 10
@@ -99,6 +101,8 @@ const (
 	keyOrderBatchesPerMember = 2
 	// maxStreamsPerSource keeps a source's queue below three seconds.
 	maxStreamsPerSource = 48
+	// For each stream that may copy, two more may wait for the logs.
+	unfinishedTaskFactor = 3
 	// maxInFlightEncodedBytes bounds the leader's memory for batches.
 	maxInFlightEncodedBytes = 48 << 20
 	// inFlightDurationFactor times a batch's duration is in flight under a throttle: one batch for each
@@ -106,7 +110,7 @@ const (
 	inFlightDurationFactor = 3
 	// rangesPerTarget lets the scan of one range in extent order overlap the copies of another.
 	rangesPerTarget = 2
-	// maxScanBytes bounds the keys that the scans of one source keep: 800,000, or 600 GB of an archive.
+	// maxScanBytes bounds the references that the scans of one source keep: 800,000, or 600 GB of an archive.
 	maxScanBytes = 96 << 20
 	// These bound the memory that a node's workers take for records and for bodies, over all sources.
 	maxBatchesPerNode = 4

@@ -35,7 +35,8 @@ type walk struct {
 	needsSpace    bool  // see lowFreeFraction
 	goroutines    sync.WaitGroup
 
-	groupSlots        int // see batchHeader
+	groupSlots        int  // see batchHeader
+	hasFormat5        bool // every worker understands a batchExtension
 	targets           []*target
 	activeTargetCount atomic.Int64 // those with an unfinished range
 	limiter           *throttle.Limiter
@@ -74,6 +75,7 @@ func (s *Service) runWalk(ctx context.Context, set *catalogserver.Set, run clust
 	}
 	w := &walk{Service: s, set: set, gate: s.gate.forSet(set), startTime: time.Now(), workers: newWorkerPool()}
 	w.sourceQueue.countWaitingRuns = func() (int, bool) { return s.config.CountWaitingRuns(set.ID(), admission.ClassMove) }
+	w.hasFormat5 = clusterMap.GetFormatVersion() >= clustermap.FormatVersion5
 	w.capacityBytes = clusterMap.ComputeSetSpace(nil)[set.ID()].CapacityBytes
 	w.needsSpace = w.computeFreeFraction() < lowFreeFraction
 	w.ctx, w.cancel = context.WithCancelCause(ctx)

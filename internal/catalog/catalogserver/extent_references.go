@@ -21,5 +21,5 @@ func (s *Set) VisitHintedRecords(hints []extent.RecordHint, visit func(record.Ke
 		}
 	}
 	slices.SortFunc(prefixes, bytes.Compare)
-	return s.VisitPrefixes(prefixes, visit)
+	return s.VisitPrefixes(slices.CompactFunc(prefixes, bytes.Equal), visit)
 }

@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 
@@ -175,15 +176,26 @@ func (s LocalReader) ListIndexedExtents(
 // ListOpenExtents returns the IDs of the locally applied open extents, in order.
 func (s LocalReader) ListOpenExtents() ([]record.ExtentID, error) { return s.store.ListOpenExtents() }
 
-// VisitPrefixes visits the locally applied records and tombstones under each of prefixes.
-// The arguments of visit are valid only during the call.
+// VisitPrefixes visits the locally applied records and tombstones under each of prefixes, which must be
+// sorted and distinct. The arguments of visit are valid only during the call.
 func (s LocalReader) VisitPrefixes(prefixes [][]byte, visit func(record.Key, record.Value)) error {
+	if len(prefixes) == 0 {
+		return nil
+	}
 	return s.store.readView(func(view *reader) error {
+		iterator := view.openIterator(prefixes[0], record.GetPrefixEnd(prefixes[len(prefixes)-1]))
+		defer view.closeIterator(iterator)
+		valid := iterator.First()
 		for _, prefix := range prefixes {
-			view.scanStored(prefix, record.GetPrefixEnd(prefix), func(key record.Key, value record.Value) bool {
-				visit(key, value)
-				return true
-			})
+			// One seek passes all prefixes that have no record, as those of parts usually do.
+			if valid && bytes.Compare(iterator.Key(), prefix) < 0 {
+				valid = iterator.SeekGE(prefix)
+			}
+			for ; valid && bytes.HasPrefix(iterator.Key(), prefix); valid = iterator.Next() {
+				if value := view.parseStored(iterator.Key(), iterator.Value()); view.err == nil {
+					visit(iterator.Key(), value)
+				}
+			}
 		}
 		return nil
 	})

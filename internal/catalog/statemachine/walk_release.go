@@ -19,12 +19,6 @@ func (s LocalReader) CountBytes(slots clustermap.SlotRange) int64 {
 	return s.store.counters.sumSlots(slots).Bytes
 }
 
-// GetNextExtentID returns an ID above that of every locally applied extent.
-func (s LocalReader) GetNextExtentID() (record.ExtentID, error) {
-	page, err := s.store.listExtents(catalog.ListExtentsQuery{})
-	return page.NextID, err
-}
-
 // CheckSlotsEmpty returns ErrFenced unless the fence's slots are sealed at its epoch and hold no record.
 func (s *Store) CheckSlotsEmpty(fence catalog.Fence) error {
 	return s.readView(func(view *reader) error {
