@@ -160,11 +160,16 @@ func (b *batch) appendHeader(dst []byte) []byte {
 	return codec.AppendUvarint(dst, b.work.Records)
 }
 
-func decodeBatch(r *codec.Reader) (batchHeader, []catalog.WalkEntry, error) {
-	header := batchHeader{catalog.ReadFence(r), r.Bool(), int(r.Size())}
-	if header.groupSlots < 1 || record.PartitionSlots%header.groupSlots != 0 {
-		r.Failf("slot groups of %d slots do not divide a partition", header.groupSlots)
+func readGroupSlots(r *codec.Reader) int {
+	groupSlots := r.Size()
+	if groupSlots < 1 || record.PartitionSlots%groupSlots != 0 {
+		r.Failf("slot groups of %d slots do not divide a partition", groupSlots)
 	}
+	return int(groupSlots)
+}
+
+func decodeBatch(r *codec.Reader) (batchHeader, []catalog.WalkEntry, error) {
+	header := batchHeader{catalog.ReadFence(r), r.Bool(), readGroupSlots(r)}
 	entries := catalog.ReadWalkEntries(r, header.fence)
 	return header, entries, r.Finish()
 }

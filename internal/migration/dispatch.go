@@ -1,7 +1,9 @@
 package migration
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -13,28 +15,47 @@ import (
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
-// moveToTarget moves and releases the ranges of one target, rangesPerTarget at a time.
+// moveToTarget moves and releases the ranges of one target.
 func (w *walk) moveToTarget(t *target) {
 	defer w.activeTargetCount.Add(-1)
 	var ranges sync.WaitGroup
 	defer ranges.Wait()
-	dispatchSlots := semaphore.NewWeighted(rangesPerTarget)
+	openSlots, scanSlots := semaphore.NewWeighted(openRangesPerTarget), semaphore.NewWeighted(rangesPerTarget)
+	// Key order takes one range at a time, so that the catalogs work on neighbouring keys.
+	lastInKeyOrder := make(chan struct{})
+	close(lastInKeyOrder)
 	for _, r := range t.ranges {
-		// Key order takes one range at a time, so that the catalogs work on neighbouring keys.
-		weight, dispatch := int64(rangesPerTarget), w.dispatchInKeyOrder
-		if w.hasLargeBodies(r.Slots) {
-			weight, dispatch = 1, w.dispatchByPosition
-		}
 		// The holders return when the walk ends, and every range must then leave w.borders.
-		_ = dispatchSlots.Acquire(context.Background(), weight)
+		_ = openSlots.Acquire(context.Background(), 1)
+		var dispatch func() error
+		if w.hasLargeBodies(r.Slots) {
+			_ = scanSlots.Acquire(context.Background(), 1)
+			dispatch = func() error {
+				defer scanSlots.Release(1)
+				return w.dispatchByPosition(r)
+			}
+		} else {
+			previous, isDispatched, isDense := lastInKeyOrder, make(chan struct{}), w.isDense(r)
+			if lastInKeyOrder = isDispatched; isDense {
+				_ = scanSlots.Acquire(context.Background(), rangesPerTarget)
+			}
+			dispatch = func() (err error) {
+				defer close(isDispatched)
+				if isDense {
+					err = w.copyBodiesAhead(r, func() { scanSlots.Release(rangesPerTarget) })
+				}
+				<-previous
+				return cmp.Or(err, w.dispatchInKeyOrder(r))
+			}
+		}
 		w.runInGroup(&ranges, func() error {
 			if r.isBorder {
 				defer w.borders.Done()
 			}
-			if err := dispatch(r); err != nil {
+			if err := dispatch(); err != nil {
 				w.cancel(err)
 			}
-			dispatchSlots.Release(weight)
+			openSlots.Release(1)
 			if r.batches.Wait(); w.ctx.Err() != nil {
 				return nil
 			}
@@ -59,7 +80,7 @@ func (w *walk) dispatchInKeyOrder(r *slotRange) error {
 		limit := w.chooseBatchLimit(r.target, false)
 		// A whole batch takes a paced worker seconds. The first one is short, and writes one extent, since
 		// each costs the target's drives a sync. A later run may have to rewrite that extent.
-		isFirst := after == nil && r == r.target.ranges[0] && unreadCount > maxBatchRecords && w.hasClients()
+		isFirst := after == nil && r == r.target.ranges[0] && unreadCount > maxBatchRecords && w.hasClients() && r.copies == nil
 		if isFirst {
 			limit.records = firstBatchRecords
 		}
@@ -117,8 +138,10 @@ func (w *walk) chooseBatchLimit(t *target, isStream bool) batchLimit {
 // startBatch returns when the records of b, which may be nil, and parts are in flight.
 func (w *walk) startBatch(r *slotRange, b *batch, parts []stretchPart) error {
 	t := &task{slotRange: r, batch: b}
+	var copies copiedBodies
 	if b != nil {
-		t.size = b.batchSize
+		t.size, copies = b.batchSize, r.copies.translateBatch(b)
+		t.size.work.Bytes -= copies.byteCount
 	}
 	for _, part := range parts {
 		t.size.work.Bytes += sumLengths(part.spans)
@@ -133,7 +156,12 @@ func (w *walk) startBatch(r *slotRange, b *batch, parts []stretchPart) error {
 		defer w.metrics.recordsInFlight.Sub(float64(t.size.work.Records))
 		var failures []catalog.FailedSpan
 		err := w.runTask(t, func(a *attempt) (err error) {
-			failures, err = w.sendBatch(a, parts)
+			if a.isRetry {
+				copies = r.copies.translateBatch(a.batch)
+			} else if copies.byteCount > 0 {
+				w.countSavedBytes(r, -copies.byteCount) // The attempt counts them from now on.
+			}
+			failures, err = w.sendBatch(a, parts, copies)
 			return err
 		})
 		if err != nil {
@@ -144,7 +172,7 @@ func (w *walk) startBatch(r *slotRange, b *batch, parts []stretchPart) error {
 }
 
 // sendBatch has a worker move the records of an attempt, and save the segments of parts.
-func (w *walk) sendBatch(a *attempt, parts []stretchPart) ([]catalog.FailedSpan, error) {
+func (w *walk) sendBatch(a *attempt, parts []stretchPart, copies copiedBodies) ([]catalog.FailedSpan, error) {
 	r, b := a.task.slotRange, a.batch
 	if b == nil {
 		b = &batch{batchHeader: batchHeader{r.Fence, true, w.groupSlots}}
@@ -153,7 +181,10 @@ func (w *walk) sendBatch(a *attempt, parts []stretchPart) ([]catalog.FailedSpan,
 	if err != nil {
 		return nil, err
 	}
-	extension := batchExtension{segments: segments}
+	if copies.byteCount > 0 {
+		w.tasks.recordRequest(a, copies.byteCount)()
+	}
+	extension := batchExtension{segments, copies}
 	header := b.appendHeader(extension.appendPrefix(nil, a.id))
 	var result batchResult
 	err = w.callWorker(a, func(node clustermap.NodeID) error {
@@ -163,6 +194,9 @@ func (w *walk) sendBatch(a *attempt, parts []stretchPart) ([]catalog.FailedSpan,
 		}
 		return err
 	})
+	if copies.byteCount > 0 && errors.Is(err, catalog.ErrInvalidLocation) {
+		w.cancel(errCopyDropped) // The next walk lists the copies again.
+	}
 	for index, failure := range result.SegmentFailures {
 		bodies[index].recordSegment(a, segments[index].Ranges.Size(), failure)
 	}

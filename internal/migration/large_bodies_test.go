@@ -54,7 +54,7 @@ func (f *fixture) listRangeKeys(count int) (keys []string) {
 
 func (f *fixture) reduceLimits() {
 	for _, service := range f.services {
-		service.limits = limits{batchShardBytes: 150_000, scanBytes: 2800, partBytes: 100_000}
+		service.limits = limits{batchShardBytes: 150_000, scanBytes: 2800, partBytes: 100_000, denseRecords: 50}
 	}
 }
 

@@ -69,7 +69,9 @@ func (s *Service) handleMoveBatch(ctx context.Context, from clustermap.NodeID, r
 	ctx = admission.WithClass(ctx, admission.ClassMove)
 	r := codec.NewReader(request)
 	extension, attempt := readBatchPrefix(r)
-	if err := (&worker{Service: s, leader: from, attempt: attempt}).acquireSlots(ctx, s.batchSlots, 1); err != nil {
+	waiter := &worker{Service: s, leader: from, attempt: attempt}
+	waiter.copiedBytes.Store(extension.copies.byteCount)
+	if err := waiter.acquireSlots(ctx, s.batchSlots, 1); err != nil {
 		return nil, cmp.Or(r.Err(), err)
 	}
 	defer s.batchSlots.Release(1)
@@ -78,6 +80,9 @@ func (s *Service) handleMoveBatch(ctx context.Context, from clustermap.NodeID, r
 		return nil, err
 	}
 	m := s.newMover(from, attempt, header, entries)
+	if err := m.adoptCopies(extension.copies); err != nil {
+		return nil, err
+	}
 	groups := m.groupBodies(extension.segments)
 	var copies errgroup.Group
 	for _, g := range groups {
@@ -107,7 +112,7 @@ func (s *Service) handleMoveBatch(ctx context.Context, from clustermap.NodeID, r
 	return extension.encodeResult(batchResult{m.listFailedSpans(), segmentFailures})
 }
 
-// groupBodies fails the damaged records, and divides the bodies of the others, and segments, by slot group.
+// groupBodies fails the damaged records, and divides the segments and the bodies that have no copy yet by slot group.
 func (m *mover) groupBodies(segments []segmentSource) (groups []*bodyGroup) {
 	byIndex := make([]*bodyGroup, record.PartitionSlots/m.groupSlots)
 	addToGroup := func(slot clustermap.Slot, key record.Key) *bodyGroup {
@@ -126,7 +131,8 @@ func (m *mover) groupBodies(segments []segmentSource) (groups []*bodyGroup) {
 	for i := range m.entries {
 		entry := &m.entries[i]
 		location = entry.Value.AppendRanges(location[:0])
-		if m.moveFailures[i] = checkSourceRecord(entry.Value, location); len(location) == 0 || m.moveFailures[i].isFailure() {
+		m.moveFailures[i] = cmp.Or(checkSourceRecord(entry.Value, location), m.moveFailures[i])
+		if len(location) == 0 || m.moveFailures[i].isFailure() || len(m.copies[i].location) > 0 {
 			continue
 		}
 		g := addToGroup(entry.Value.Slot(), entry.Key)

@@ -262,7 +262,7 @@ func TestNoBatchIsExtendedBeforeFormatVersion5(t *testing.T) {
 		f.HandOff(catalogtest.GetAllSlots(), 2)
 		f.startRun()
 		f.Network.SetRequestObserver(func(_ string, method rpc.Method, payload []byte) {
-			if method == methodMoveBatch && payload[0] != batchVersion {
+			if method == methodCopyAhead || method == methodMoveBatch && payload[0] != batchVersion {
 				t.Errorf("a request of method %d needs format version 5", method)
 			}
 		})

@@ -14,7 +14,8 @@
 //  4. Verify the records: the target reads them back and returns receipts.
 //  5. Remove the records that the receipts cover, in the source's log.
 //
-// Small records are batched in key order. Large ones are batched by the position of their bodies, in
+// Small records are batched in key order, and where many batches would read the same extents, their
+// bodies take steps 1 and 2 ahead of them (copy_ahead.go). Large ones are batched by the position of their bodies, in
 // stretches of the source's extents. A body that is larger than a batch, or lies in several stretches, is
 // divided into segments. Each takes steps 1 and 2 and is then saved in the target's log, so that no failure repeats it.
 //
@@ -72,6 +73,7 @@ const (
 	methodMoveBatch = rpc.MethodBaseMigration + iota
 	methodRequestPermit
 	methodCopySegment
+	methodCopyAhead
 )
 
 // Config configures a Service.
@@ -110,6 +112,7 @@ type limits struct {
 	batchShardBytes int64
 	scanBytes       int
 	partBytes       int64
+	denseRecords    int64
 }
 
 // New registers the package's handlers on the transport.
@@ -129,7 +132,7 @@ func New(config Config) *Service {
 	s := &Service{
 		config:     config,
 		metrics:    newMetrics(config.Registerer),
-		limits:     limits{maxBatchShardBytes, maxScanBytes, maxPartBytes},
+		limits:     limits{maxBatchShardBytes, maxScanBytes, maxPartBytes, minDenseRecords},
 		gate:       pauseGate{view: config.View, now: config.Now},
 		batchSlots: semaphore.NewWeighted(maxBatchesPerNode),
 		copySlots:  semaphore.NewWeighted(maxCopiesPerNode),
@@ -137,6 +140,7 @@ func New(config Config) *Service {
 	config.Transport.Handle(methodMoveBatch, s.handleMoveBatch)
 	rpc.HandleJSON(config.Transport, methodRequestPermit, s.handleRequestPermit)
 	rpc.HandleJSON(config.Transport, methodCopySegment, s.handleCopySegment)
+	config.Transport.Handle(methodCopyAhead, s.handleCopyAhead)
 	return s
 }
 

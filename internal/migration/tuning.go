@@ -37,6 +37,16 @@ const (
 	largeBodyBytes = 16 << 10
 )
 
+// Small bodies that are copied ahead of their records.
+const (
+	// A range of up to minDenseRecords reads each extent at most twice in key order, which costs less than a further scan.
+	minDenseRecords = 2 * maxBatchRecords
+	// maxCopiedAheadBodies keeps the runs of a saved copy below half a MiB of log.
+	maxCopiedAheadBodies = 128 << 10
+	// A body above maxCopiedAheadBytes outweighs its own seeks, and is left to its batch.
+	maxCopiedAheadBytes = 8 << 20
+)
+
 // A stream reads its source in buffers of these sizes, two at a time. They hold one write of staged
 // stripes, which is contiguous on each disk. A hard disk then seeks an eighth of the time.
 const (
@@ -108,8 +118,10 @@ const (
 	// inFlightDurationFactor times a batch's duration is in flight under a throttle: one batch for each
 	// of copying, verifying and importing.
 	inFlightDurationFactor = 3
-	// rangesPerTarget lets the scan of one range in extent order overlap the copies of another.
+	// rangesPerTarget lets the scan of one range by position overlap the copies of another.
 	rangesPerTarget = 2
+	// openRangesPerTarget lets one range move its records while a second waits with its bodies copied, and a third copies.
+	openRangesPerTarget = 3
 	// maxScanBytes bounds the references that the scans of one source keep: 800,000, or 600 GB of an archive.
 	maxScanBytes = 96 << 20
 	// These bound the memory that a node's workers take for records and for bodies, over all sources.

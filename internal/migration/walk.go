@@ -55,6 +55,7 @@ type slotRange struct {
 	target      *target
 	isBorder    bool
 	batches     sync.WaitGroup
+	copies      *savedCopies // nil unless its bodies are copied ahead
 	failedCount atomic.Int64
 	isFinished  atomic.Bool // released, or left with only failed records
 }
@@ -239,10 +240,13 @@ func (w *walk) recordFailures(r *slotRange, failures []catalog.FailedSpan) error
 
 // finishRange releases a range whose batches have ended, unless it keeps failed records.
 func (w *walk) finishRange(r *slotRange) error {
-	if err := w.set.Group().ReadBarrier(w.ctx); err != nil {
+	err := w.set.Group().ReadBarrier(w.ctx)
+	if err == nil && r.copies != nil {
+		err = w.dropSavedCopies(r)
+	}
+	if err != nil {
 		return err
 	}
-	var err error
 	if count := w.set.CountRecords(r.Slots); count == 0 {
 		err = w.runTask(&task{slotRange: r}, func(a *attempt) error {
 			defer w.tasks.recordRequest(a, 0)() // its scan of a partition may outlast attemptTimeout

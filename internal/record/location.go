@@ -60,11 +60,14 @@ func AppendLocation(dst []byte, location Location) []byte {
 }
 
 // ReadLocation reads what AppendLocation wrote.
-func ReadLocation(reader *codec.Reader) (location Location) {
+func ReadLocation(reader *codec.Reader) Location { return ReadRanges(reader, nil) }
+
+// ReadRanges appends the ranges of ReadLocation to dst.
+func ReadRanges(reader *codec.Reader, dst Location) Location {
 	for range reader.Count() {
-		location = append(location, readRange(reader))
+		dst = append(dst, readRange(reader))
 	}
-	return location
+	return dst
 }
 
 func appendRanges(dst []byte, location Location) []byte {

@@ -25,6 +25,7 @@ func applyEpoch(a *applyContext, command catalog.EpochCommand) (struct{}, error)
 		})
 		if isOtherRun {
 			a.beginWalkReport()
+			a.dropCopiesOfEndedRun()
 		}
 	}
 	return struct{}{}, nil

@@ -65,6 +65,8 @@ func buildOperation(op catalog.Opcode) operation {
 		return getDeferralOperation(op)
 	case op == catalog.OpRemoveUnread:
 		return getWalkOperation(op)
+	case op >= catalog.OpSaveCopy && op <= catalog.OpDropCopies:
+		return getCopyOperation(op)
 	case op >= catalog.OpcodeBaseImport:
 		return getImportOperation(op)
 	case op >= catalog.OpcodeBaseReports:

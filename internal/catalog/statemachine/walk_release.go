@@ -72,5 +72,6 @@ func applyRelease(a *applyContext, fence catalog.Fence) (struct{}, error) {
 func (a *applyContext) updateSlots(slots clustermap.SlotRange, update func(*catalog.SlotState)) {
 	a.updateState(func(state *setState) { state.Slots = state.Slots.UpdateStates(slots, update) })
 	a.dropObsoleteSegments()
+	a.dropObsoleteCopies()
 	a.pruneRemovalHistory()
 }

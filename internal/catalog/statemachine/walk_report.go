@@ -77,6 +77,7 @@ func (a *applyContext) beginWalkReport() {
 func (a *applyContext) handOffSlots(table catalog.SlotTable) {
 	a.changeWalkedSlots(func(state *setState) { state.Slots = table })
 	a.dropObsoleteSegments()
+	a.dropObsoleteCopies()
 	a.pruneRemovalHistory()
 }
 
