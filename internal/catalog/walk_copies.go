@@ -25,60 +25,73 @@ const MaxCopyRanges = 64
 type SavedCopy struct {
 	// Slot is that of one of the bodies. The copy lives as long as the run, and as the slot lists the source.
 	Slot clustermap.Slot
-	// Location has the concatenation of Runs.
+	// Location has the concatenation of the bodies.
 	Location record.Location
-	// Runs is the result of EncodeRuns for the source's ranges, each of which consists of whole bodies.
-	Runs []byte
+	// Bodies has the results of AppendCopiedBody, in about four bytes each. The bodies are sorted and disjoint.
+	Bodies []byte
 }
 
-// EncodeRuns encodes ranges that are sorted, disjoint and not empty, in about four bytes each.
+// CopiedBody is a range of the source that held a whole body, and 16 bits of that body's CRC. A record's location has no
+// digest, so only both together show that a record is the one whose body was checked.
+type CopiedBody struct {
+	record.Range
+	Fingerprint uint16
+}
+
+// NewCopiedBody describes the body at span whose CRC is bodyCRC.
+func NewCopiedBody(span record.Range, bodyCRC uint64) CopiedBody {
+	return CopiedBody{span, uint16(bodyCRC)}
+}
+
+// AppendCopiedBody appends a body that follows last, which is zero before the first.
 //
-//	run   gap*2 length  |  offset*2+1 extent-delta length      the second form starts each extent
-func EncodeRuns(runs record.Location) (encoded []byte) {
-	var last record.Range
-	for _, run := range runs {
-		if run.Extent == last.Extent {
-			encoded = codec.AppendUvarint(encoded, 2*(run.Offset-last.End()))
-		} else {
-			encoded = codec.AppendUvarint(codec.AppendUvarint(encoded, 2*run.Offset+1), run.Extent-last.Extent)
-		}
-		encoded, last = codec.AppendUvarint(encoded, run.Length), run
+//	length*2 fingerprint(2)  |  length*2+1 extent-delta gap fingerprint(2)      in a new extent, the gap is the offset
+func AppendCopiedBody(dst []byte, last record.Range, body CopiedBody) []byte {
+	if body.Extent != last.Extent {
+		last.Offset, last.Length = 0, 0
 	}
-	return encoded
+	if body.Extent == last.Extent && body.Offset == last.End() {
+		return codec.AppendUint16(codec.AppendUvarint(dst, 2*body.Length), body.Fingerprint)
+	}
+	dst = codec.AppendUvarint(codec.AppendUvarint(dst, 2*body.Length+1), body.Extent-last.Extent)
+	return codec.AppendUint16(codec.AppendUvarint(dst, body.Offset-last.End()), body.Fingerprint)
 }
 
-// ReadRun reads the run that follows last, which is zero before the first.
-func ReadRun(r *codec.Reader, last record.Range) record.Range {
+// ReadCopiedBody reads what AppendCopiedBody wrote.
+func ReadCopiedBody(r *codec.Reader, last record.Range) CopiedBody {
 	const maxOffset = math.MaxInt64 / 4
-	start := r.Size()
-	run := record.Range{Extent: last.Extent, Offset: last.End() + start/2}
-	if start%2 == 1 {
-		run = record.Range{Extent: last.Extent + record.ExtentID(r.Uvarint()), Offset: start / 2}
+	head := r.Size()
+	span := record.Range{Extent: last.Extent, Offset: last.End(), Length: head / 2}
+	if head%2 == 1 {
+		if span.Extent += record.ExtentID(r.Uvarint()); span.Extent != last.Extent {
+			span.Offset = 0
+		}
+		span.Offset += min(r.Size(), maxOffset)
 	}
-	if run.Length = r.Size(); start%2 == 1 && run.Extent <= last.Extent || run.Extent == 0 || run.Length == 0 || max(run.Offset, run.Length) > maxOffset {
-		r.Failf("run %+v cannot follow run %+v", run, last)
+	if span.Extent < max(last.Extent, 1) || span.Length == 0 || max(span.Offset, span.Length) >= maxOffset {
+		r.Failf("body %+v cannot follow body %+v", span, last)
 	}
-	return run
+	return CopiedBody{span, r.Uint16()}
 }
 
 // AppendTo appends the encoding of c.
 func (c *SavedCopy) AppendTo(dst []byte) []byte {
-	return codec.AppendBytes(record.AppendLocation(codec.AppendUint16(dst, uint16(c.Slot)), c.Location), c.Runs)
+	return codec.AppendBytes(record.AppendLocation(codec.AppendUint16(dst, uint16(c.Slot)), c.Location), c.Bodies)
 }
 
-// ReadSavedCopy reads what AppendTo wrote, and checks that the runs have the size of the location.
+// ReadSavedCopy reads what AppendTo wrote, and checks that the bodies have the size of the location.
 func ReadSavedCopy(r *codec.Reader) SavedCopy {
-	saved := SavedCopy{Slot: clustermap.Slot(r.Uint16()), Location: record.ReadLocation(r), Runs: r.Bytes()}
+	saved := SavedCopy{Slot: clustermap.Slot(r.Uint16()), Location: record.ReadLocation(r), Bodies: r.Bytes()}
 	isValid := len(saved.Location) > 0 && len(saved.Location) <= MaxCopyRanges
 	for _, span := range saved.Location {
 		isValid = isValid && span.Length > 0 && max(span.Offset, span.Length) < math.MaxInt64/(2*MaxCopyRanges)
 	}
-	runs, remainingBytes := codec.NewReader(saved.Runs), saved.Location.Size()
-	for run := (record.Range{}); runs.Len() > 0 && runs.Err() == nil && remainingBytes >= 0; remainingBytes -= run.Length {
-		run = ReadRun(runs, run)
+	bodies, remainingBytes := codec.NewReader(saved.Bodies), saved.Location.Size()
+	for span := (record.Range{}); bodies.Len() > 0 && bodies.Err() == nil && remainingBytes >= 0; remainingBytes -= span.Length {
+		span = ReadCopiedBody(bodies, span).Range
 	}
-	if err := cmp.Or(r.Err(), runs.Err()); err != nil || !isValid || remainingBytes != 0 {
-		r.Failf("saved copy at location %v is invalid, or differs from its runs by %d bytes: %v", saved.Location, remainingBytes, err)
+	if err := cmp.Or(r.Err(), bodies.Err()); err != nil || !isValid || remainingBytes != 0 {
+		r.Failf("saved copy at location %v is invalid, or differs from its bodies by %d bytes: %v", saved.Location, remainingBytes, err)
 	}
 	return saved
 }

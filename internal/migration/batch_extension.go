@@ -43,11 +43,12 @@ func (c *savedCopies) translateBatch(b *batch) (copies copiedBodies) {
 	for index, r := 0, codec.NewReader(b.encoded); r.Len() > 0; index++ {
 		r.Bytes() // the key
 		source, target = source[:0], target[:0]
-		if value, err := record.ParseValue(r.Bytes()); err == nil { // The worker reports that error.
+		value, err := record.ParseValue(r.Bytes())
+		if err == nil { // The worker reports that error.
 			source = value.AppendRanges(source)
 		}
-		if len(source) == 1 {
-			if saved, offset := c.findCopy(source[0]); saved != nil {
+		if len(source) == 1 && value.IsIntact() {
+			if saved, offset := c.findCopy(source[0], value.DecodeSummary().BodyCRC); saved != nil {
 				copies.byteCount, target = copies.byteCount+source[0].Length, saved.Location.AppendSlice(target, offset, source[0].Length)
 				if saved.failure.isFailure() {
 					if copies.failures == nil {

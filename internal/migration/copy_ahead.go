@@ -22,11 +22,11 @@ import (
 
 // The catalogs move small records cheaply only in key order, and the drives read their bodies cheaply only by position.
 // So the bodies of a dense range are copied ahead of its records. Each stretch of them takes steps 1 and 2, and the target
-// saves which runs of the source's bytes it has. A batch in key order then gets its new locations from those runs.
+// saves the list of those bodies. A batch in key order then gets its new locations from the lists.
 //
-// A run has only bodies that matched the CRC of their upload, and an extent never stores other bytes at an offset. So a record
-// whose range lies in a run has a verified copy. Any other is copied by its batch, which gives the verdict: one that was
-// unreadable or missed, and one that a compaction has relocated since.
+// A list has the range and 16 bits of the CRC of each body that matched its upload, and an extent never stores other bytes
+// at an offset. So a record that has both has a verified copy. Any other is copied by its batch, which gives the verdict:
+// one that was unreadable or missed, one whose location is damaged, and one that a compaction has relocated since.
 
 const copyAheadVersion = 1
 
@@ -41,7 +41,7 @@ type savedCopies struct {
 
 // isDense reports whether the batches in key order would each read all extents of a range.
 func (w *walk) isDense(r *slotRange) bool {
-	return w.hasFormat5 && w.set.CountRecords(r.Slots) > w.limits.denseRecords
+	return w.hasFormat5 && w.set.CountRecords(r.Slots) > w.limits.DenseRecords
 }
 
 // copyBodiesAhead sets r.copies, and returns when every copy is saved. It calls onDispatched when the last is in flight.
@@ -99,7 +99,7 @@ type copyCutter struct {
 func (c *copyCutter) addReferences(references []reference) error {
 	for _, next := range references {
 		// An earlier leader may have saved the body. Two records share bytes only if one is a copy of a key onto itself.
-		saved, _ := c.slotRange.copies.findCopy(next.Range)
+		saved, _ := c.slotRange.copies.findCopy(next.Range, next.bodyCRC)
 		if saved != nil || next.Extent == c.last.Extent && next.Offset < c.last.End() && next.group == c.last.group {
 			c.uncutBytes -= next.Length
 			c.countSavedBytes(c.slotRange, next.Length)
@@ -155,7 +155,7 @@ func (w *walk) addSavedCopy(a *attempt, reply []byte) error {
 	if err := r.Finish(); err != nil {
 		return err
 	}
-	saved.Runs = bytes.Clone(saved.Runs) // The reply may be in a larger buffer.
+	saved.Bodies = bytes.Clone(saved.Bodies) // The reply may be in a larger buffer.
 	a.task.copies.addCopy(saved, failure)
 	a.task.copies.unbatchedBytes.Add(saved.Location.Size())
 	w.tasks.saveSegment(a, saved.Location.Size())
@@ -246,7 +246,8 @@ func (s *Service) handleCopyAhead(ctx context.Context, from clustermap.NodeID, e
 // the translation that the leader will make of each body's range gives a location with that CRC.
 func (c *copier) describeIntactBodies(request *copyAheadRequest) (catalog.SavedCopy, moveFailure) {
 	saved := catalog.SavedCopy{Slot: request.slot}
-	var runs, location record.Location
+	var location record.Location
+	var last record.Range
 	var intactIndexes []int
 	for index, span := range request.ranges {
 		if crc, err := c.GetCRC(index, index+1); err != nil || crc != request.crcs[index] {
@@ -258,13 +259,13 @@ func (c *copier) describeIntactBodies(request *copyAheadRequest) (catalog.SavedC
 		for _, part := range location {
 			saved.Location = saved.Location.AppendJoined(part)
 		}
-		runs, intactIndexes = runs.AppendJoined(span), append(intactIndexes, index)
+		saved.Bodies = catalog.AppendCopiedBody(saved.Bodies, last, catalog.NewCopiedBody(span, request.crcs[index]))
+		last, intactIndexes = span, append(intactIndexes, index)
 	}
-	saved.Runs = catalog.EncodeRuns(runs)
 	var translator copyIndex
 	translator.addCopy(saved, moveFailure{})
 	for _, index := range intactIndexes {
-		found, offset := translator.findCopy(request.ranges[index])
+		found, offset := translator.findCopy(request.ranges[index], request.crcs[index])
 		if location = saved.Location.AppendSlice(location[:0], offset, request.ranges[index].Length); found == nil || !c.HasBody(location, request.crcs[index]) {
 			return saved, wrongLocation
 		}

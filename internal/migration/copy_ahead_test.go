@@ -2,6 +2,7 @@ package migration
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -175,6 +176,11 @@ func TestWalkCopiesAgainAfterTheTargetHasDroppedItsCopies(t *testing.T) {
 	})
 }
 
+func (f *fixture) readEntry(version storedVersion) catalog.WalkEntry {
+	_, entries := f.readEntries(1, version)
+	return entries[slices.IndexFunc(entries, func(entry catalog.WalkEntry) bool { return entry.Key.ObjectKey() == version.target.Key })]
+}
+
 // relocateBodies does what a compaction does: it copies the bodies of versions to a new extent, and drops the emptied ones.
 func (f *fixture) relocateBodies(versions []storedVersion) {
 	ctx, source := f.t.Context(), f.WaitForLeader(1).Set
@@ -188,8 +194,7 @@ func (f *fixture) relocateBodies(versions []storedVersion) {
 	require.NoError(f.t, err)
 	var relocations []catalog.Relocation
 	for index, version := range versions {
-		_, entries := f.readEntries(1, version)
-		entry := entries[slices.IndexFunc(entries, func(entry catalog.WalkEntry) bool { return entry.Key.ObjectKey() == version.target.Key })]
+		entry := f.readEntry(version)
 		relocations = append(relocations, catalog.Relocation{
 			Key: entry.Key, Old: entry.Value.Location(), New: written.Slice(int64(index*denseBodyBytes), denseBodyBytes),
 		})
@@ -277,34 +282,72 @@ func TestVerdictOnABodyThatIsCopiedAhead(t *testing.T) {
 	})
 }
 
-func TestCopyIndexTranslatesOnlyRangesWithinItsRuns(t *testing.T) {
+// moveLocation makes the record of version name the bytes at shift from its own, as a damaged offset would.
+func (f *fixture) moveLocation(version storedVersion, shift int64) {
+	entry := f.readEntry(version)
+	shifted := entry.Value.Location()
+	shifted[0].Offset += shift
+	applied, err := f.WaitForLeader(1).Set.Relocate(f.t.Context(), []catalog.Relocation{{Key: entry.Key, Old: entry.Value.Location(), New: shifted}})
+	require.NoError(f.t, err)
+	require.True(f.t, applied[0])
+}
+
+func TestVerdictOnARecordThatNamesTheBytesOfItsNeighbour(t *testing.T) {
+	for _, shift := range []int64{-denseBodyBytes, -1, 100, denseBodyBytes} {
+		for _, isCopiedFirst := range []bool{false, true} {
+			t.Run(fmt.Sprintf("shift %d, isCopiedFirst %t", shift, isCopiedFirst), func(t *testing.T) {
+				runWithFixture(t, func(t *testing.T, f *fixture) {
+					versions := f.putDenseRange()
+					f.HandOff(catalogtest.GetAllSlots(), 2)
+					if f.startRun(); isCopiedFirst {
+						f.copyAheadOnly()
+					}
+					f.moveLocation(versions[10], shift)
+					require.EqualValues(t, 1, f.finishWalk(1).UnreadableVersions)
+					require.Equal(t, []string{versions[10].target.Key}, f.listFailedKeys(1))
+					f.requireStoredIn(2, slices.Delete(versions, 10, 11)...)
+				})
+			})
+		}
+	}
+}
+
+// encodeBodies gives each of ranges its offset as its CRC.
+func encodeBodies(ranges record.Location) catalog.SavedCopy {
+	saved, last := catalog.SavedCopy{Location: record.Location{{Extent: 9, Length: ranges.Size()}}}, record.Range{}
+	for _, span := range ranges {
+		saved.Bodies, last = catalog.AppendCopiedBody(saved.Bodies, last, catalog.NewCopiedBody(span, uint64(span.Offset))), span
+	}
+	return saved
+}
+
+func TestCopyIndexTranslatesOnlyTheBodiesThatItLists(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	var index copyIndex
-	expected := map[record.Range]int64{} // by single byte
+	expected := map[record.Range]int64{}
 	for copyNumber := range int64(3) {
-		var runs record.Location
-		var size int64
+		var ranges record.Location
 		for id := record.ExtentID(2); id < 8; id += 2 {
-			for offset := copyNumber * 1000; offset < (copyNumber+1)*1000; offset++ {
-				if span := (record.Range{Extent: id, Offset: offset, Length: 1}); random.IntN(4) > 0 {
-					runs, expected[span], size = runs.AppendJoined(span), size, size+1
-				}
+			for offset := copyNumber * 1000; offset < copyNumber*1000+997; offset += random.Int64N(3) / 2 {
+				span := record.Range{Extent: id, Offset: offset, Length: 1 + random.Int64N(3)}
+				expected[span], offset = ranges.Size(), span.End()
+				ranges = append(ranges, span)
 			}
 		}
-		saved := catalog.SavedCopy{Location: record.Location{{Extent: 9, Length: size}}, Runs: catalog.EncodeRuns(runs)}
+		saved := encodeBodies(ranges)
 		r := codec.NewReader(saved.AppendTo(nil))
 		index.addCopy(catalog.ReadSavedCopy(r), moveFailure{})
 		require.NoError(t, r.Finish())
 	}
 	for id := range record.ExtentID(9) {
 		for offset := range int64(3010) {
-			expectedOffset, isCopied := expected[record.Range{Extent: id, Offset: offset, Length: 1}]
 			for length := int64(1); length < 5; length++ {
-				_, isLastCopied := expected[record.Range{Extent: id, Offset: offset + length - 1, Length: 1}]
-				isCopied = isCopied && isLastCopied && offset/1000 == (offset+length-1)/1000
-				found, actualOffset := index.findCopy(record.Range{Extent: id, Offset: offset, Length: length})
-				require.Equal(t, isCopied, found != nil, "extent %d, offset %d, length %d", id, offset, length)
-				require.True(t, !isCopied || expectedOffset == actualOffset)
+				span := record.Range{Extent: id, Offset: offset, Length: length}
+				expectedOffset, isCopied := expected[span]
+				found, actualOffset := index.findCopy(span, uint64(offset))
+				require.True(t, isCopied == (found != nil) && expectedOffset == actualOffset, "range %+v", span)
+				found, _ = index.findCopy(span, uint64(offset+1))
+				require.Nil(t, found)
 			}
 		}
 	}
@@ -318,8 +361,7 @@ func FuzzDecodeCopyAhead(f *testing.F) {
 }
 
 func FuzzDecodeSaveCopy(f *testing.F) {
-	runs := record.Location{{Extent: 1, Offset: 5, Length: 3}, {Extent: 1, Offset: 9, Length: 1}, {Extent: 4, Length: 2}}
-	saved := catalog.SavedCopy{Location: record.Location{{Extent: 1, Length: 6}}, Runs: catalog.EncodeRuns(runs)}
+	saved := encodeBodies(record.Location{{Extent: 1, Offset: 5, Length: 3}, {Extent: 1, Offset: 8, Length: 1}, {Extent: 4, Length: 2}})
 	f.Add(saved.AppendTo(catalog.Fence{}.AppendTo(nil)))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		_, saved, err := catalog.DecodeSaveCopy(payload)
@@ -329,9 +371,9 @@ func FuzzDecodeSaveCopy(f *testing.F) {
 		var index copyIndex
 		index.addCopy(saved, moveFailure{})
 		var size int64
-		for r, run := codec.NewReader(saved.Runs), (record.Range{}); r.Len() > 0; size += run.Length {
-			run = catalog.ReadRun(r, run)
-			found, offset := index.findCopy(run)
+		for r, body := codec.NewReader(saved.Bodies), (catalog.CopiedBody{}); r.Len() > 0; size += body.Length {
+			body = catalog.ReadCopiedBody(r, body.Range)
+			found, offset := index.findCopy(body.Range, uint64(body.Fingerprint))
 			require.True(t, found != nil && offset == size)
 		}
 		require.Equal(t, saved.Location.Size(), size)

@@ -28,6 +28,7 @@ func (w *walk) moveToTarget(t *target) {
 		// The holders return when the walk ends, and every range must then leave w.borders.
 		_ = openSlots.Acquire(context.Background(), 1)
 		var dispatch func() error
+		var copiedCount int64
 		if w.hasLargeBodies(r.Slots) {
 			_ = scanSlots.Acquire(context.Background(), 1)
 			dispatch = func() error {
@@ -37,6 +38,8 @@ func (w *walk) moveToTarget(t *target) {
 		} else {
 			previous, isDispatched, isDense := lastInKeyOrder, make(chan struct{}), w.isDense(r)
 			if lastInKeyOrder = isDispatched; isDense {
+				copiedCount = min(w.set.CountRecords(r.Slots), maxCopiedAheadRecords)
+				_ = w.copyBudget.Acquire(context.Background(), copiedCount)
 				_ = scanSlots.Acquire(context.Background(), rangesPerTarget)
 			}
 			dispatch = func() (err error) {
@@ -49,6 +52,7 @@ func (w *walk) moveToTarget(t *target) {
 			}
 		}
 		w.runInGroup(&ranges, func() error {
+			defer w.copyBudget.Release(copiedCount)
 			if r.isBorder {
 				defer w.borders.Done()
 			}
@@ -66,12 +70,12 @@ func (w *walk) moveToTarget(t *target) {
 
 // getScanBytes returns the memory for the references of a range that takes weight of a target's rangesPerTarget.
 func (w *walk) getScanBytes(weight int) int {
-	return weight * w.limits.scanBytes / (rangesPerTarget * max(2, len(w.targets)))
+	return weight * w.limits.ScanBytes / (rangesPerTarget * max(2, len(w.targets)))
 }
 
 // hasLargeBodies chooses the order of positions, which costs the drives fewer seeks. Key order costs the catalogs less.
 func (w *walk) hasLargeBodies(slots clustermap.SlotRange) bool {
-	return w.set.CountBytes(slots) > largeBodyBytes*w.set.CountRecords(slots)
+	return w.set.CountBytes(slots) > w.limits.LargeBodyBytes*w.set.CountRecords(slots)
 }
 
 func (w *walk) dispatchInKeyOrder(r *slotRange) error {
@@ -118,7 +122,7 @@ func (w *walk) getBatchDuration(isStream bool) time.Duration {
 // chooseBatchLimit starts with small batches, so that a short term of leadership makes progress.
 // It shrinks them again towards the end of the walk, so that all workers finish together.
 func (w *walk) chooseBatchLimit(t *target, isStream bool) batchLimit {
-	maxBytes := int64(w.config.View.GetMap().GetSetPool(t.id).DataShards) * w.limits.batchShardBytes
+	maxBytes := int64(w.config.View.GetMap().GetSetPool(t.id).DataShards) * w.limits.BatchShardBytes
 	// Shorter batches cost more seeks, but longer ones would keep a paced worker busy long after the others.
 	// It does not get faster when they end, and takes twice as long for a batch of small bodies.
 	minBytes, endFactor := maxBytes/2, int64(1)

@@ -123,7 +123,7 @@ func (r *reclaimer) reclaimRange(ctx context.Context, fence catalog.Fence) error
 // dropSegments frees what a stopped run has copied of a deleted version. It precedes the removal
 // of the record, after which nothing names those segments. A body that fits any batch has none.
 func (r *reclaimer) dropSegments(ctx context.Context, fence catalog.Fence, deleted catalog.WalkEntry) error {
-	if deleted.Value.Location().Size() <= min(r.limits.batchShardBytes, minBatchBytes) {
+	if deleted.Value.Location().Size() <= min(r.limits.BatchShardBytes, minBatchBytes) {
 		return nil
 	}
 	return r.config.Catalog.DropSegments(ctx, fence, catalog.GetBodyID(deleted))

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -216,10 +217,12 @@ func (f *referenceFinder) readHints(id record.ExtentID) (hints []extent.RecordHi
 }
 
 func (f *referenceFinder) resolveList(listed *listedExtent) error {
+	startTime := time.Now()
 	hints, err := f.readHints(listed.id)
 	if err != nil {
 		return err
 	}
+	readTime := time.Since(startTime)
 	var location record.Location
 	var referencedBytes int64
 	listed.references = make([]reference, 0, len(hints))
@@ -246,6 +249,8 @@ func (f *referenceFinder) resolveList(listed *listedExtent) error {
 	slices.SortFunc(listed.references, compareReferences)
 	descriptor, err := f.getExtent(listed.id) // Removals may have lowered its live bytes meanwhile.
 	listed.isComplete = referencedBytes >= descriptor.LiveBytes
+	f.config.Logger.Debug("resolved a record list", "set", f.set.ID(), "extent", listed.id, "list_bytes", listed.listBytes, "hints", len(hints),
+		"is_complete", listed.isComplete, "read_time", readTime, "lookup_time", time.Since(startTime)-readTime)
 	return err
 }
 

@@ -50,6 +50,7 @@
 package migration
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -89,6 +90,7 @@ type Config struct {
 	CountWaitingRuns func(clustermap.SetID, admission.Class) (count int, isHardDisk bool)
 	// IsRunEnding reports whether this node has acknowledged the stop of a run. It may be nil.
 	IsRunEnding func(clustermap.RunID) bool
+	Limits      Limits                // the zero value selects the defaults
 	Now         func() time.Time      // the clock of the daily window; may be nil
 	Logger      *slog.Logger          // may be nil
 	Registerer  prometheus.Registerer // may be nil
@@ -99,7 +101,7 @@ type Config struct {
 type Service struct {
 	config     Config
 	metrics    *metrics
-	limits     limits
+	limits     Limits
 	gate       pauseGate
 	batchSlots *semaphore.Weighted
 	copySlots  *semaphore.Weighted
@@ -107,12 +109,11 @@ type Service struct {
 	attempts   sync.Map // of *attempt by ID: the running attempts of the walks that this node leads
 }
 
-// limits holds the sizes that tests reduce.
-type limits struct {
-	batchShardBytes int64
-	scanBytes       int
-	partBytes       int64
-	denseRecords    int64
+// Limits holds the sizes that tests reduce. tuning.go describes each.
+type Limits struct {
+	BatchShardBytes, PartBytes, LargeBodyBytes int64
+	ScanBytes                                  int
+	DenseRecords                               int64
 }
 
 // New registers the package's handlers on the transport.
@@ -132,7 +133,7 @@ func New(config Config) *Service {
 	s := &Service{
 		config:     config,
 		metrics:    newMetrics(config.Registerer),
-		limits:     limits{maxBatchShardBytes, maxScanBytes, maxPartBytes, minDenseRecords},
+		limits:     cmp.Or(config.Limits, Limits{maxBatchShardBytes, maxPartBytes, largeBodyBytes, maxScanBytes, minDenseRecords}),
 		gate:       pauseGate{view: config.View, now: config.Now},
 		batchSlots: semaphore.NewWeighted(maxBatchesPerNode),
 		copySlots:  semaphore.NewWeighted(maxCopiesPerNode),

@@ -107,7 +107,7 @@ func (w *walk) dispatchBodiless(r *slotRange) error {
 // appendBodyReferences gives each range of a multipart body a reference, because those lie between other bodies.
 // A body with a long range has extents of its own, and keeps that on the target.
 func (w *walk) appendBodyReferences(dst []reference, value record.Value, location record.Location) []reference {
-	isLong := func(span record.Range) bool { return span.Length > w.limits.partBytes }
+	isLong := func(span record.Range) bool { return span.Length > w.limits.PartBytes }
 	if len(location) == 1 || !w.hasFormat5 || slices.ContainsFunc(location, isLong) || checkSourceRecord(value, location).isFailure() {
 		return append(dst, reference{Range: record.Range{Extent: location[0].Extent, Offset: location[0].Offset, Length: location.Size()}})
 	}

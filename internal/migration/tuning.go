@@ -41,8 +41,10 @@ const (
 const (
 	// A range of up to minDenseRecords reads each extent at most twice in key order, which costs less than a further scan.
 	minDenseRecords = 2 * maxBatchRecords
-	// maxCopiedAheadBodies keeps the runs of a saved copy below half a MiB of log.
+	// maxCopiedAheadBodies keeps the list of a saved copy at about half a MiB of log.
 	maxCopiedAheadBodies = 128 << 10
+	// maxCopiedAheadRecords bounds the lists that a walk keeps to 360 MB: two partitions of a cluster with 2.3 billion versions.
+	maxCopiedAheadRecords = 72_000_000
 	// A body above maxCopiedAheadBytes outweighs its own seeks, and is left to its batch.
 	maxCopiedAheadBytes = 8 << 20
 )

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
@@ -43,6 +45,7 @@ type walk struct {
 	workers           *workerPool
 	tasks             taskTracker
 	sourceQueue       sourceQueue
+	copyBudget        *semaphore.Weighted // of maxCopiedAheadRecords
 	pauseCount        atomic.Int64
 	compactor         *repair.SourceCompactor
 	// borders counts the unfinished ranges that may share extents with slots that stay.
@@ -76,6 +79,7 @@ func (s *Service) runWalk(ctx context.Context, set *catalogserver.Set, run clust
 	}
 	w := &walk{Service: s, set: set, gate: s.gate.forSet(set), startTime: time.Now(), workers: newWorkerPool()}
 	w.sourceQueue.countWaitingRuns = func() (int, bool) { return s.config.CountWaitingRuns(set.ID(), admission.ClassMove) }
+	w.copyBudget = semaphore.NewWeighted(maxCopiedAheadRecords)
 	w.hasFormat5 = clusterMap.GetFormatVersion() >= clustermap.FormatVersion5
 	w.capacityBytes = clusterMap.ComputeSetSpace(nil)[set.ID()].CapacityBytes
 	w.needsSpace = w.computeFreeFraction() < lowFreeFraction

@@ -20,6 +20,7 @@ import (
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/migration"
 	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/s3api"
 )
@@ -37,9 +38,10 @@ type Config struct {
 	Join               []string // node-to-node addresses of other servers
 	Secret             string   // authorizes `cluster init`
 	Drives             []DriveConfig
-	CatalogFS          drive.FS // if not nil, an SSD that holds the catalogs and the staged bodies
-	CacheBytes         int64    // zero selects the default
-	LogBytes           int64    // of each catalog's Raft log; zero selects the default
+	CatalogFS          drive.FS         // if not nil, an SSD that holds the catalogs and the staged bodies
+	CacheBytes         int64            // zero selects the default
+	LogBytes           int64            // of each catalog's Raft log; zero selects the default
+	MigrationLimits    migration.Limits // only tests set it
 	S3Limits           s3api.Limits
 	AuditLog           audit.Config // without a Path there is none; the node sets Faults and Registerer
 	Region             string

@@ -19,6 +19,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/migration"
 	"github.com/poolstore/poolstore/internal/node"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 	"github.com/poolstore/poolstore/internal/tier/tiertest"
@@ -50,6 +51,7 @@ type cluster struct {
 	setSizes           map[string]int // by pool
 	syncDelay          time.Duration  // without a fault
 	logBytes           int64
+	migrationLimits    migration.Limits
 	quarantineDuration time.Duration // zero is the default, which outlasts the seed
 	lastFlipTime       time.Time
 	lastCollectionTime time.Time
@@ -162,6 +164,7 @@ func (c *cluster) start(servers ...*server) {
 			Secret:             "simulation",
 			CacheBytes:         1 << 20,
 			LogBytes:           c.logBytes,
+			MigrationLimits:    c.migrationLimits,
 			TierTransport:      p,
 			WebhookTransport:   webhookTransport{&c.webhooks, p.stopped},
 			LateUploadWindow:   10 * time.Second,

@@ -197,6 +197,7 @@ func TestCheckersCatchBrokenBuilds(t *testing.T) {
 	checkMutationsAreCaught(t, "TestSeeds", listMutations())
 	checkMutationsAreCaught(t, "TestSettingsChanges", listSettingsMutations())
 	checkMutationsAreCaught(t, "TestAbandonedPool", listAbandonmentMutations())
+	checkMutationsAreCaught(t, "TestMovesByPosition", listPositionMutations())
 	checkMutationsAreCaught(t, "TestRestoredPool", listRestoreMutations())
 	checkMutationsAreCaught(t, "TestSettingsDeltas", listDeltaMutations())
 	checkMutationsAreCaught(t, "TestEvents", listEventMutations())

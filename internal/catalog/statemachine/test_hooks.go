@@ -81,3 +81,12 @@ func (s TestHooks) CountGapKeys() int {
 	defer s.store.readerGaps.mu.RUnlock()
 	return len(s.store.readerGaps.lists)
 }
+
+// CountSavedCopies returns the number of locally applied keys that belong to a catalog.SavedCopy.
+func (s TestHooks) CountSavedCopies() (count int, err error) {
+	err = s.store.readView(func(view *reader) error {
+		view.scan([]byte{prefixCopyLocation}, []byte{prefixCopyBodies + 1}, func(_, _ []byte) bool { count++; return true })
+		return nil
+	})
+	return count, err
+}

@@ -12,13 +12,13 @@ import (
 )
 
 // A set stores a catalog.SavedCopy only while its run is active, and the set owns its slot and lists its source.
-// The runs have a key of their own, so that a change of the slot table does not read them.
+// The list of bodies has a key of its own, so that a change of the slot table does not read it.
 //
 //	key    prefix slot(2) source-set(4) seal-epoch(8) first-extent(8)
-//	value  the location under prefixCopyLocation, and the runs under prefixCopyRuns
+//	value  the location under prefixCopyLocation, and that list under prefixCopyBodies
 const (
 	prefixCopyLocation = 0x51
-	prefixCopyRuns     = 0x52
+	prefixCopyBodies   = 0x52
 	// copyPageBytes keeps a reply to OpListCopies short beside those to clients.
 	copyPageBytes = 1 << 20
 )
@@ -35,7 +35,7 @@ func getCopyOperation(op catalog.Opcode) operation {
 	return operation{}
 }
 
-// storedCopy is a saved copy without its runs. Its key is valid only during a visit.
+// storedCopy is a saved copy without its list of bodies. Its key is valid only during a visit.
 type storedCopy struct {
 	key      []byte
 	slot     clustermap.Slot
@@ -43,7 +43,7 @@ type storedCopy struct {
 	location record.Location
 }
 
-func (c *storedCopy) getRunsKey() []byte { return append([]byte{prefixCopyRuns}, c.key[1:]...) }
+func (c *storedCopy) getBodiesKey() []byte { return append([]byte{prefixCopyBodies}, c.key[1:]...) }
 
 // scanCopies visits the copies of slots whose keys are not below cursor, until visit returns false.
 func (r *reader) scanCopies(slots clustermap.SlotRange, cursor []byte, visit func(*storedCopy) bool) {
@@ -85,7 +85,7 @@ func applySaveCopy(a *applyContext, command saveCopyCommand) ([]byte, error) {
 	}
 	a.countReferences(stored.key, saved.Location, 1)
 	a.set(stored.key, record.AppendLocation(nil, saved.Location))
-	a.set(stored.getRunsKey(), saved.Runs)
+	a.set(stored.getBodiesKey(), saved.Bodies)
 	return nil, nil
 }
 
@@ -103,7 +103,7 @@ func serveListCopies(s *Store, payload []byte) ([]byte, error) {
 			if len(page) >= copyPageBytes {
 				nextCursor = bytes.Clone(stored.key)
 			} else if stored.source == query.Fence.Source {
-				page = (&catalog.SavedCopy{Slot: stored.slot, Location: stored.location, Runs: view.get(stored.getRunsKey())}).AppendTo(page)
+				page = (&catalog.SavedCopy{Slot: stored.slot, Location: stored.location, Bodies: view.get(stored.getBodiesKey())}).AppendTo(page)
 			}
 			return nextCursor == nil
 		})
@@ -126,7 +126,7 @@ func (a *applyContext) dropCopies(slots clustermap.SlotRange, isDropped func(*st
 	a.scanCopies(slots, nil, func(stored *storedCopy) bool {
 		if isDropped(stored) {
 			a.countReferences(stored.key, stored.location, -1)
-			a.delete(stored.getRunsKey())
+			a.delete(stored.getBodiesKey())
 			a.delete(bytes.Clone(stored.key))
 		}
 		return true
