@@ -179,7 +179,11 @@ type segmentRequest struct {
 	Attempt uint64               `json:"Attempt"`
 	Fence   catalog.Fence        `json:"Fence"`
 	Slots   clustermap.SlotRange `json:"Slots"` // of the new extent
-	segmentSource
+	// These are as in segmentSource.
+	Body   catalog.BodyID  `json:"Body"`
+	Offset int64           `json:"Offset"`
+	Ranges record.Location `json:"Ranges"`
+	Remote *record.Remote  `json:"Remote,omitempty"`
 }
 
 func (l *largeBody) copySegment(a *attempt, span byteSpan) error {
@@ -187,7 +191,11 @@ func (l *largeBody) copySegment(a *attempt, span byteSpan) error {
 	if err != nil {
 		return err
 	}
-	request := segmentRequest{a.id, l.slotRange.Fence, a.batch.getSlotGroup(entries[0].Value.Slot()), newSegmentSource(entries[0], span)}
+	source := newSegmentSource(entries[0], span)
+	request := segmentRequest{
+		Attempt: a.id, Fence: l.slotRange.Fence, Slots: a.batch.getSlotGroup(source.Body.Slot),
+		Body: source.Body, Offset: source.Offset, Ranges: source.Ranges, Remote: source.Remote,
+	}
 	return l.callWorker(a, func(node clustermap.NodeID) error {
 		failure, err := rpc.CallJSON[moveFailure](a.ctx, l.config.Transport, node, rpc.ClassBulk, methodCopySegment,
 			request)
@@ -220,7 +228,7 @@ func (s *Service) handleCopySegment(
 	if err := c.copyAndVerify(ctx, 0); err != nil {
 		return moveFailure{}, err
 	}
-	return c.saveSegment(ctx, request.Fence, &request.segmentSource, 0)
+	return c.saveSegment(ctx, request.Fence, &segmentSource{request.Body, request.Offset, request.Ranges, request.Remote}, 0)
 }
 
 // saveSegment saves the copy of source, whose ranges start at the index firstRange, unless it returns a failure.
