@@ -32,6 +32,8 @@ leaves the map. Its test failed once in 20 runs: the next node was stopped just 
 
 In five runs of the chart's test, 2 to 8 of about 2,900 requests ended with EOF, and every audit was clean. The client never retries and keeps its connections
 to a terminating pod, so the likely cause is a request that crosses the close of an idle connection. That was not confirmed.
+In 20 further runs on an overloaded machine, 2 to 11 requests failed in each, some with 503, and every audit was clean again. The 503s are unexplained. A guess is that
+a peer resolves a restarted pod's former IP address for 5 s, while `node check` already passes. The test requires a clean audit and no 4xx, and only logs these errors.
 
 The setup Job is not a Helm hook. `--wait` runs hooks after the pods are ready, and they are not ready before the Job.
 `join` changes with the list of pools, so both the chart and the role leave it out of the checksum that causes a restart.
