@@ -51,11 +51,14 @@ type auditedArguments struct {
 	Abandon  control.AbandonmentTargets `json:"abandon,omitzero"`
 	// Arguments are those of a settings command.
 	Arguments struct {
-		ID                 string `json:"id,omitempty"`
-		Name               string `json:"name,omitempty"`
-		Bucket             string `json:"bucket,omitempty"`
-		IsAllowed          *bool  `json:"is_allowed,omitempty"`
-		AllowsPublicAccess *bool  `json:"allows_public_access,omitempty"`
+		ID                 string            `json:"id,omitempty"`
+		Name               string            `json:"name,omitempty"`
+		Bucket             string            `json:"bucket,omitempty"`
+		Provider           string            `json:"provider,omitempty"`
+		Claims             map[string]string `json:"claims,omitempty"`
+		Issuer             auditedURL        `json:"issuer,omitempty"`
+		IsAllowed          *bool             `json:"is_allowed,omitempty"`
+		AllowsPublicAccess *bool             `json:"allows_public_access,omitempty"`
 	} `json:"arguments,omitzero"`
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 // tierCheckTimeout allows the check's few requests a retry each, while an operator waits.
@@ -56,6 +57,8 @@ func (h *Handler) executeCommand(
 	switch request.Kind {
 	case control.KindTierAdd:
 		request.Force, err = h.checkTier(ctx, request.Tier)
+	case settings.AddProviderCommand:
+		err = checkProvider(request)
 	case control.KindScrubStart:
 		err = h.startScrub(ctx)
 	case control.KindStagingDrain:

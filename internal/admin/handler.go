@@ -88,6 +88,8 @@ func NewHandler(config Config) *Handler {
 		routeOperations:   newQueryRoute(h.listOperations),
 		routeStatus:       newQueryRoute(h.getStatus),
 		routeKeys:         newQueryRoute(h.listKeys),
+		routeRoles:        newQueryRoute(h.listRoles),
+		routeProviders:    newQueryRoute(h.listProviders),
 		routeTiers:        newQueryRoute(h.listTiers),
 		routeTargets:      newQueryRoute(h.listTargets),
 		routeCheckNodes:   newQueryRoute(h.checkNodes),

@@ -43,6 +43,10 @@ const ResultOK = "OK"
 type Entry struct {
 	Time         string `json:"time"` // set by WriteEntry
 	AccessKey    string `json:"access_key"`
+	Role         string `json:"role,omitempty"`
+	Session      string `json:"session,omitempty"`
+	Person       string `json:"person,omitempty"`
+	Subject      string `json:"subject,omitempty"`
 	Client       string `json:"client"`
 	ForwardedFor string `json:"forwarded_for,omitempty"`
 	Operation    string `json:"operation"`

@@ -66,7 +66,7 @@ func TestUsersTextStaysInItsField(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte("{}"), fileMode), "a last line without its end")
 	log, long := openLog(t, path, MinBytes), strings.Repeat("\x00", 20000)
 	log.WriteEntry(Entry{Object: hostile})
-	log.WriteEntry(Entry{"", long, "", long, long, long, long, long, false, long, "", long})
+	log.WriteEntry(Entry{AccessKey: long, ForwardedFor: long, Operation: long, Bucket: long, Object: long, VersionID: long, Detail: long, RequestID: long})
 	require.NoError(t, log.Close())
 	entries := readEntries(t, path)
 	require.Len(t, entries, 3)

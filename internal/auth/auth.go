@@ -3,6 +3,7 @@
 package auth
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -49,6 +50,7 @@ type Config struct {
 type Verifier struct {
 	config      Config
 	signingKeys signingKeyCache
+	sessions    sessionCache
 }
 
 // NewVerifier returns a Verifier.
@@ -84,7 +86,7 @@ func (v *Verifier) Authenticate(request *http.Request, query url.Values, hostBuc
 	case authorization != "" && (presignedV4 || presignedV2):
 		return Identity{}, fmt.Errorf("%w: both the Authorization header and the query string are signed", ErrInvalidArgument)
 	case strings.HasPrefix(authorization, algorithmV4+" "):
-		return v.verifyHeaderV4(request, query, authorization[len(algorithmV4)+1:])
+		return v.verifyHeaderV4(request, query, authorization[len(algorithmV4)+1:], scopeSuffix, getHeader(request.Header, "X-Amz-Content-Sha256"))
 	case strings.HasPrefix(authorization, "AWS "):
 		return v.verifyHeaderV2(request, query, hostBucket, authorization[len("AWS "):])
 	case authorization != "":
@@ -107,6 +109,9 @@ func (v *Verifier) ReadSignedRequest(request *http.Request, maxBodyBytes int64) 
 	identity, err := v.Authenticate(request, query, "")
 	if err != nil {
 		return nil, nil, err
+	}
+	if identity.Session != nil {
+		return nil, nil, fmt.Errorf("%w: this API takes no session token", ErrAccessDenied)
 	}
 	if identity.Presigned || !isHexDigest(identity.payloadHash) {
 		return nil, nil, fmt.Errorf("%w: this API requires a SigV4 Authorization header with a signed payload", ErrAccessDenied)
@@ -131,8 +136,21 @@ func (v *Verifier) ReadSignedRequest(request *http.Request, maxBodyBytes int64) 
 // GetSettings returns the settings from which v takes the keys.
 func (v *Verifier) GetSettings() *settings.Settings { return v.config.GetSettings() }
 
-func (v *Verifier) findKey(id string) (*clustermap.AccessKey, error) {
-	return FindKey(v.config.GetSettings(), id, v.config.Now())
+// AuthenticateSTS verifies the SigV4 Authorization header of a request to STS, which covers body.
+func (v *Verifier) AuthenticateSTS(request *http.Request, query url.Values, body []byte) (Identity, error) {
+	parameters, isSigned := strings.CutPrefix(getHeader(request.Header, "Authorization"), algorithmV4+" ")
+	if !isSigned {
+		return Identity{}, fmt.Errorf("%w with SigV4 in its Authorization header", ErrMissingCredentials)
+	}
+	return v.verifyHeaderV4(request, query, parameters, "/sts/aws4_request", HashPayload(body))
+}
+
+// findSessionToken returns the token in a request's header or query, or "".
+func findSessionToken(header http.Header, query url.Values) string {
+	if token := getHeader(header, "X-Amz-Security-Token"); token != "" || len(query) == 0 {
+		return token
+	}
+	return cmp.Or(query.Get("X-Amz-Security-Token"), query.Get("x-amz-security-token"))
 }
 
 func (v *Verifier) checkClockSkew(requestTime time.Time) error {

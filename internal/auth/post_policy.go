@@ -60,11 +60,12 @@ func (v *Verifier) verifyFormSignature(fields http.Header) (Identity, error) {
 		// Every other string to sign has a newline, so no request's signature is valid for a policy.
 		return Identity{}, fmt.Errorf("%w: its base64 encoding must be one line", ErrMalformedPolicy)
 	case fields.Get("Signature") != "":
-		return v.verifySignatureV2(fields.Get("AWSAccessKeyId"), fields.Get("Signature"), policy)
+		return v.verifySignatureV2(fields.Get("AWSAccessKeyId"), findSessionToken(fields, nil), fields.Get("Signature"), policy)
 	case fields.Get("X-Amz-Signature") == "" || fields.Get("X-Amz-Algorithm") != algorithmV4:
 		return Identity{}, fmt.Errorf("%w: the form needs the fields x-amz-signature and x-amz-algorithm=%s", ErrInvalidArgument, algorithmV4)
 	}
-	identity, err := v.resolveCredential(fields.Get("X-Amz-Credential"), fields.Get("X-Amz-Date"), ErrInvalidArgument)
+	claim := claimV4{credential: fields.Get("X-Amz-Credential"), scopeSuffix: scopeSuffix, timestamp: fields.Get("X-Amz-Date")}
+	identity, err := v.resolveCredential(&claim, findSessionToken(fields, nil), ErrInvalidArgument)
 	if err != nil {
 		return Identity{}, err
 	}

@@ -50,7 +50,7 @@ func (v *Verifier) verifyHeaderV2(request *http.Request, query url.Values, hostB
 	if err := checkQueryV2(query); err != nil {
 		return Identity{}, err
 	}
-	identity, err := v.verifySignatureV2(keyID, signature, formatStringsToSignV2(request, query, hostBucket, date)...)
+	identity, err := v.verifySignatureV2(keyID, findSessionToken(request.Header, query), signature, formatStringsToSignV2(request, query, hostBucket, date)...)
 	identity.SigningTime = requestTime
 	return identity, err
 }
@@ -71,7 +71,7 @@ func (v *Verifier) verifyQueryV2(request *http.Request, query url.Values, hostBu
 		return Identity{}, fmt.Errorf("%w: %s requires the subresource attributes", ErrInvalidArgument, objectAttributesParameter)
 	}
 	candidates := formatStringsToSignV2(request, query, hostBucket, query.Get("Expires"))
-	identity, err := v.verifySignatureV2(query.Get("AWSAccessKeyId"), query.Get("Signature"), candidates...)
+	identity, err := v.verifySignatureV2(query.Get("AWSAccessKeyId"), findSessionToken(request.Header, query), query.Get("Signature"), candidates...)
 	identity.Presigned = true
 	return identity, err
 }
@@ -102,16 +102,16 @@ func containsSubresource(value string) bool {
 }
 
 // verifySignatureV2 accepts a signature of any of the equivalent stringsToSign.
-func (v *Verifier) verifySignatureV2(keyID, signature string, stringsToSign ...string) (Identity, error) {
-	key, err := v.findKey(keyID)
+func (v *Verifier) verifySignatureV2(keyID, token, signature string, stringsToSign ...string) (Identity, error) {
+	principal, secret, err := v.findPrincipal(keyID, token)
 	if err != nil {
 		return Identity{}, err
 	}
 	for _, stringToSign := range stringsToSign {
-		mac := hmac.New(sha1.New, []byte(key.Secret))
+		mac := hmac.New(sha1.New, []byte(secret))
 		mac.Write([]byte(stringToSign))
 		if hmac.Equal(base64.StdEncoding.AppendEncode(nil, mac.Sum(nil)), []byte(signature)) {
-			return Identity{Principal: Principal{Key: key}, payloadHash: UnsignedPayload}, nil
+			return Identity{Principal: principal, payloadHash: UnsignedPayload}, nil
 		}
 	}
 	return Identity{}, ErrSignatureMismatch

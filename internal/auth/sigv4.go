@@ -21,6 +21,7 @@ const (
 // claimV4 holds the unverified SigV4 parameters of a request.
 type claimV4 struct {
 	credential    string
+	scopeSuffix   string // that credential must have
 	signedHeaders string
 	signature     string
 	timestamp     string
@@ -28,8 +29,8 @@ type claimV4 struct {
 	request       *http.Request // has the values of signedHeaders
 }
 
-func (v *Verifier) verifyHeaderV4(request *http.Request, query url.Values, parameters string) (Identity, error) {
-	claim := claimV4{request: request, payloadHash: getHeader(request.Header, "X-Amz-Content-Sha256")}
+func (v *Verifier) verifyHeaderV4(request *http.Request, query url.Values, parameters, scopeSuffix, payloadHash string) (Identity, error) {
+	claim := claimV4{request: request, scopeSuffix: scopeSuffix, payloadHash: payloadHash}
 	for parameter := range strings.SplitSeq(parameters, ",") {
 		switch name, value, _ := strings.Cut(strings.TrimSpace(parameter), "="); name {
 		case "Credential":
@@ -81,6 +82,7 @@ func (v *Verifier) verifyQueryV4(request *http.Request, query url.Values) (Ident
 	}
 	claim := claimV4{
 		request:       request,
+		scopeSuffix:   scopeSuffix,
 		credential:    query.Get("X-Amz-Credential"),
 		signedHeaders: query.Get("X-Amz-SignedHeaders"),
 		signature:     query.Get("X-Amz-Signature"),
@@ -123,7 +125,7 @@ func (v *Verifier) verifyClaimV4(request *http.Request, query url.Values, claim 
 	if err := checkSignedHeaders(request.Header, claim.signedHeaders, errMalformed); err != nil {
 		return Identity{}, err
 	}
-	identity, err := v.resolveCredential(claim.credential, claim.timestamp, errMalformed)
+	identity, err := v.resolveCredential(claim, findSessionToken(request.Header, query), errMalformed)
 	if err != nil {
 		return Identity{}, err
 	}
@@ -165,18 +167,18 @@ func containsHeaderName(signedHeaders, name string) bool {
 	return false
 }
 
-// resolveCredential returns the keys that credential, "ID/DATE/REGION/s3/aws4_request", names.
-func (v *Verifier) resolveCredential(credential, timestamp string, errMalformed error) (Identity, error) {
-	keyID, scope, _ := strings.Cut(credential, "/")
-	if len(scope) > maxScopeLength || strings.Count(scope, "/") != 3 || !strings.HasSuffix(scope, scopeSuffix) {
-		return Identity{}, fmt.Errorf("%w: the credential must have the form KEY/YYYYMMDD/REGION%s", errMalformed, scopeSuffix)
+// resolveCredential returns the keys that the claim's credential, "ID/DATE/REGION/SERVICE/aws4_request", and token name.
+func (v *Verifier) resolveCredential(claim *claimV4, token string, errMalformed error) (Identity, error) {
+	keyID, scope, _ := strings.Cut(claim.credential, "/")
+	if len(scope) > maxScopeLength || strings.Count(scope, "/") != 3 || !strings.HasSuffix(scope, claim.scopeSuffix) {
+		return Identity{}, fmt.Errorf("%w: the credential must have the form KEY/YYYYMMDD/REGION%s", errMalformed, claim.scopeSuffix)
 	}
-	if date, _, _ := strings.Cut(scope, "/"); len(date) != dateLength || !strings.HasPrefix(timestamp, date) {
+	if date, _, _ := strings.Cut(scope, "/"); len(date) != dateLength || !strings.HasPrefix(claim.timestamp, date) {
 		return Identity{}, fmt.Errorf("%w: credential date %q differs from the request date", errMalformed, date)
 	}
-	key, err := v.findKey(keyID)
+	principal, secret, err := v.findPrincipal(keyID, token)
 	if err != nil {
 		return Identity{}, err
 	}
-	return Identity{Principal: Principal{Key: key}, signingKey: v.signingKeys.getKey(key.Secret, scope), timestamp: timestamp}, nil
+	return Identity{Principal: principal, signingKey: v.signingKeys.getKey(secret, scope), timestamp: claim.timestamp}, nil
 }

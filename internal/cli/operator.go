@@ -33,7 +33,7 @@ func newOperatorCommands() []*cobra.Command {
 		newNodeCommand(),
 		newDriveCommand(),
 		newSetCommand(),
-		newKeyCommand(),
+		newKeyCommand(), newRoleCommand(), newOIDCCommand(),
 		newBucketCommand(), newTierCommand(), newTargetCommand(),
 		newScrubCommand(),
 		newStagingCommand(),

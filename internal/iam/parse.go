@@ -18,6 +18,8 @@ const (
 	maxCompactBytes = 20 << 10
 	// MaxTextBytes limits a policy with its white space.
 	MaxTextBytes = 64 << 10
+
+	byteOrderMark = "\ufeff"
 )
 
 // ErrMalformed is wrapped by every error of this package.
@@ -25,11 +27,20 @@ var ErrMalformed = errors.New("invalid policy")
 
 // Parse parses a policy of any kind. The caller must also call CheckForBucket or CheckForIdentity.
 func Parse(text string) (*Policy, error) {
-	policy, err := parsePolicy(strings.TrimPrefix(text, "\ufeff"))
+	policy, err := parsePolicy(strings.TrimPrefix(text, byteOrderMark))
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
 	return policy, nil
+}
+
+// ParseCompactly is Parse for a policy whose text is kept without white space.
+func ParseCompactly(text string) (*Policy, error) {
+	document, err := compactDocument(strings.TrimPrefix(text, byteOrderMark))
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	return Parse(string(document))
 }
 
 func parsePolicy(text string) (*Policy, error) {

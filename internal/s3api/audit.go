@@ -10,10 +10,11 @@ import (
 
 // auditNotes are what an operation adds to its line of the audit log.
 type auditNotes struct {
-	formKeyID string // unverified
-	versionID string // if no response header has it
-	detail    string
-	isWritten bool // the operation has logged each of its objects
+	formKeyID       string // unverified
+	versionID       string // if no response header has it
+	detail          string
+	person, subject string // of an ID token
+	isWritten       bool   // the operation has logged each of its objects
 }
 
 // auditRequest logs a finished request, unless it is a read with a valid credential or with none.
@@ -29,7 +30,7 @@ func (h *Handler) auditRequest(r *request, errorCode string) {
 		keyID = auth.RedactKeyID(h.cluster.GetSettings(), cmp.Or(keyID, auth.ParseClaimedKeyID(r.original)))
 	}
 	isRefused := keyID != "" && (r.identity.IsAnonymous() || r.status == http.StatusForbidden)
-	if (r.Method == http.MethodGet || r.Method == http.MethodHead) && !isRefused && !h.auditLog.IncludesReads() {
+	if (r.Method == http.MethodGet || r.Method == http.MethodHead) && !isRefused && !r.isSTS && !h.auditLog.IncludesReads() {
 		return
 	}
 	header := r.writer.Header()
@@ -55,5 +56,9 @@ func (r *request) newAuditEntry(keyID, errorCode string) audit.Entry {
 	entry := audit.NewRequestEntry(r.original, r.route.operation)
 	entry.AccessKey, entry.Bucket, entry.Object = keyID, r.bucketName, r.key
 	entry.Detail, entry.Result, entry.RequestID = r.notes.detail, cmp.Or(errorCode, audit.ResultOK), r.id
+	entry.Person, entry.Subject = r.notes.person, r.notes.subject
+	if session := r.identity.Session; session != nil {
+		entry.Role, entry.Session, entry.Person, entry.Subject = session.GetRoleName(), session.Name, session.Person, session.Subject
+	}
 	return entry
 }

@@ -202,7 +202,7 @@ func (a *authorization) Authorize(ctx context.Context, isOutdated bool) (grant c
 	if a.decision.IsUndetermined && !a.isLookup {
 		return grant, 0, fmt.Errorf("%w: %s", errUndetermined, a.request.route.operation)
 	}
-	grant.IsAppendOnly = a.decision.IsAppendOnly
+	grant.Issuer, grant.IsAppendOnly = a.request.identity.GetIssuer(), a.decision.IsAppendOnly
 	if a.version != nil && !a.isLookup {
 		grant.Version = catalog.SourceCondition{Sequence: a.version.Sequence, Revision: a.version.Revision}
 	}

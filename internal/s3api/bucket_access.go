@@ -71,7 +71,7 @@ func parseBucketPolicy(current *settings.Settings, bucketName, text string) (*ia
 		return nil, err
 	}
 	for _, name := range policy.ListPrincipals() {
-		if current.GetKey(name.KeyID) == nil {
+		if current.GetKey(name.KeyID) == nil && settings.Roles.Get(current, name.RoleName) == nil {
 			// Terraform retries an error with this text of AWS, since it may create the principal at the same time.
 			return nil, fmt.Errorf("%w: Invalid principal in policy: no key or role is named %.128q", iam.ErrMalformed, name.KeyID+name.RoleName)
 		}

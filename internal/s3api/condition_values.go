@@ -120,6 +120,8 @@ func (h *Handler) getConnectionValue(r *request, key iam.Key) string {
 func (r *request) getSignatureValue(key iam.Key) string {
 	switch identity := &r.identity; {
 	case identity.IsAnonymous():
+	case key == iam.KeyTokenIssueTime && identity.Session != nil:
+		return identity.Session.IssueTime.Format(time.RFC3339)
 	case key == iam.KeyAuthType && r.route.operation == operationPostObject:
 		return "POST"
 	case key == iam.KeyAuthType && identity.Presigned:

@@ -66,6 +66,8 @@ var translations = []struct {
 	{auth.ErrExpired, errAccessDenied},
 	{auth.ErrUnknownAccessKey, apiError{status: http.StatusForbidden, code: "InvalidAccessKeyId"}},
 	{auth.ErrExpiredAccessKey, apiError{status: http.StatusForbidden, code: "InvalidAccessKeyId"}},
+	{auth.ErrMalformedToken, apiError{status: http.StatusBadRequest, code: "InvalidToken"}},
+	{auth.ErrExpiredToken, apiError{status: http.StatusBadRequest, code: "ExpiredToken"}},
 	{auth.ErrSignatureMismatch, apiError{status: http.StatusForbidden, code: "SignatureDoesNotMatch"}},
 	{auth.ErrClockSkew, apiError{status: http.StatusForbidden, code: "RequestTimeTooSkewed"}},
 	{auth.ErrMalformedHeader, apiError{status: http.StatusBadRequest, code: "AuthorizationHeaderMalformed"}},
@@ -161,7 +163,7 @@ func (h *Handler) reportError(r *request, err error) string {
 }
 
 func (r *request) writeError(response apiError) {
-	if response == errSTSNotImplemented {
+	if r.isSTS {
 		_ = r.writeSTSError(response) // as below
 		return
 	}

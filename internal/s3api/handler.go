@@ -25,6 +25,7 @@ import (
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/objects"
 	"github.com/poolstore/poolstore/internal/settings"
+	"github.com/poolstore/poolstore/internal/sts"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
@@ -78,6 +79,8 @@ type Handler struct {
 	now            func() time.Time
 	verifier       *auth.Verifier
 	routes         routeTable
+	stsRoutes      map[string]*stsRoute
+	providers      sts.Providers
 	admission      *admission
 	metrics        *metrics
 	observeLatency func(time.Duration)
@@ -105,6 +108,7 @@ func NewHandler(config Config) *Handler {
 		verifier:       auth.NewVerifier(auth.Config{GetSettings: config.Cluster.GetSettings, Now: config.Now}),
 		observeLatency: config.ObserveLatency,
 		routes:         newRouteTable(),
+		stsRoutes:      newSTSRoutes(),
 		admission:      newAdmission(config.Limits),
 	}
 	handler.metrics = newMetrics(config.Registerer, handler.admission)
@@ -144,11 +148,16 @@ func (h *Handler) serveRequest(r *request) error {
 	if err := refuseOtherAPI(r); err != nil {
 		return err
 	}
-	r.route = h.routes.findRoute(r)
+	if r.isSTS = isSTSRequest(r); !r.isSTS {
+		r.route = h.routes.findRoute(r)
+	}
 	defer h.admission.releaseRequest(r)
 	r.settings = h.cluster.GetSettings()
 	if r.settings == nil {
 		return errServiceUnavailable.withMessage("This node has not joined a cluster; run 'poolstore cluster init' or 'poolstore pool add'.")
+	}
+	if r.isSTS {
+		return translateSTSError(h.serveSTS(r))
 	}
 	if r.getHeader("Origin") != "" && r.Method != http.MethodOptions && r.bucketName != "" {
 		if err := h.confirmCORSRules(r); err != nil {

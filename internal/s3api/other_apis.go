@@ -1,7 +1,6 @@
 package s3api
 
 import (
-	"encoding/xml"
 	"errors"
 	"net/http"
 	"strings"
@@ -11,19 +10,13 @@ import (
 // As S3 requests they would get errors that name a wrong cause.
 
 var (
-	errSTSNotImplemented    = errNotImplemented.withMessage("STS is not implemented; use an access key from 'poolstore key create'.")
 	errEventsNotImplemented = errNotImplemented.withMessage("Event streams, as for 'mc watch', are not implemented.")
 	errMinIOAdminAPI        = errNotImplemented.withMessage("MinIO's admin API is not implemented; use the poolstore command, as in 'poolstore status'.")
 )
 
-// refuseOtherAPI precedes authentication, which these requests would fail: STS has its own
-// credential scope, and minio-go does not sort the values of events when it signs them.
+// refuseOtherAPI precedes authentication, which fails because minio-go does not sort the values of events when it signs them.
 func refuseOtherAPI(r *request) error {
-	switch {
-	case r.bucketName == "" && (r.query.Has("Action") ||
-		r.Method == http.MethodPost && strings.HasPrefix(r.getHeader("Content-Type"), "application/x-www-form-urlencoded")):
-		return errSTSNotImplemented
-	case r.key == "" && r.Method == http.MethodGet && r.query.Has("events"):
+	if r.key == "" && r.Method == http.MethodGet && r.query.Has("events") {
 		return errEventsNotImplemented
 	}
 	return nil
@@ -35,14 +28,4 @@ func explainMinIOAdminPath(r *request, err error) error {
 		return errMinIOAdminAPI
 	}
 	return err
-}
-
-// writeSTSError sends response in the document of AWS's query protocol.
-func (r *request) writeSTSError(response apiError) error {
-	return r.writeXMLWithStatus(response.status, xml.Name{Space: "https://sts.amazonaws.com/doc/2011-06-15/", Local: "ErrorResponse"}, struct {
-		Type      string `xml:"Error>Type"`
-		Code      string `xml:"Error>Code"`
-		Message   string `xml:"Error>Message"`
-		RequestID string `xml:"RequestId"`
-	}{"Sender", response.code, response.message, r.id})
 }

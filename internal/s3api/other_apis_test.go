@@ -1,7 +1,6 @@
 package s3api
 
 import (
-	"encoding/xml"
 	"net/http"
 	"testing"
 	"testing/synctest"
@@ -11,25 +10,6 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/settings"
 )
-
-func TestSTSRequestGetsAnErrorInTheFormOfSTS(t *testing.T) {
-	gateway := newTestGateway(Config{})
-	for _, httpRequest := range []*http.Request{
-		newTestRequest(http.MethodPost, "/", "Action=GetCallerIdentity&Version=2011-06-15",
-			"Content-Type", "application/x-www-form-urlencoded; charset=utf-8"),
-		newTestRequest(http.MethodGet, "/?Action=GetCallerIdentity&Version=2011-06-15", ""),
-	} {
-		response := gateway.sendRequest(httpRequest)
-		var document struct {
-			XMLName xml.Name `xml:"ErrorResponse"`
-			Error   struct{ Code, Message string }
-		}
-		require.NoError(t, xml.Unmarshal(response.Body.Bytes(), &document))
-		require.Equal(t, http.StatusNotImplemented, response.Code)
-		require.Equal(t, "NotImplemented", document.Error.Code)
-		require.Contains(t, document.Error.Message, "STS")
-	}
-}
 
 // minio-go does not sort the values of a repeated parameter, so its signature of this request is invalid.
 func TestEventStreamIsRefusedWhateverItsSignature(t *testing.T) {

@@ -11,9 +11,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/stretchr/testify/require"
 
-	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/iam"
 	"github.com/poolstore/poolstore/internal/settings"
@@ -54,8 +54,12 @@ type principalCase struct {
 	name                    string
 	key                     clustermap.AccessKey // without a permission, the request is anonymous
 	ownPolicy, bucketPolicy string
-	isBlocked               bool
-	isAllowed               func(operation operationFacts) bool
+	// With isSession, the request is that of a session which key has begun, and ownPolicy is the role's.
+	isSession     bool
+	sessionPolicy string
+	lastCommand   settings.Command // follows the start of the session
+	isBlocked     bool
+	isAllowed     func(operation operationFacts) bool
 }
 
 type operationFacts struct{ isOnExistingBucket, needsAdmin, isOnPolicy, isListBuckets bool }
@@ -91,6 +95,24 @@ func listPrincipalCases() []principalCase {
 			ownPolicy: allow + all, bucketPolicy: allow + all + named, isAllowed: func(o operationFacts) bool { return o.isListBuckets }},
 		{name: "expired key", key: clustermap.AccessKey{Permission: clustermap.PermissionNone, ExpiryTime: time.Now()},
 			ownPolicy: allow + all, bucketPolicy: allow + all + everyone, isAllowed: never},
+		{name: "session, allowed by its role", isSession: true, key: admin, ownPolicy: allow + needed, isAllowed: always},
+		{name: "session, allowed other actions", isSession: true, key: admin, ownPolicy: allow + others, isAllowed: never},
+		{name: "session, allowed by the bucket", isSession: true, key: admin, ownPolicy: allow + others, bucketPolicy: allow + needed + named,
+			isAllowed: onBucket},
+		{name: "session, its issuer is allowed", isSession: true, key: admin, ownPolicy: allow + others, isAllowed: never,
+			bucketPolicy: allow + all + `,'Principal':{'AWS':'` + iam.UserARNPrefix + `principal'}`},
+		{name: "session, denied by the bucket", isSession: true, key: admin, ownPolicy: allow + all, bucketPolicy: deny + needed + named,
+			isAllowed: func(o operationFacts) bool { return !o.isOnExistingBucket }},
+		{name: "session with a policy", isSession: true, key: admin, ownPolicy: allow + all, sessionPolicy: allow + needed, isAllowed: always},
+		{name: "session with a wider policy", isSession: true, key: admin, ownPolicy: allow + others, sessionPolicy: allow + all, isAllowed: never},
+		{name: "session with a narrower policy", isSession: true, key: admin, ownPolicy: allow + all, sessionPolicy: allow + others,
+			bucketPolicy: allow + all + named, isAllowed: never},
+		{name: "session with a Deny", isSession: true, key: admin, ownPolicy: allow + all, sessionPolicy: allow + all + "},{" + deny + needed, isAllowed: never},
+		{name: "session of another bucket's key", isSession: true, key: clustermap.AccessKey{Permission: clustermap.PermissionAdmin, Buckets: []string{"other"}},
+			ownPolicy: allow + all, isAllowed: func(o operationFacts) bool { return o.isListBuckets }},
+		{name: "session of a removed role", isSession: true, key: admin, ownPolicy: allow + all, lastCommand: settings.RemoveRole{Name: testRole}, isAllowed: never},
+		{name: "session of a rotated role", isSession: true, key: admin, ownPolicy: allow + all, lastCommand: settings.RotateRole{Name: testRole}, isAllowed: never},
+		{name: "session of a revoked key", isSession: true, key: admin, ownPolicy: allow + all, lastCommand: settings.RevokeKey{ID: "principal"}, isAllowed: never},
 		{name: "admin key, denied", key: admin, bucketPolicy: deny + all + everyone,
 			isAllowed: func(o operationFacts) bool { return o.isOnPolicy || !o.isOnExistingBucket }},
 	}
@@ -134,8 +156,11 @@ func (g *testGateway) newValidRequest(t *testing.T, target targetKind, selected 
 func (g *testGateway) sendAsPrincipal(t *testing.T, target targetKind, selected *route, test principalCase, actions []string) (isAllowed bool) {
 	key := test.key
 	key.ID, key.Secret = "principal", testSecret
-	expand := strings.NewReplacer("NEEDED", `['s3:`+strings.Join(actions, "','s3:")+`']`, "PRINCIPAL", iam.UserARNPrefix+key.ID).Replace
-	key.Policy = parseTestPolicy(t, expand(test.ownPolicy))
+	arn := map[bool]string{false: iam.UserARNPrefix + key.ID, true: iam.RoleARNPrefix + testRole}[test.isSession]
+	expand := strings.NewReplacer("NEEDED", `['s3:`+strings.Join(actions, "','s3:")+`']`, "PRINCIPAL", arn).Replace
+	if !test.isSession {
+		key.Policy = parseTestPolicy(t, expand(test.ownPolicy))
+	}
 	putBucket := func(change *settings.Change, access clustermap.BucketAccess) {
 		change.PutBucket(clustermap.Bucket{ID: 1, Name: "videos", Versioning: clustermap.VersioningEnabled, Access: access,
 			ObjectLock: clustermap.ObjectLock{Enabled: true}})
@@ -145,6 +170,12 @@ func (g *testGateway) sendAsPrincipal(t *testing.T, target targetKind, selected 
 		settings.Buckets.Delete(change, "new-bucket")
 		change.PutKey(key)
 	})
+	sender := aws.Credentials{AccessKeyID: key.ID, SecretAccessKey: testSecret}
+	if test.isSession {
+		g.putRole(t, settings.RoleSpec{}, expand(test.ownPolicy))
+		require.NoError(t, g.Sync(t.Context()))
+		sender = g.requireSession(t, sender, "Policy", parseTestPolicy(t, expand(test.sessionPolicy)).GetText())
+	}
 	require.NoError(t, g.Sync(t.Context()))
 	g.requireSuccess(t, http.MethodPut, "/videos/"+routeObjectKey, "body")
 	g.requireSuccess(t, http.MethodPut, "/videos/studio/source", "body")
@@ -152,18 +183,22 @@ func (g *testGateway) sendAsPrincipal(t *testing.T, target targetKind, selected 
 	g.commitChange(func(change *settings.Change) {
 		putBucket(change, clustermap.BucketAccess{Policy: parseTestPolicy(t, expand(test.bucketPolicy)), HasNoPublicAccessBlock: !test.isBlocked})
 	})
+	if test.lastCommand != nil {
+		g.commitCommand(t, test.lastCommand)
+	}
 	switch isAnonymous := key.Permission == 0; {
 	case selected.operation == operationPostObject && isAnonymous:
 		httpRequest = newAnonymousForm(t)
 	case selected.operation == operationPostObject:
-		httpRequest = newFormRequest(t, key.ID, testSecret, "key", routeObjectKey)
+		httpRequest = newFormRequest(t, sender.AccessKeyID, sender.SecretAccessKey, "key", routeObjectKey, "X-Amz-Security-Token", sender.SessionToken)
 	case !isAnonymous:
-		auth.NewSigner(key.ID, testSecret, defaultRegion).Sign(httpRequest, auth.UnsignedPayload, time.Now())
+		signRequest(httpRequest, sender)
 	}
 	response := g.sendRequest(httpRequest)
 	require.Less(t, response.Code, http.StatusInternalServerError, "%s: %s", selected.operation, response.Body)
 	body := response.Body.String()
-	return response.Code != http.StatusForbidden && !strings.Contains(body, accessDenied) || strings.Contains(body, "InvalidObjectState")
+	return response.Code != http.StatusForbidden && !strings.Contains(body, accessDenied) && !strings.Contains(body, "InvalidAccessKeyId") ||
+		strings.Contains(body, "InvalidObjectState")
 }
 
 func TestEveryRouteAgainstEveryKindOfPrincipal(t *testing.T) {

@@ -84,10 +84,10 @@ func TestCopySourceInTheQueryIsSignedAndAuthorized(t *testing.T) {
 	})
 }
 
-func TestListBucketsRefusesASessionToken(t *testing.T) {
+func TestListBucketsRefusesAForeignSessionToken(t *testing.T) {
 	gateway := newTestGateway(Config{})
-	require.Equal(t, "NotImplemented", getErrorCode(t, gateway.sendAsAdmin(http.MethodGet, "/", "", "X-Amz-Security-Token", "token")))
-	require.Equal(t, "NotImplemented", gateway.sendPresigned(t, "admin", newTestRequest(http.MethodGet, "/?X-Amz-Security-Token=token", "")))
+	require.Equal(t, "InvalidToken", getErrorCode(t, gateway.sendAsAdmin(http.MethodGet, "/", "", "X-Amz-Security-Token", "token")))
+	require.Equal(t, "InvalidToken", gateway.sendPresigned(t, "admin", newTestRequest(http.MethodGet, "/?X-Amz-Security-Token=token", "")))
 }
 
 func TestSigV2URLCannotBeRegrouped(t *testing.T) {

@@ -24,7 +24,7 @@ func refuseUnsupportedProtections(header http.Header) error {
 			if err := checkCannedACL(value); err != nil {
 				return err
 			}
-		case feature == "Mfa", feature == "Write-Offset-Bytes", feature == "Security-Token",
+		case feature == "Mfa", feature == "Write-Offset-Bytes",
 			feature == "Bucket-Namespace" && value != "global" && value != "",
 			feature == "Object-Ownership" && value != ownershipEnforced,
 			strings.HasPrefix(feature, "Object-Lock-") && name != lockModeHeader && name != retainUntilHeader && name != legalHoldHeader:

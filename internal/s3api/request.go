@@ -24,6 +24,7 @@ type request struct {
 	hostBucket string // bucketName, if the Host header supplied it
 	bucketName string
 	key        string
+	isSTS      bool
 
 	identity           auth.Identity
 	settings           *settings.Settings

@@ -13,7 +13,7 @@ import (
 var (
 	// Keys has the access keys by ID.
 	Keys = DefineKind(Definition{Number: 3, Name: "access key"}, deriveFromKey)
-	// keySummaries has an entry for each access key, with the key's revision.
+	// keySummaries has an entry for each access key, role and OIDC provider, with its revision.
 	keySummaries = DefineKind[KeySummary](Definition{Number: 4, Name: "set's access key", IsSentToSets: true}, nil)
 	// revokedKeys has the IDs that cannot be used for a new key.
 	revokedKeys = DefineKind[revokedKey](Definition{Number: 5, Name: "revoked access key"}, nil)

@@ -200,6 +200,7 @@ func TestCheckersCatchBrokenBuilds(t *testing.T) {
 	checkMutationsAreCaught(t, "TestMovesByPosition", listPositionMutations())
 	checkMutationsAreCaught(t, "TestRestoredPool", listRestoreMutations())
 	checkMutationsAreCaught(t, "TestSettingsDeltas", listDeltaMutations())
+	checkMutationsAreCaught(t, "TestPolicyChanges", listPolicyMutations())
 	checkMutationsAreCaught(t, "TestEvents", listEventMutations())
 }
 

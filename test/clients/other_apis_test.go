@@ -29,7 +29,7 @@ func TestCommandsBeyondS3ShowATrueAnswer(t *testing.T) {
 		{[]string{"mc", "watch", "store/masters"}, "`Watch` is not supported"},
 		{[]string{"mc", "admin", "info", "store"}, "MinIO's admin API is not implemented"},
 		{[]string{"mc", "admin", "user", "list", "store"}, "MinIO's admin API is not implemented"},
-		{[]string{"aws", "sts", "get-caller-identity", "--endpoint-url", target.url}, "STS is not implemented"},
+		{[]string{"aws", "sts", "get-caller-identity", "--endpoint-url", target.url}, "arn:aws:iam::000000000000:user/" + target.accessKey},
 	} {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 		command := exec.CommandContext(ctx, test.arguments[0], test.arguments[1:]...)
