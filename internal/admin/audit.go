@@ -47,6 +47,7 @@ type auditedArguments struct {
 	} `json:"tier,omitzero"`
 	Throttle clustermap.Throttle        `json:"throttle,omitzero"`
 	Window   clustermap.Window          `json:"window,omitzero"`
+	Drain    clustermap.Drain           `json:"drain,omitzero"`
 	Versions []VersionName              `json:"versions,omitempty"`
 	Abandon  control.AbandonmentTargets `json:"abandon,omitzero"`
 	// Arguments are those of a settings command.

@@ -25,19 +25,33 @@ func newRebalanceCommand() *cobra.Command {
 }
 
 func newDecommissionCommand() *cobra.Command {
-	return newParentCommand("decommission", "Move all data off a pool and retire it",
-		newRunStartCommand("start POOL", "Start to drain a pool, or retry after a failure", control.KindDecommissionStart),
-		newOperatorCommand("stop POOL", "Stop draining a pool, which then takes new writes again; `migration pause` keeps it draining", func(s *operatorSession) error {
-			return s.executeCommand(control.Request{Kind: control.KindDecommissionStop, Name: s.getArgument(0)},
-				"Stopped the decommission; {subject} is active and takes writes again.\nVersions that have already moved stay readable; `poolstore rebalance start` moves them back.")
-		}),
+	return newParentCommand("decommission", "Move all data off pools and retire them",
+		newRunStartCommand("start POOL...", "Start to drain one or more pools in one run, or retry after a failure", control.KindDecommissionStart),
+		newOperatorCommand("stop POOL...", "Stop the decommission, whose pools then all take new writes again; `migration pause` keeps them draining",
+			func(s *operatorSession) error {
+				return s.executeCommand(newRunRequest(control.KindDecommissionStop, s.arguments, nil),
+					"Stopped the decommission; new writes go to {subject} again.\nVersions that have already moved stay readable; `poolstore rebalance start` moves them back.")
+			}),
 		newRunStatusCommand("status POOL", clustermap.RunDecommission))
+}
+
+// newRunRequest uses Request.Drain only where Name does not suffice, because format version 4 lacks it.
+func newRunRequest(kind control.OperationKind, pools, targets []string) control.Request {
+	drain := clustermap.Drain{Pools: splitNames(pools), Targets: splitNames(targets)}
+	if len(drain.Pools) > 1 || len(drain.Targets) > 0 {
+		return control.Request{Kind: kind, Drain: drain}
+	}
+	return control.Request{Kind: kind, Name: strings.Join(drain.Pools, "")}
 }
 
 func newRunStartCommand(usage, summary string, kind control.OperationKind) *cobra.Command {
 	var isDryRun, shouldWait bool
+	var targets []string
 	command := newOperatorCommand(usage, summary, func(s *operatorSession) error {
-		request := control.Request{Kind: kind, Name: s.getArgument(0)}
+		request := newRunRequest(kind, s.arguments, targets)
+		if s.command.Flags().Changed("to") && len(request.Drain.Targets) == 0 {
+			return operatorUsageError{errors.New("--to names no pool")}
+		}
 		if !isDryRun {
 			return s.startRun(request, shouldWait)
 		}
@@ -47,6 +61,9 @@ func newRunStartCommand(usage, summary string, kind control.OperationKind) *cobr
 		}
 		return s.printResult(plan, func() { s.printPlan(plan) })
 	})
+	if kind == control.KindDecommissionStart {
+		command.Flags().StringSliceVar(&targets, "to", nil, "the only `pools` that receive the data (default: all others)")
+	}
 	command.Flags().BoolVar(&isDryRun, "dry-run", false, "show what would move, and change nothing")
 	command.Flags().BoolVar(&shouldWait, "wait", false, "follow the run to its end")
 	return command
@@ -66,7 +83,8 @@ func (s *operatorSession) startRun(request control.Request, shouldWait bool) err
 		return s.followRun(control.RunQuery{ID: operation.RunID})
 	}
 	return s.printResult(operation, func() {
-		s.printLine("Next: `poolstore %s --wait` follows it.", strings.TrimSpace(kind+" status "+operation.Subject))
+		firstPool, _, _ := strings.Cut(operation.Subject, ",")
+		s.printLine("Next: `poolstore %s --wait` follows it.", strings.TrimSpace(kind+" status "+firstPool))
 	})
 }
 
@@ -108,7 +126,7 @@ func (p *printer) printRun(run control.RunStatus) {
 	}
 	p.printStatistics("  ", statistics)
 	if run.SafeToPowerOff {
-		p.printLine("%s is empty, retired and safe to power off. `poolstore migration report` shows the proof.", run.Pool)
+		p.printLine("%s empty, retired and safe to power off. `poolstore migration report` shows the proof.", display.FormatPoolsAsSubject(run))
 	}
 }
 
@@ -131,6 +149,14 @@ func (p *printer) printPlan(plan control.RunPlan) {
 		return []any{pool.Name, display.FormatBytes(pool.CapacityBytes), display.FormatBytes(pool.UsedBytesBefore), display.FormatBytes(pool.UsedBytesAfter),
 			display.FormatPercent(pool.UsedBytesBefore, pool.CapacityBytes), display.FormatPercent(pool.UsedBytesAfter, pool.CapacityBytes), display.FormatPercent(pool.UsedBytesAfter, totalBytes)}
 	})
+	if len(plan.Replacements) > 0 {
+		p.printLine("\nIf you mean to retire one of these pools next, skip the rebalance. Replacing it directly is quicker:")
+		printTable(p, "COMMAND\tMOVES\tIN ABOUT\tINSTEAD OF\tIN ABOUT", plan.Replacements, func(direct control.DirectReplacement) []any {
+			return []any{fmt.Sprintf("poolstore decommission start %s --to %s", direct.Pool, strings.Join(direct.Targets, ",")),
+				display.FormatBytes(direct.TotalBytes), display.FormatSeconds(direct.EstimatedSeconds),
+				display.FormatBytes(direct.IndirectBytes), display.FormatSeconds(direct.IndirectSeconds)}
+		})
+	}
 	p.printLine("\nThis was a dry run: nothing was changed.")
 }
 

@@ -311,7 +311,7 @@ func (p *planner) startFromLargestHolders(diversions []Diversion) {
 
 // planDivertedDrain plans anew the slots that the draining pool has diverted, unless their owners have room
 // for its data.
-func (p *planner) planDivertedDrain(pool PoolID, space map[SetID]SetSpace) {
+func (p *planner) planDivertedDrain(drained []SetID, space map[SetID]SetSpace) {
 	inflow := p.sumInflowsByOwner()
 	if !slices.ContainsFunc(p.sets, func(set SetID) bool {
 		return inflow[set]*(1+fullFraction) > float64(space[set].AvailableBytes)
@@ -319,7 +319,7 @@ func (p *planner) planDivertedDrain(pool PoolID, space map[SetID]SetSpace) {
 		return
 	}
 	for _, diversion := range p.m.Diversions {
-		if p.m.GetSet(diversion.Set).Pool == pool {
+		if slices.Contains(drained, diversion.Set) {
 			fillSlots(p.owners, diversion.Slots, diversion.Set)
 		}
 	}

@@ -129,7 +129,7 @@ func TestFullPoolsOfManySetsAreRebalancedAndRetired(t *testing.T) {
 		require.Empty(t, f.Diversions)
 
 		f.Map = f.Derive(f.Epoch + 1)
-		plan, err = f.StartDecommission("pool-1", f.measure(), time.Time{})
+		plan, err = f.StartDecommission(Drain{Pools: []string{"pool-1"}}, f.measure(), time.Time{})
 		require.NoError(t, err)
 		f.requireRunEnds(plan, groupBytes/1000)
 	}

@@ -152,6 +152,8 @@ type Run struct {
 	Pool      PoolID    `json:"Pool"`  // the draining pool of a decommission
 	Epoch     Epoch     `json:"Epoch"` // the map epoch that started the run
 	StartTime time.Time `json:"StartTime"`
+	// OtherPools are drained together with Pool. They need format version 5.
+	OtherPools []PoolID `json:"OtherPools,omitempty"`
 	// CorrectionCount is how often a rebalance was extended by CorrectRebalance.
 	CorrectionCount int `json:"CorrectionCount"`
 }

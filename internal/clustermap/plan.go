@@ -76,3 +76,27 @@ func (p *planner) describePlan() Plan {
 	}
 	return plan
 }
+
+// EstimateLaterDrain approximates the plan of a decommission of pool after p, a rebalance. stored is what the pool holds now.
+func (p Plan) EstimateLaterDrain(m *Map, pool PoolID, stored Tally) (later Plan) {
+	for _, flow := range p.Flows {
+		if flow.From == pool && flow.To != pool {
+			stored = stored.GetExcess(flow.Tally)
+		}
+	}
+	var capacityBytes float64
+	for _, fill := range p.Fill {
+		driveCount := len(m.ListPoolSets(fill.Pool)) * (m.GetPool(fill.Pool).DataShards + m.GetPool(fill.Pool).ParityShards)
+		if fill.Pool == pool {
+			later.SourceDriveCount = driveCount
+		} else {
+			later.TargetDriveCount, capacityBytes = later.TargetDriveCount+driveCount, capacityBytes+float64(fill.CapacityBytes)
+		}
+	}
+	for _, fill := range p.Fill {
+		if share := float64(fill.CapacityBytes) / max(capacityBytes, 1); fill.Pool != pool {
+			later.Flows = append(later.Flows, Flow{pool, fill.Pool, Tally{Versions: int64(share * float64(stored.Versions)), Bytes: int64(share * float64(stored.Bytes))}})
+		}
+	}
+	return later
+}

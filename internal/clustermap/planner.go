@@ -190,31 +190,47 @@ func (p *planner) improveBalance(targets map[SetID]float64) bool {
 	return gain > maxShareError*p.totalWeight
 }
 
-// drainPool plans a decommission: only the pool's own slots move, to the emptiest sets first.
-func (p *planner) drainPool(pool *Pool) error {
-	receivers := slices.DeleteFunc(slices.Clone(p.sets), func(set SetID) bool {
-		return !p.m.GetSetPool(set).AcceptsSlots()
-	})
-	space := p.limitByCatalogs(p.m.computeSpaceAfterDrain(receivers, pool, p.storedBytes, p.measured.Space))
+// drainPools plans a decommission: only the slots of pools move, to the emptiest sets of targetPools first.
+func (p *planner) drainPools(pools, targetPools []PoolID) error {
+	drained, receivers := p.m.ListPoolSets(pools...), p.m.ListPoolSets(targetPools...)
+	space := p.limitByCatalogs(p.m.computeSpaceAfterDrain(receivers, drained, p.storedBytes, p.measured.Space))
 	var neededBytes, availableBytes float64
-	for _, set := range p.m.ListPoolSets(pool.ID) {
+	for _, set := range drained {
 		neededBytes += p.storedBytes[set]
 	}
 	for _, set := range receivers {
 		availableBytes += float64(space[set].AvailableBytes)
 	}
 	if requiredBytes := neededBytes * (1 + fullFraction); requiredBytes > availableBytes {
-		return fmt.Errorf("%s does not fit: it holds %s, which needs %s of free space with a %.0f%% margin, and the "+
-			"other pools have %s after parity, on their drives and in their catalogs; add a pool or delete data first",
-			pool.Name, humanize.IBytes(uint64(neededBytes)), humanize.IBytes(uint64(requiredBytes)), 100*fullFraction, humanize.IBytes(uint64(availableBytes)))
+		subject, others, remedy := "%s does not fit: it holds", "the other pools have", "add a pool"
+		if len(pools) > 1 {
+			subject = "%s do not fit: they hold"
+		}
+		if len(drained)+len(receivers) < len(p.sets) {
+			others, remedy = "the pools of --to have", "name more pools, add one,"
+		}
+		return fmt.Errorf(subject+" %s, which needs %s of free space with a %.0f%% margin, and %s %s after parity, "+
+			"on their drives and in their catalogs; %s or delete data first", p.m.formatPoolNames(pools), humanize.IBytes(uint64(neededBytes)),
+			humanize.IBytes(uint64(requiredBytes)), 100*fullFraction, others, humanize.IBytes(uint64(availableBytes)), remedy)
 	}
-	p.planDivertedDrain(pool.ID, space)
+	p.planDivertedDrain(drained, space)
 	owned := p.sumWeightsByOwner()
+	// The other sets neither give nor receive, so the plan is that of a cluster without them.
+	allSets := p.sets
+	defer func() { p.sets = allSets }()
+	p.sets = nil
+	for _, set := range allSets {
+		if slices.Contains(drained, set) || slices.Contains(receivers, set) {
+			p.sets = append(p.sets, set)
+		} else {
+			p.totalWeight -= owned[set]
+		}
+	}
 	targets := p.computeTargets(receivers, space, owned)
 	for _, set := range receivers {
 		targets[set] = max(targets[set], owned[set]) // rounding must not turn a receiver into a donor
 	}
-	p.allowGroupCuts(pool.ID, targets, space)
+	p.allowGroupCuts(drained, targets, space)
 	p.moveToTargets(targets)
 	return nil
 }
@@ -262,7 +278,7 @@ func (p *planner) returnSlotsToSources(targets map[SetID]float64) {
 			var exhaustedOwner SetID // skipping all its further slots keeps the ranges contiguous
 			for slot := int(sealed.First); slot <= int(sealed.Last); slot++ {
 				owner, weight := p.owners[slot], p.weights[slot]
-				if owner == exhaustedOwner || min(targets[source]-owned[source], owned[owner]-targets[owner]) < weight {
+				if owner == exhaustedOwner || !slices.Contains(p.sets, owner) || min(targets[source]-owned[source], owned[owner]-targets[owner]) < weight {
 					exhaustedOwner = owner
 					continue
 				}

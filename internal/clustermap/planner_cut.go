@@ -29,7 +29,7 @@ func ChooseSlotGroupWidth(slotCount int) int {
 
 // allowGroupCuts makes cutSlots cut between the slot groups of pool, if each set has room for the error of that
 // beside its target. Each target of a divided group would read all of the group's extents, with gaps.
-func (p *planner) allowGroupCuts(pool PoolID, targets map[SetID]float64, space map[SetID]SetSpace) {
+func (p *planner) allowGroupCuts(drained []SetID, targets map[SetID]float64, space map[SetID]SetSpace) {
 	tolerance := p.totalWeight * min(groupCutTolerance, setGroupCutTolerance/float64(len(targets)))
 	for set, target := range targets {
 		if (target+2*tolerance-p.storedBytes[set])*(1+fullFraction) > float64(space[set].AvailableBytes) {
@@ -37,7 +37,7 @@ func (p *planner) allowGroupCuts(pool PoolID, targets map[SetID]float64, space m
 		}
 	}
 	slotsByOwner := p.groupSlotsByOwner()
-	for _, set := range p.m.ListPoolSets(pool) {
+	for _, set := range drained {
 		p.groupWidth = max(p.groupWidth, ChooseSlotGroupWidth(len(slotsByOwner[set])))
 	}
 	p.groupTolerance = tolerance

@@ -61,7 +61,7 @@ func rebalanceMap(t *testing.T, m *Map, measured Measurements) (*Map, Plan) {
 
 func decommissionPool(t *testing.T, m *Map, pool string, measured Measurements) (*Map, Plan) {
 	next := m.Derive(m.Epoch + 1)
-	plan, err := next.StartDecommission(pool, measured, time.Time{})
+	plan, err := next.StartDecommission(Drain{Pools: []string{pool}}, measured, time.Time{})
 	require.NoError(t, err)
 	for _, assignment := range next.Assignments {
 		require.NotEqual(t, pool, next.GetSetPool(assignment.Owner).Name)
@@ -251,7 +251,7 @@ func TestDecommissionNeedsRoomUnlessItFreesTheSameFilesystem(t *testing.T) {
 	}
 	measured := measureAtRest(m, slotBytes)
 	measured.Space = fillDrives(m, map[PoolID]float64{1: 0.1, 2: 0.1})
-	_, err := m.Derive(9).StartDecommission("pool-1", measured, time.Time{})
+	_, err := m.Derive(9).StartDecommission(Drain{Pools: []string{"pool-1"}}, measured, time.Time{})
 	require.ErrorContains(t, err, "it holds 512 GiB, which needs 538 GiB of free space with a 5% margin, and the "+
 		"other pools have 410 GiB")
 

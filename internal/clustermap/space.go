@@ -114,13 +114,13 @@ func (p *Pool) sumWritableBytes(availableBytes []int64) int64 {
 // computeSpaceAfterDrain returns the space of the receiving sets, counting the
 // bytes that the draining pool frees on filesystems that it shares with them.
 func (m *Map) computeSpaceAfterDrain(
-	receivers []SetID, pool *Pool, storedBytes map[SetID]float64, space map[DriveID]DriveSpace,
+	receivers, drained []SetID, storedBytes map[SetID]float64, space map[DriveID]DriveSpace,
 ) map[SetID]SetSpace {
 	freedBytes := map[filesystemKey]int64{}
-	for _, id := range m.ListPoolSets(pool.ID) {
+	for _, id := range drained {
 		for _, member := range m.GetSet(id).Members {
 			freedBytes[m.getFilesystemKey(m.GetDrive(member.Drive),
-				space)] += int64(storedBytes[id]) / int64(pool.DataShards)
+				space)] += int64(storedBytes[id]) / int64(m.GetSetPool(id).DataShards)
 		}
 	}
 	return m.computeSpaceOfSets(receivers, space, freedBytes)

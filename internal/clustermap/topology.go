@@ -68,11 +68,11 @@ func (m *Map) ListLiveSets() []SetID {
 	return ids
 }
 
-// ListPoolSets returns the sets of one pool.
-func (m *Map) ListPoolSets(pool PoolID) []SetID {
+// ListPoolSets returns the sets of the given pools.
+func (m *Map) ListPoolSets(pools ...PoolID) []SetID {
 	var ids []SetID
 	for _, set := range m.Sets {
-		if set.Pool == pool {
+		if slices.Contains(pools, set.Pool) {
 			ids = append(ids, set.ID)
 		}
 	}

@@ -39,8 +39,8 @@ func (m *Map) FindPool(name string) (*Pool, error) {
 }
 
 // checkNoOtherRun refuses a start while a run is active or a pool other than
-// resumedPool is left draining by a failed run.
-func (m *Map) checkNoOtherRun(resumedPool PoolID) error {
+// resumedPools is left draining by a failed run.
+func (m *Map) checkNoOtherRun(resumedPools []PoolID) error {
 	if m.Run != nil && m.Run.Kind == RunRebalance {
 		return fmt.Errorf("rebalance run %d is active; wait for it with `poolstore rebalance status --wait` or end "+
 			"it with `poolstore rebalance stop`", m.Run.ID)
@@ -52,9 +52,9 @@ func (m *Map) checkNoOtherRun(resumedPool PoolID) error {
 			return fmt.Errorf("decommission run %d of %[2]s is active; "+
 				"wait for it with `poolstore decommission status %[2]s --wait` or end it with `poolstore "+
 				"decommission stop %[2]s`", m.Run.ID, pool.Name)
-		case pool.ID != resumedPool:
-			return fmt.Errorf("%[1]s is draining after a failed run; "+
-				"retry with `poolstore decommission start %[1]s` or cancel with `poolstore decommission stop %[1]s`", pool.Name)
+		case !slices.Contains(resumedPools, pool.ID):
+			return fmt.Errorf("%[1]s is draining after a failed run; retry with `poolstore decommission start %[2]s` or cancel with "+
+				"`poolstore decommission stop %[1]s`", pool.Name, strings.Join(m.ListDrainingPoolNames(), " "))
 		}
 	}
 	return nil
@@ -67,7 +67,7 @@ func (m *Map) startRun(kind RunKind, pool PoolID, startTime time.Time) {
 
 // StartRebalance reassigns slots to equalize fill and starts a run.
 func (m *Map) StartRebalance(measured Measurements, startTime time.Time) (Plan, error) {
-	if err := m.checkNoOtherRun(0); err != nil {
+	if err := m.checkNoOtherRun(nil); err != nil {
 		return Plan{}, err
 	}
 	m.startRun(RunRebalance, 0, startTime)
@@ -127,46 +127,134 @@ func (m *Map) StopRebalance() error {
 	return nil
 }
 
-// StartDecommission gives every slot of the named pool to the other pools and starts a run.
-func (m *Map) StartDecommission(poolName string, measured Measurements, startTime time.Time) (Plan, error) {
-	pool, err := m.FindPool(poolName)
+// Drain names the pools of a decommission.
+type Drain struct {
+	Pools []string `json:"pools,omitempty"`
+	// Targets receive the slots of Pools. If it is empty, all other active pools do.
+	Targets []string `json:"to,omitempty"`
+}
+
+// ListPools returns the pools that a decommission drains, and nothing for a rebalance.
+func (r *Run) ListPools() []PoolID {
+	if r.Pool == 0 {
+		return nil
+	}
+	return append([]PoolID{r.Pool}, r.OtherPools...)
+}
+
+// ListDrainingPoolNames returns the names of the pools that are draining, with or without a run.
+func (m *Map) ListDrainingPoolNames() (names []string) {
+	for _, pool := range m.Pools {
+		if pool.State == PoolDraining {
+			names = append(names, pool.Name)
+		}
+	}
+	return names
+}
+
+// findUnretiredPools returns the distinct pools with the given names, in the order of their IDs.
+func (m *Map) findUnretiredPools(names []string) (ids []PoolID, err error) {
+	for _, name := range names {
+		pool, err := m.FindPool(name)
+		if err != nil {
+			return nil, err
+		}
+		if pool.State == PoolRetired {
+			return nil, fmt.Errorf("%[1]s is already retired; `poolstore pool remove %[1]s` deletes it from the pool list", pool.Name)
+		}
+		ids = append(ids, pool.ID)
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids), nil
+}
+
+func (m *Map) formatPoolNames(ids []PoolID) string {
+	names := make([]string, len(ids))
+	for index, id := range ids {
+		names[index] = m.GetPool(id).Name
+	}
+	return strings.Join(names, ", ")
+}
+
+// StartDecommission gives every slot of the drained pools to the targets, and starts a run.
+func (m *Map) StartDecommission(drain Drain, measured Measurements, startTime time.Time) (Plan, error) {
+	pools, err := m.findUnretiredPools(drain.Pools)
 	if err != nil {
 		return Plan{}, err
 	}
-	if pool.State == PoolRetired {
-		return Plan{}, fmt.Errorf("%[1]s is already retired; `poolstore pool remove %[1]s` deletes it from the pool "+
-			"list", pool.Name)
+	if len(pools) == 0 {
+		return Plan{}, errors.New("name at least one pool to decommission")
 	}
-	if err := m.checkNoOtherRun(pool.ID); err != nil {
+	if err := m.checkNoOtherRun(pools); err != nil {
 		return Plan{}, err
 	}
-	if pool.State != PoolDraining {
-		pool.State = PoolDraining
-		pool.FormerAssignments = slices.DeleteFunc(slices.Clone(m.Assignments), func(assignment Assignment) bool {
-			return m.GetSet(assignment.Owner).Pool != pool.ID
-		})
+	for _, id := range pools {
+		if pool := m.GetPool(id); pool.State != PoolDraining {
+			pool.State = PoolDraining
+			pool.FormerAssignments = slices.DeleteFunc(slices.Clone(m.Assignments), func(assignment Assignment) bool {
+				return m.GetSet(assignment.Owner).Pool != id
+			})
+		}
 	}
-	if findFirst(m.Pools, (*Pool).AcceptsSlots) == nil {
-		return Plan{}, fmt.Errorf("%s is the only active pool; add another with `poolstore pool add` first", pool.Name)
+	targets, err := m.resolveDrainTargets(pools, drain.Targets)
+	if err != nil {
+		return Plan{}, err
 	}
 	planner := newPlanner(m, measured)
-	if err := planner.drainPool(pool); err != nil {
+	if err := planner.drainPools(pools, targets); err != nil {
 		return Plan{}, err
 	}
 	m.assignOwners(planner.owners)
-	m.startRun(RunDecommission, pool.ID, startTime)
+	m.startRun(RunDecommission, pools[0], startTime)
+	if len(pools) > 1 {
+		m.Run.OtherPools = pools[1:]
+	}
 	return planner.describePlan(), nil
 }
 
-// StopDecommission halts the walk and gives the pool its slots back.
-func (m *Map) StopDecommission(poolName string) error {
-	pool, err := m.FindPool(poolName)
-	if err != nil {
-		return err
+// resolveDrainTargets returns the pools that receive the slots of drained, which are draining.
+func (m *Map) resolveDrainTargets(drained []PoolID, names []string) (targets []PoolID, err error) {
+	if targets, err = m.findUnretiredPools(names); err != nil {
+		return nil, err
 	}
-	if pool.State != PoolDraining {
-		return fmt.Errorf("%[1]s is %[2]s, not draining; `poolstore decommission status %[1]s` shows its last run",
-			pool.Name, pool.State)
+	for _, pool := range m.Pools {
+		if slices.Contains(targets, pool.ID) && !pool.AcceptsSlots() {
+			return nil, fmt.Errorf("%s cannot be both drained and a target", pool.Name)
+		}
+		if len(names) == 0 && pool.AcceptsSlots() {
+			targets = append(targets, pool.ID)
+		}
+	}
+	if len(targets) == 0 && len(drained) == 1 {
+		return nil, fmt.Errorf("%s is the only active pool; add another with `poolstore pool add` first", m.formatPoolNames(drained))
+	} else if len(targets) == 0 {
+		return nil, errors.New("no active pool would remain; add another with `poolstore pool add` first")
+	}
+	owners := m.listOwners()
+	for _, id := range drained {
+		for _, former := range m.GetPool(id).FormerAssignments {
+			for _, owner := range slices.Compact(slices.Clone(owners[former.Slots.First : int(former.Slots.Last)+1])) {
+				if pool := m.GetSetPool(owner); pool.AcceptsSlots() && !slices.Contains(targets, pool.ID) {
+					return nil, fmt.Errorf("an earlier run has given keys of %[1]s to %[2]s, which --to leaves out; name it too, "+
+						"or first run `poolstore decommission stop %[1]s`", m.GetPool(id).Name, pool.Name)
+				}
+			}
+		}
+	}
+	return targets, nil
+}
+
+// StopDecommission halts the walk and gives every draining pool its slots back. The named pools must be among those.
+func (m *Map) StopDecommission(poolNames ...string) error {
+	for _, name := range poolNames {
+		pool, err := m.FindPool(name)
+		if err != nil {
+			return err
+		}
+		if pool.State != PoolDraining {
+			return fmt.Errorf("%[1]s is %[2]s, not draining; `poolstore decommission status %[1]s` shows its last run",
+				pool.Name, pool.State)
+		}
 	}
 	m.reactivateDrainingPools()
 	m.Run = nil

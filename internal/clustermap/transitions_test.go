@@ -58,7 +58,7 @@ func TestOnlyOneRunAtATime(t *testing.T) {
 	requireRefusals := func(expected string) {
 		_, err := m.Derive(99).StartRebalance(Measurements{}, time.Time{})
 		require.ErrorContains(t, err, expected)
-		_, err = m.Derive(99).StartDecommission("pool-2", Measurements{}, time.Time{})
+		_, err = m.Derive(99).StartDecommission(Drain{Pools: []string{"pool-2"}}, Measurements{}, time.Time{})
 		require.ErrorContains(t, err, expected)
 		require.Error(t, m.Derive(99).StopRebalance())
 		require.Error(t, m.Derive(99).StopDecommission("pool-2"))
@@ -76,7 +76,7 @@ func TestRemovingAPoolReusesNoIdentifier(t *testing.T) {
 	m, _ := decommissionPool(t, buildBalancedMap(t, smallPool, smallPool), "pool-2", Measurements{})
 	m.EndRun(true)
 	require.Len(t, m.ListMemberNodes(), 6)
-	_, err := m.Derive(99).StartDecommission("pool-1", Measurements{}, time.Time{})
+	_, err := m.Derive(99).StartDecommission(Drain{Pools: []string{"pool-1"}}, Measurements{}, time.Time{})
 	require.ErrorContains(t, err, "only active pool")
 	require.NoError(t, m.RemovePool("pool-2"))
 	m = addPool(t, m, smallPool)

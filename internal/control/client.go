@@ -28,6 +28,9 @@ func (a *Agent) Execute(ctx context.Context, request controlstate.Request) (cont
 	if err := ValidateOperationID(request.ID); err != nil {
 		return controlstate.Operation{}, err
 	}
+	if err := request.CheckFormat(a.GetMap()); err != nil {
+		return controlstate.Operation{}, err
+	}
 	if request.Kind.IsBucketChange() {
 		return controlstate.Operation{}, fmt.Errorf("command %q is unknown", request.Kind)
 	}
@@ -138,6 +141,9 @@ func (a *Agent) DeleteBucket(ctx context.Context, name string, id clustermap.Buc
 
 // PlanRun returns what a start request would move, without changing anything.
 func (a *Agent) PlanRun(ctx context.Context, request controlstate.Request) (RunPlan, error) {
+	if err := request.CheckFormat(a.GetMap()); err != nil {
+		return RunPlan{}, err
+	}
 	return queryLeader[RunPlan](ctx, a, methodPlan, request)
 }
 

@@ -19,6 +19,8 @@ const (
 	modelFixedSeconds = 2
 	// minReferenceDuration is the shortest run that corrects the model. A shorter one is mostly fixed costs.
 	minReferenceDuration = 5 * time.Second
+	// maxReplacementByteShare keeps the dry run from advising a direct replacement that saves only the rounding of a plan.
+	maxReplacementByteShare = 0.95
 )
 
 // PlannedFlow is the data that a run would move from one pool to another.
@@ -44,6 +46,19 @@ type RunPlan struct {
 	Pools            []PlannedFill `json:"pools"`
 	EstimatedSeconds float64       `json:"estimated_seconds"`
 	EstimateBasis    string        `json:"estimate_basis"`
+	// Replacements is set only for a rebalance.
+	Replacements []DirectReplacement `json:"direct_replacements,omitempty"`
+}
+
+// DirectReplacement is a decommission of Pool into Targets, which would be quicker than the planned rebalance followed by one of Pool.
+type DirectReplacement struct {
+	Pool             string   `json:"pool"`
+	Targets          []string `json:"to"`
+	TotalBytes       int64    `json:"total_bytes"`
+	EstimatedSeconds float64  `json:"estimated_seconds"`
+	// IndirectBytes and IndirectSeconds are those of the rebalance and the later decommission together.
+	IndirectBytes   int64   `json:"indirect_bytes"`
+	IndirectSeconds float64 `json:"indirect_seconds"`
 }
 
 func (r *runSupervisor) handlePlan(ctx context.Context, request controlstate.Request) (RunPlan, error) {
@@ -66,7 +81,39 @@ func (r *runSupervisor) handlePlan(ctx context.Context, request controlstate.Req
 			fill.BeforeBytes, fill.AfterBytes})
 	}
 	result.EstimatedSeconds, result.EstimateBasis = estimateDuration(s, next.Run.Kind, plan)
+	if next.Run.Kind == clustermap.RunRebalance {
+		result.Replacements = listDirectReplacements(s, input.Measured, plan, result.EstimatedSeconds)
+	}
 	return result, nil
+}
+
+// listDirectReplacements considers each pool that the rebalance takes data from, and all pools that it gives data to.
+func listDirectReplacements(
+	s *controlstate.State, measured clustermap.Measurements, rebalance clustermap.Plan, rebalanceSeconds float64,
+) (replacements []DirectReplacement) {
+	var sources, targets []string
+	for _, fill := range rebalance.Fill {
+		if name := s.Map.GetPool(fill.Pool).Name; fill.AfterBytes > fill.BeforeBytes {
+			targets = append(targets, name)
+		} else if fill.AfterBytes < fill.BeforeBytes {
+			sources = append(sources, name)
+		}
+	}
+	for _, source := range sources {
+		direct, err := s.Map.Derive(s.LastEpoch+1).StartDecommission(clustermap.Drain{Pools: []string{source}, Targets: targets}, measured, time.Time{})
+		if err != nil { // It does not fit.
+			continue
+		}
+		later := rebalance.EstimateLaterDrain(s.Map, s.Map.GetPoolByName(source).ID, direct.SumFlows())
+		directSeconds, _ := estimateDuration(s, clustermap.RunDecommission, direct)
+		laterSeconds, _ := estimateDuration(s, clustermap.RunDecommission, later)
+		replacement := DirectReplacement{source, targets, direct.SumFlows().Bytes, directSeconds,
+			rebalance.SumFlows().Bytes + later.SumFlows().Bytes, rebalanceSeconds + laterSeconds}
+		if directSeconds < replacement.IndirectSeconds && float64(replacement.TotalBytes) <= maxReplacementByteShare*float64(replacement.IndirectBytes) {
+			replacements = append(replacements, replacement)
+		}
+	}
+	return replacements
 }
 
 // findReferenceRun returns the last run that shows the model's error, preferably one of kind, or nil.

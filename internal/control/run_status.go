@@ -27,7 +27,7 @@ type RunQuery struct {
 
 func (q RunQuery) matchesRun(m *clustermap.Map, run *controlstate.RunRecord) bool {
 	return (q.ID == 0 || q.ID == run.ID) && (q.Kind == "" || q.Kind == run.Kind) &&
-		(q.Pool == "" || strings.EqualFold(q.Pool, run.PoolName) && !run.IsPoolNameReused(m))
+		(q.Pool == "" || run.HasPool(m, q.Pool))
 }
 
 func (r *runSupervisor) handleListRuns(_ context.Context, query RunQuery) ([]controlstate.RunStatus, error) {
@@ -51,7 +51,7 @@ func (r *runSupervisor) handleListRuns(_ context.Context, query RunQuery) ([]con
 func describeMachineReuse(m *clustermap.Map, run *controlstate.RunRecord) string {
 	if reused := run.ListReusedNodes(m); len(reused) > 0 {
 		return fmt.Sprintf("%s is empty and retired, but machines of it have joined another pool as %s; keep those running",
-			run.PoolName, phrase.FormatList(reused))
+			run.FormatPoolNames(), phrase.FormatList(reused))
 	}
 	if m.GetPool(run.Pool) == nil && len(run.PoolMachines) == 0 { // removed before format version 4
 		return fmt.Sprintf("%s is empty and was removed without a record of its machines; "+
@@ -65,7 +65,8 @@ func (r *runSupervisor) describeRun(m *clustermap.Map, run *controlstate.RunReco
 	status := controlstate.RunStatus{
 		RunID:              run.ID,
 		Kind:               run.Kind,
-		Pool:               run.PoolName,
+		Pool:               run.FormatPoolNames(),
+		Pools:              run.ListPoolNames(),
 		State:              run.State,
 		Message:            run.Message,
 		TotalVersions:      total.Sealed.Versions,
@@ -88,10 +89,12 @@ func (r *runSupervisor) describeRun(m *clustermap.Map, run *controlstate.RunReco
 			status.SafeToPowerOff, status.Message = false, message
 		}
 	}
-	if status.SafeToPowerOff && r.monitor.isPoolRead(m, run.PoolName) {
-		status.SafeToPowerOff = false
-		status.Message = fmt.Sprintf("%s is empty and retired, but a GET is still reading a deleted version from it; "+
-			"keep its nodes running until that ends", run.PoolName)
+	for _, pool := range status.Pools {
+		if status.SafeToPowerOff && r.monitor.isPoolRead(m, pool) {
+			status.SafeToPowerOff = false
+			status.Message = fmt.Sprintf("%s is empty and retired, but a GET is still reading a deleted version from it; "+
+				"keep its nodes running until that ends", pool)
+		}
 	}
 	for _, set := range slices.Sorted(maps.Keys(run.Reports)) {
 		if report := run.Reports[set]; m.FindAbandonment(set) == nil && (report.FailedVersions > 0 || report.Remaining != (clustermap.Tally{})) {

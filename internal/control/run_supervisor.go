@@ -97,7 +97,7 @@ func (r *runSupervisor) endRunIfFinished() error {
 			return err
 		}
 	case policy.RunStepProveEmpty:
-		blocker := r.findRetirementBlocker(s.Map, s.Map.Run.Pool)
+		blocker := r.findRetirementBlocker(s.Map, s.Map.Run.ListPools())
 		r.mutex.Lock()
 		r.progress.setBlocker(blocker, time.Now())
 		r.mutex.Unlock()
@@ -118,7 +118,7 @@ func (r *runSupervisor) endRunIfFinished() error {
 	return r.maps.changeMapAutomatically(controlstate.KindRunEnd, func(change *controlstate.MapChange) bool {
 		change.Map.EndRun(end.State == controlstate.RunCompleted)
 		change.RunEnd = &end
-		change.Operation.Subject, change.Operation.RunID = run.PoolName, run.ID
+		change.Operation.Subject, change.Operation.RunID = run.FormatPoolNames(), run.ID
 		change.Operation.Message = cmp.Or(end.Message, string(end.State))
 		return r.getState().Map == s.Map // otherwise the reports are out of date
 	})
@@ -151,15 +151,15 @@ func (r *runSupervisor) correctRebalance(m *clustermap.Map) error {
 	})
 }
 
-// findRetirementBlocker returns why a drained pool cannot be retired yet, or "".
-func (r *runSupervisor) findRetirementBlocker(m *clustermap.Map, pool clustermap.PoolID) string {
-	isInPool := func(voter clustermap.Member) bool { return m.GetNode(voter.Node).Pool == pool }
+// findRetirementBlocker returns why the drained pools cannot be retired yet, or "".
+func (r *runSupervisor) findRetirementBlocker(m *clustermap.Map, pools []clustermap.PoolID) string {
+	isInPool := func(voter clustermap.Member) bool { return slices.Contains(pools, m.GetNode(voter.Node).Pool) }
 	if slices.ContainsFunc(m.ControlVoters, isInPool) || !r.areVotersSettled(m) {
 		return "the control group's voters are moving off the pool"
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, finalScanTimeout)
 	defer cancel()
-	sets := m.ListPoolSets(pool)
+	sets := m.ListPoolSets(pools...)
 	reasons, errs := mapConcurrently(sets, func(set clustermap.SetID) (string, error) {
 		if reason, err := r.catalogs.CheckEmpty(ctx, set); reason != "" || err != nil {
 			return reason, err

@@ -26,6 +26,14 @@ func FormatRunTitle(run control.RunStatus) string {
 	return fmt.Sprintf("Rebalance (run %d)", run.RunID)
 }
 
+// FormatPoolsAsSubject returns the pools of a decommission with the verb "is" or "are".
+func FormatPoolsAsSubject(run control.RunStatus) string {
+	if len(run.Pools) > 1 {
+		return run.Pool + " are"
+	}
+	return run.Pool + " is"
+}
+
 // FormatETA returns a run's remaining time.
 func FormatETA(run control.RunStatus) string {
 	if run.ETASeconds == nil {
@@ -49,6 +57,10 @@ func ListRunStatistics(run control.RunStatus) []Statistic {
 	}
 	if run.WaitingVersions > 0 {
 		statistics[0].Value += fmt.Sprintf(", %s waiting", humanize.Comma(run.WaitingVersions))
+	}
+	if lost := run.LostBodies; lost.VersionCount > 0 {
+		statistics = append(statistics, Statistic{"Lost", fmt.Sprintf("the bodies of %s versions (%s), which move only as records",
+			humanize.Comma(lost.VersionCount), FormatBytes(lost.Bytes))})
 	}
 	if run.IsActive() {
 		statistics = append(statistics, Statistic{"ETA", FormatETA(run)})
@@ -162,6 +174,8 @@ func describeOutcome(run control.RunStatus, isBalanced bool) []string {
 		sentences = append(sentences, "Reason: "+run.Message+".")
 	}
 	switch {
+	case run.SafeToPowerOff && len(run.Pools) > 1:
+		return append(sentences, fmt.Sprintf("A final scan found %s empty. They are safe to power off.", run.Pool))
 	case run.SafeToPowerOff:
 		return append(sentences, fmt.Sprintf("A final scan found %s empty. It is safe to power off.", run.Pool))
 	case run.Kind != clustermap.RunDecommission, run.State == control.RunCompleted && run.Message != "":
@@ -169,8 +183,8 @@ func describeOutcome(run control.RunStatus, isBalanced bool) []string {
 	case run.IsActive():
 		return append(sentences, fmt.Sprintf("This run has not retired %s yet. Keep its nodes running.", run.Pool))
 	}
-	return append(sentences, fmt.Sprintf("This report is no proof that %s is empty. The list of pools has its "+
-		"present state.", run.Pool))
+	return append(sentences, fmt.Sprintf("This report is no proof that %s empty. The list of pools has its "+
+		"present state.", FormatPoolsAsSubject(run)))
 }
 
 // TabulateRuns has one row for each of runs, in their order.

@@ -71,7 +71,7 @@ func TestAbandonedPool(t *testing.T) {
 
 		o.executeUntilApplied(control.Request{Kind: control.KindThrottle})
 		if draining := listPools(o.getMap(), clustermap.PoolDraining); len(draining) > 0 {
-			o.completeRun(control.Request{Kind: control.KindDecommissionStart, Name: draining[0]})
+			o.completeRun(control.Request{Kind: control.KindDecommissionStart, Drain: clustermap.Drain{Pools: draining}})
 		} else {
 			o.completeRun(control.Request{Kind: control.KindRebalanceStart})
 		}
@@ -109,6 +109,12 @@ func (o *operator) moveTrackedKeys(lostPool string) {
 		if pool := getPoolName(o.random.IntN(poolCount)); o.random.IntN(3) > 0 &&
 			len(listPools(o.getMap(), clustermap.PoolRetired)) == 0 {
 			request = control.Request{Kind: control.KindDecommissionStart, Name: pool}
+			// The surviving pools must not both retire.
+			if other := getPoolName(o.random.IntN(poolCount)); other != pool && (other == lostPool || pool == lostPool) {
+				request.Drain.Pools = []string{pool, other}
+			} else if other != pool {
+				request.Drain.Targets = []string{other}
+			}
 		}
 		agent, sent := o.getAgent(), o.newCommand(request)
 		o.inFlight.Go(func() { _ = o.send(agent, sent) }) // checkCommands judges the outcome

@@ -466,6 +466,9 @@ func (s *Snapshot) findRunProblems(sets []*SetHealth) []finding {
 			found.data = DataLost
 		}
 		found.remedy = "read the causes in `poolstore migration failures`; the failed versions stay on their source"
+		if s.Run.UnreadableVersions > 0 {
+			found.remedy += ". If their bodies are damaged for good, run `poolstore migration accept-loss --dry-run`"
+		}
 	default:
 		return nil
 	}

@@ -107,11 +107,28 @@ type Request struct {
 	Tier        clustermap.Tier      `json:"tier,omitzero"`
 	Throttle    clustermap.Throttle  `json:"throttle,omitzero"`
 	Window      clustermap.Window    `json:"window,omitzero"`
-	// Abandon and LostBodies need format version 5.
+	// Drain replaces Name in a decommission of several pools, or with targets. It, Abandon and LostBodies need format version 5.
+	Drain      clustermap.Drain   `json:"drain,omitzero"`
 	Abandon    AbandonmentTargets `json:"abandon,omitzero"`
 	LostBodies []LostBody         `json:"lost_bodies,omitempty"`
 	// Arguments holds a command of settings.DefineCommand, which uses none of the fields above. It needs format version 5.
 	Arguments json.RawMessage `json:"arguments,omitempty"`
+}
+
+// GetDrain returns the pools that a start or stop of a decommission names.
+func (r Request) GetDrain() clustermap.Drain {
+	if len(r.Drain.Pools) == 0 {
+		r.Drain.Pools = []string{r.Name}
+	}
+	return r.Drain
+}
+
+// CheckFormat refuses a request with arguments that a control leader below format version 5 would not understand.
+func (r Request) CheckFormat(m *clustermap.Map) error {
+	if m == nil || len(r.Drain.Pools)+len(r.Drain.Targets) == 0 {
+		return nil
+	}
+	return m.RequireFormatVersion5("a decommission of several pools, or with --to,")
 }
 
 // LeaderRequest extends Request with the arguments that only gateways may send.

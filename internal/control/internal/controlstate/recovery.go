@@ -80,10 +80,6 @@ func (s *State) applyRestoration(r *Restoration) {
 		})
 	}
 	if active != nil {
-		run := RunRecord{Run: *active, State: RunRunning, StartedBy: ClusterActor}
-		if pool := s.Map.GetPool(active.Pool); pool != nil {
-			run.PoolName = pool.Name
-		}
-		s.Runs = appendBounded(s.Runs, run, maxRuns)
+		s.Runs = appendBounded(s.Runs, NewRunRecord(s.Map, ClusterActor), maxRuns)
 	}
 }

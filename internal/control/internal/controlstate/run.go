@@ -3,6 +3,7 @@ package controlstate
 import (
 	"cmp"
 	"maps"
+	"strings"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -28,14 +29,16 @@ func (s RunState) IsActive() bool { return s == RunRunning || s == RunPaused || 
 // so they do not go backwards when the leader changes or a set is unreachable.
 type RunRecord struct {
 	clustermap.Run
-	PoolName  string                `json:"PoolName"`
-	State     RunState              `json:"State"`
-	Message   string                `json:"Message"`
-	StartedBy string                `json:"StartedBy"`
-	EndedBy   string                `json:"EndedBy"`
-	EndTime   time.Time             `json:"EndTime"`
-	Total     clustermap.WalkReport `json:"Total"`
-	Progress  float64               `json:"Progress"` // see RunStatus
+	PoolName string `json:"PoolName"`
+	// OtherPoolNames are those of OtherPools.
+	OtherPoolNames []string              `json:"OtherPoolNames,omitempty"`
+	State          RunState              `json:"State"`
+	Message        string                `json:"Message"`
+	StartedBy      string                `json:"StartedBy"`
+	EndedBy        string                `json:"EndedBy"`
+	EndTime        time.Time             `json:"EndTime"`
+	Total          clustermap.WalkReport `json:"Total"`
+	Progress       float64               `json:"Progress"` // see RunStatus
 	// ModelSeconds is computeModelSeconds of the run's plan, or zero if a fixed throttle decided its duration.
 	ModelSeconds float64 `json:"ModelSeconds,omitempty"`
 	// RunningSeconds is the duration without pauses and stalls. It is zero before format version 3.
@@ -54,6 +57,29 @@ type RunRecord struct {
 	// Reports holds the last report of each set, until the next run starts.
 	Reports map[clustermap.SetID]clustermap.WalkReport `json:"Reports"`
 }
+
+// NewRunRecord returns the record of the active run of m.
+func NewRunRecord(m *clustermap.Map, actor string) RunRecord {
+	run := RunRecord{Run: *m.Run, State: RunRunning, StartedBy: actor}
+	if pool := m.GetPool(run.Pool); pool != nil {
+		run.PoolName = pool.Name
+	}
+	for _, pool := range run.OtherPools {
+		run.OtherPoolNames = append(run.OtherPoolNames, m.GetPool(pool).Name)
+	}
+	return run
+}
+
+// ListPoolNames returns the names of ListPools.
+func (r *RunRecord) ListPoolNames() []string {
+	if r.PoolName == "" {
+		return nil
+	}
+	return append([]string{r.PoolName}, r.OtherPoolNames...)
+}
+
+// FormatPoolNames joins ListPoolNames for a message.
+func (r *RunRecord) FormatPoolNames() string { return strings.Join(r.ListPoolNames(), ", ") }
 
 // RunEnd is the outcome that a map change gives to the active run.
 type RunEnd struct {

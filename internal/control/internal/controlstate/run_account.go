@@ -129,7 +129,8 @@ func (s *State) DescribeDrain(last *RunRecord, lastState RunState) *DrainAccount
 	var losses map[clustermap.RunID]runLoss
 	isBalanced := true
 	for _, run := range s.Runs {
-		if run.Kind != clustermap.RunDecommission || run.Pool != last.Pool || run.ID > last.ID {
+		sharesPool := slices.ContainsFunc(run.ListPools(), func(pool clustermap.PoolID) bool { return slices.Contains(last.ListPools(), pool) })
+		if !sharesPool || run.ID > last.ID {
 			continue
 		}
 		if len(drain.Runs) == 0 {

@@ -13,7 +13,8 @@ import (
 type RunStatus struct {
 	RunID           clustermap.RunID   `json:"run_id"`
 	Kind            clustermap.RunKind `json:"kind"`
-	Pool            string             `json:"pool,omitempty"`
+	Pool            string             `json:"pool,omitempty"` // Pools, joined by commas
+	Pools           []string           `json:"pools,omitempty"`
 	State           RunState           `json:"state"`
 	Message         string             `json:"message,omitempty"` // why the run stalls or failed
 	TotalVersions   int64              `json:"total_versions"`
@@ -63,10 +64,16 @@ type FlowStatus struct {
 	RemainingBytes    int64            `json:"remaining_bytes"`
 }
 
-// IsPoolNameReused reports whether the run's pool was removed and another now has its name.
+// IsPoolNameReused reports whether a pool of the run was removed and another now has its name.
 func (r *RunRecord) IsPoolNameReused(m *clustermap.Map) bool {
-	pool := m.GetPoolByName(r.PoolName)
-	return pool != nil && pool.ID != r.Pool
+	return slices.ContainsFunc(r.ListPoolNames(), func(name string) bool { return !r.HasPool(m, name) })
+}
+
+// HasPool reports whether name is that of a pool of the run, and of no later pool.
+func (r *RunRecord) HasPool(m *clustermap.Map, name string) bool {
+	pool := m.GetPoolByName(name)
+	return slices.ContainsFunc(r.ListPoolNames(), func(own string) bool { return strings.EqualFold(own, name) }) &&
+		(pool == nil || slices.Contains(r.ListPools(), pool.ID))
 }
 
 // Machine is what a server keeps when its drives are erased.
@@ -75,10 +82,10 @@ type Machine struct {
 	Address string `json:"Address"`
 }
 
-// ListPoolMachines returns the machines of the nodes of pool that are not evicted.
-func ListPoolMachines(m *clustermap.Map, pool clustermap.PoolID) (machines []Machine) {
+// ListPoolMachines returns the machines of the nodes of pools that are not evicted.
+func ListPoolMachines(m *clustermap.Map, pools ...clustermap.PoolID) (machines []Machine) {
 	for _, node := range m.Nodes {
-		if node.Pool == pool && !node.Evicted {
+		if slices.Contains(pools, node.Pool) && !node.Evicted {
 			machines = append(machines, Machine{node.Name, node.Address})
 		}
 	}
@@ -87,12 +94,13 @@ func ListPoolMachines(m *clustermap.Map, pool clustermap.PoolID) (machines []Mac
 
 // ListReusedNodes returns the names of the members of other pools that have the name or the address of a node of the run's pool.
 func (r *RunRecord) ListReusedNodes(m *clustermap.Map) (names []string) {
-	machines := r.PoolMachines
-	if m.GetPool(r.Pool) != nil {
-		machines = ListPoolMachines(m, r.Pool)
+	pools := r.ListPools()
+	machines := ListPoolMachines(m, pools...)
+	if slices.ContainsFunc(pools, func(pool clustermap.PoolID) bool { return m.GetPool(pool) == nil }) {
+		machines = append(machines, r.PoolMachines...)
 	}
 	for _, node := range m.ListMemberNodes() {
-		if node.Pool != r.Pool && slices.ContainsFunc(machines, func(machine Machine) bool {
+		if !slices.Contains(pools, node.Pool) && slices.ContainsFunc(machines, func(machine Machine) bool {
 			return strings.EqualFold(machine.Name, node.Name) || machine.Address == node.Address
 		}) {
 			names = append(names, node.Name)

@@ -205,7 +205,7 @@ func (s *State) recordPoolMachines() {
 	s.Runs = slices.Clone(s.Runs)
 	for index := range s.Runs {
 		run := &s.Runs[index]
-		for _, machine := range ListPoolMachines(s.Map, run.Pool) {
+		for _, machine := range ListPoolMachines(s.Map, run.ListPools()...) {
 			if !slices.Contains(run.PoolMachines, machine) {
 				run.PoolMachines = append(slices.Clip(run.PoolMachines), machine)
 			}

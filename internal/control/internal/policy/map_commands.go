@@ -103,7 +103,7 @@ func PlanRun(
 	case controlstate.KindRebalanceStart:
 		plan, err = next.StartRebalance(input.Measured, now)
 	case controlstate.KindDecommissionStart:
-		plan, err = next.StartDecommission(request.Name, input.Measured, now)
+		plan, err = next.StartDecommission(request.GetDrain(), input.Measured, now)
 	default:
 		err = fmt.Errorf("command %q starts no run", request.Kind)
 	}
@@ -116,15 +116,12 @@ func (c *mapCommand) startRun() error {
 	if err != nil {
 		return err
 	}
-	change.Run = &controlstate.RunRecord{Run: *change.Map.Run, State: controlstate.RunRunning, StartedBy: c.Actor}
+	change.Run = new(controlstate.NewRunRecord(change.Map, c.Actor))
 	if c.settings.GetMigration().Throttle.BytesPerSecond == 0 {
 		change.Run.ModelSeconds = ComputeModelSeconds(change.Map, plan)
 	}
-	if pool := change.Map.GetPool(change.Run.Pool); pool != nil {
-		change.Run.PoolName = pool.Name
-		change.Run.PoolMachines = controlstate.ListPoolMachines(change.Map, pool.ID)
-	}
-	change.Operation.Subject, change.Operation.RunID = change.Run.PoolName, change.Run.ID
+	change.Run.PoolMachines = controlstate.ListPoolMachines(change.Map, change.Run.ListPools()...)
+	change.Operation.Subject, change.Operation.RunID = change.Run.FormatPoolNames(), change.Run.ID
 	change.Operation.Message = c.settings.GetMigration().DescribePause(change.Operation.Time)
 	return nil
 }
@@ -137,7 +134,10 @@ func (c *mapCommand) stopRun() error {
 	if c.Kind == controlstate.KindRebalanceStop {
 		return change.Map.StopRebalance()
 	}
-	return change.Map.StopDecommission(c.Name)
+	if draining := change.Map.ListDrainingPoolNames(); len(draining) > 1 || c.Name == "" {
+		change.Operation.Subject = strings.Join(draining, ", ")
+	}
+	return change.Map.StopDecommission(c.GetDrain().Pools...)
 }
 
 func (c *mapCommand) evictNodes() error {

@@ -110,7 +110,7 @@ func MoveControlVotes(s *clusterhealth.Snapshot, next *clustermap.Map) (names []
 	next.ControlVoters = next.ChooseControlVoters(func(member clustermap.Member) bool {
 		observation := s.Nodes[member.Node]
 		switch report := observation.FindDriveReport(s.Map.GetDrive(member.Drive)); {
-		case step == RunStepProveEmpty && s.Map.GetNode(member.Node).Pool == s.Map.Run.Pool:
+		case step == RunStepProveEmpty && slices.Contains(s.Map.Run.ListPools(), s.Map.GetNode(member.Node).Pool):
 			return false
 		case observation.IsDown():
 			return isVoting(member) && s.Now.Sub(observation.DownSince) < VoterDownTimeout
