@@ -137,8 +137,9 @@ func TestAcceptLossKeepsABodyThatIsNotProvenDamaged(t *testing.T) {
 		request := failDecommission(c)
 		damageBody(c, "archive", "master") // as if the original drives had come back
 
-		// The catalog keeps a replica that answers for the sealed slots.
-		absent := slices.Clone(c.Servers[3:7])
+		c.WaitUntilVotesAreSpread()
+		voters := c.ListControlVoters()
+		absent := slices.DeleteFunc(listPoolServers(c, "pool-1"), func(s *nodetest.Server) bool { return slices.Contains(voters, s) })[:4]
 		c.CrashServers(absent...)
 		outcome := acceptLoss(c, request)
 		require.False(t, outcome.IsLost)

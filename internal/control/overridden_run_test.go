@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -347,4 +348,37 @@ func TestAccountShowsTheLossOfAnOverrideThatKeptAQuorum(t *testing.T) {
 	s.Operations = append(s.Operations, controlstate.Operation{Kind: control.KindForcedRecovery, Subject: "set 2",
 		Actor: control.ClusterSecretActor, Time: time.Unix(3600, 0)})
 	require.NotEmpty(t, s.ListSetsThatLostAQuorum(time.Time{}, time.Time{}), "the set has not reported on the later override yet")
+}
+
+func TestAccountShowsTheLossOfAnOverrideAfterTheRun(t *testing.T) {
+	for name, isLossy := range map[string]bool{"copy from the run": true, "copy from after the run": false} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.RunWithSSDs(t, []int{3, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+				preparePausedDrain(c)
+				requireAccepted(c, control.Request{Kind: control.KindDecommissionStart,
+					Drain: clustermap.Drain{Pools: []string{"pool-1"}, Targets: []string{"pool-2"}}})
+				moveMoreVersions(c)
+				restoreAndOverride := copySetSSDs(c, 2)
+				run := completeDrain(c)
+				if !isLossy {
+					time.Sleep(time.Minute)
+					restoreAndOverride = copySetSSDs(c, 2)
+					putVersion(c, "/archive/later", nil)
+				}
+				time.Sleep(time.Minute)
+				restoreAndOverride()
+				missingCount := int64(len(c.Objects)) - countStoredObjects(c)
+				require.Equal(t, isLossy, missingCount > 0)
+				for range 2 { // The second time, a later run has started.
+					runs, err := c.GetAgent().ListRuns(t.Context(), control.RunQuery{ID: run.RunID})
+					require.NoError(t, err)
+					require.Equal(t, !isLossy, runs[0].Account.Balanced)
+					require.Equal(t, missingCount, runs[0].Account.Missing.Versions)
+					require.Equal(t, isLossy, strings.Contains(runs[0].Message, "an override of set 2 after this run"))
+					c.ExecuteCommand(startRebalance)
+					time.Sleep(time.Minute)
+				}
+			})
+		})
+	}
 }

@@ -113,7 +113,11 @@ func (r *runSupervisor) describeRun(m *clustermap.Map, run *controlstate.RunReco
 		if drain := s.DescribeDrain(run, run.State); drain != nil {
 			startTime, period, isProven = drain.Runs[0].StartTime, "since this pool's first decommission started", drain.Balanced
 		}
-		if sets := s.ListOverriddenSets(startTime, run.EndTime); len(sets) > 0 && !isProven {
+		sets := s.ListOverriddenSets(startTime, run.EndTime)
+		if len(sets) == 0 && !isProven && run.IsBalanced() {
+			sets, period = s.ListOverriddenSets(startTime, time.Time{}), "after this run"
+		}
+		if len(sets) > 0 && !isProven {
 			status.Message = strings.TrimPrefix(fmt.Sprintf("%s; an override of %s %s may have lost moved versions, or "+
 				"their count, so the account does not prove that they exist", status.Message, phrase.FormatList(sets), period), "; ")
 		}

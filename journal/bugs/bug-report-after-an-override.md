@@ -20,3 +20,10 @@ So the history marks such an override, and it unbalances the account only if ver
 An override is no longer seen once 2,000 commands have displaced it from [the history](bug-override-missing-from-history.md).
 
 **Tests.** `TestAccountBalancesAfterAnOverrideThatKeptAQuorum`, `TestAccountDoesNotBalanceAfterAnOverrideHasLostMovedVersions`, `TestMovedCountsDoNotFallAfterAnOverrideOfTheSource`, `TestReportNamesASetThatWasOverriddenDuringTheRun`.
+
+## An override after the run
+
+**Found by** a model reading the code, and then shown by `TestAccountShowsTheLossOfAnOverrideAfterTheRun`. **Fixed.** An account looked only at the overrides that were dated before the run's end. A target that was
+overridden later, or first seen so, and had lost moved versions, left it balanced. The lowered counts were already logged. Now any later override makes the account use them, for the last 32 runs.
+
+That needs counts that are not merely stale, so a target's imports after its last report are taken from its start of the next run. Versions that were abandoned, or moved without their bodies, are not counted as missing too.

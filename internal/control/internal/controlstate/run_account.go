@@ -66,10 +66,15 @@ func DescribeAccount(total clustermap.WalkReport, isBalanced bool) RunAccount {
 }
 
 // DescribeRunAccount returns the account of run. It does not balance if a set was overridden during the run: a target
-// may have lost moved versions, and a source its count. An override that has kept a quorum counts only if versions are missing.
+// may have lost moved versions, and a source its count. An override that has kept a quorum, or that has come
+// or was seen after the run, counts only if the sets' counts have since shown that versions are missing.
 func (s *State) DescribeRunAccount(run *RunRecord) RunAccount {
-	if len(s.ListOverriddenSets(run.StartTime, run.EndTime)) > 0 {
-		loss := s.countLosses(run.ID)[run.ID]
+	endTime := run.EndTime
+	if run.Intervals != nil {
+		endTime = time.Time{}
+	}
+	if len(s.ListOverriddenSets(run.StartTime, endTime)) > 0 {
+		loss := s.countLosses()[run.ID]
 		if loss.missing != (clustermap.Tally{}) || len(s.ListSetsThatLostAQuorum(run.StartTime, run.EndTime)) > 0 {
 			return describeAccountWithLoss(run.Total, loss).subtractAbandoned(run)
 		}
@@ -135,8 +140,8 @@ func (s *State) DescribeDrain(last *RunRecord, lastState RunState) *DrainAccount
 		}
 		if len(drain.Runs) == 0 {
 			total.Sealed = run.Total.Sealed
-			if len(s.ListOverriddenSets(run.StartTime, last.EndTime)) > 0 {
-				isBalanced, losses = len(s.ListSetsThatLostAQuorum(run.StartTime, last.EndTime)) == 0, s.countLosses(last.ID)
+			if len(s.ListOverriddenSets(run.StartTime, time.Time{})) > 0 {
+				isBalanced, losses = len(s.ListSetsThatLostAQuorum(run.StartTime, last.EndTime)) == 0, s.countLosses()
 			}
 		} else {
 			changed.Add(run.Total.Sealed)

@@ -47,6 +47,12 @@ func getMinimumTally(a, b clustermap.Tally) clustermap.Tally {
 func (r *RunRecord) countKeptMoves(laterRuns []RunRecord) clustermap.MoveCounts {
 	kept := clustermap.MoveCounts{Moved: r.Total.Moved, Received: r.Total.Received}
 	for set, interval := range r.Intervals {
+		// A target's last report may predate its last imports. Its start of the next run includes them.
+		if len(laterRuns) > 0 {
+			unreported := laterRuns[0].Intervals[set].Start.Received.GetExcess(interval.End.Received)
+			kept.Received.Add(unreported)
+			interval.End.Received.Add(unreported)
+		}
 		lowest := interval.End
 		for index := range laterRuns {
 			if later, exists := laterRuns[index].Intervals[set]; exists {
@@ -75,22 +81,27 @@ func (r *RunRecord) computeLoss(kept clustermap.MoveCounts, duplicates clusterma
 	return runLoss{missing, getMinimumTally(unchecked, r.Total.Moved.GetExcess(missing))}
 }
 
-// countLosses returns the losses of the ended runs up to last, as far as the sets' reports on those runs show them.
-func (s *State) countLosses(last clustermap.RunID) map[clustermap.RunID]runLoss {
-	runs := s.Runs[:slices.IndexFunc(s.Runs, func(run RunRecord) bool { return run.ID == last })+1]
-	losses := map[clustermap.RunID]runLoss{}
+// countLosses returns the losses of the ended runs, as far as the sets' reports on them and on later runs show them.
+func (s *State) countLosses() map[clustermap.RunID]runLoss {
+	runs, losses := s.Runs, map[clustermap.RunID]runLoss{}
 	var duplicates clustermap.Tally // at most these are on both a source and a target
 	for index, run := range runs {
 		switch {
 		case run.State.IsActive(): // Its reports are from different instants.
 		case run.Total.IsReceivedCounted:
 			kept := run.countKeptMoves(runs[index+1:])
+			for _, set := range run.Abandoned.Sets { // Their versions are counted as abandoned, and not again as missing.
+				kept.Received.Subtract(run.Intervals[set].End.Received.GetExcess(run.Intervals[set].Start.Received))
+			}
+			kept.Received.Add(run.Abandoned.Moved)
 			losses[run.ID] = run.computeLoss(kept, duplicates)
 			duplicates.Add(kept.Received)
 			duplicates = duplicates.GetExcess(kept.Moved)
 		default:
 			duplicates.Add(run.Total.Remaining)
 		}
+		// The owner imports nothing of a version whose body is lost.
+		duplicates.Add(clustermap.Tally{Versions: run.LostBodies.VersionCount, Bytes: run.LostBodies.Bytes})
 		if run.State == RunCompleted {
 			duplicates = clustermap.Tally{}
 		}
