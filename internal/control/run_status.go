@@ -17,6 +17,10 @@ import (
 	"github.com/poolstore/poolstore/internal/fault"
 )
 
+// retirementSeconds follows the walks of a decommission: the last control vote moves, and a scan proves the pool empty.
+// In simulated time that takes 0.2 to 1.7 s; see journal/bugs/bug-eta-test-failed-once.md.
+const retirementSeconds = 1
+
 // RunQuery selects runs. A zero field matches every run.
 type RunQuery struct {
 	ID    clustermap.RunID   `json:"run_id,omitempty"`
@@ -130,6 +134,9 @@ func (r *runSupervisor) describeRun(m *clustermap.Map, run *controlstate.RunReco
 	}
 	status.ElapsedSeconds = max(r.getTime().Sub(run.StartTime).Seconds(), 0)
 	applyObservation(&status, r.observeRun(r.getState(), run))
+	if status.ETASeconds != nil && run.Kind == clustermap.RunDecommission {
+		status.ETASeconds = new(*status.ETASeconds + retirementSeconds)
+	}
 	return status
 }
 
