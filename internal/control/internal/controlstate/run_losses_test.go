@@ -34,7 +34,7 @@ func TestLossOfARunLiesBetweenItsBounds(t *testing.T) {
 				s.Runs = append(s.Runs, run)
 			}
 			last := s.GetLastRun().ID
-			loss := s.countLosses(last)[last]
+			loss := s.countLosses()[last]
 			require.Equal(t, []int64{test.missing, test.unchecked}, []int64{loss.missing.Versions, loss.unchecked.Versions})
 		})
 	}
