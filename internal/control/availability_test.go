@@ -68,7 +68,9 @@ func limitOperationRate(drive *drivetest.FS, operationsPerSecond time.Duration) 
 
 // The drive also holds the log of its voter, which is the leader or a follower.
 func TestOneSlowDriveIsWrittenAround(t *testing.T) {
-	const duration, detectionTime = 9 * time.Second, 2 * time.Second
+	// Each gateway detects the drive from its own writes, once for staging and once for extents. Each may take stalledLatency.
+	const duration, stalledLatency = 9 * time.Second, 2 * time.Second
+	const detectionTime = 2 * stalledLatency
 	for _, voterIndex := range []int{0, 3} {
 		nodetest.RunWithCluster(t, []int{6}, func(t *testing.T, c *nodetest.Cluster) {
 			time.Sleep(10 * time.Second)
@@ -83,7 +85,7 @@ func TestOneSlowDriveIsWrittenAround(t *testing.T) {
 						path, startTime := fmt.Sprintf("/%s/%d-%d", nodetest.BucketName, client, index), time.Now()
 						response := gateways[client%4].SendS3Request(http.MethodPut, path, make([]byte, sizes[(client+index)%len(sizes)]))
 						assert.Equal(t, http.StatusOK, response.Code, response.Body.String())
-						maxLatency := 2 * time.Second
+						maxLatency := stalledLatency
 						if startTime.Sub(faultTime) > detectionTime {
 							maxLatency = 500 * time.Millisecond
 						}
