@@ -195,6 +195,7 @@ func TestDecommissionFinishesAfterATargetIsAbandonedInMidRun(t *testing.T) {
 }
 
 func TestAbandonedSourceLeavesItsOwnersComplete(t *testing.T) {
+	t.Parallel()
 	for name, start := range map[string]control.Request{
 		"decommission": {Kind: control.KindDecommissionStart, Name: "pool-1"}, "rebalance": {Kind: control.KindRebalanceStart},
 	} {

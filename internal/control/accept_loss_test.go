@@ -76,6 +76,7 @@ func requireBodyLost(c *nodetest.Cluster, path string) {
 }
 
 func TestAcceptLossLetsALockedVersionMoveWithoutItsBody(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{100, 1 << 20, 80 << 20} { // The last moves in segments.
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			nodetest.RunWithCluster(t, []int{3, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {

@@ -36,6 +36,7 @@ func executeInBackground(c *nodetest.Cluster, request control.Request) <-chan co
 }
 
 func TestLeaderCrashAtEachStepOfAStart(t *testing.T) {
+	t.Parallel()
 	outcomes := map[control.OperationState]int{}
 	for delay := 5 * time.Millisecond; delay < 300*time.Millisecond; delay += 20 * time.Millisecond { // one round trip apart
 		t.Run(delay.String(), func(t *testing.T) {

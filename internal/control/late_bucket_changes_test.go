@@ -47,6 +47,7 @@ func abandonBucketChange(c *nodetest.Cluster, change func(context.Context, *cont
 }
 
 func TestAbandonedBucketChangeDoesNotFollowALaterOne(t *testing.T) {
+	t.Parallel()
 	createBucket := func(ctx context.Context, agent *control.Agent) error {
 		return agent.CreateBucket(ctx, clustermap.Bucket{Name: lateBucketName, Versioning: clustermap.VersioningEnabled})
 	}

@@ -42,6 +42,7 @@ func TestRestoredTargetStopsIfOnlyTheSlowestWitnessVoterHasItsMark(t *testing.T)
 }
 
 func TestWitnessThatHasLostItsMarksConfirmsNothing(t *testing.T) {
+	t.Parallel()
 	for name, loseMarks := range map[string]func(*drivetest.FS){
 		"removed": func(disk *drivetest.FS) { require.NoError(t, disk.Remove("peers.mark")) },
 		"damaged": func(disk *drivetest.FS) { disk.FlipBit("peers.mark", 20) },

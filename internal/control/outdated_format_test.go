@@ -13,6 +13,7 @@ import (
 )
 
 func TestOutdatedFormatIsRaisedOnlyIfNoPeerRunsAtIt(t *testing.T) {
+	t.Parallel()
 	const identityName, legacyIdentityVersion = "drive.id", 1
 	for name, refusal := range map[string]error{"release 0.1.0": rpc.ErrProtocolVersion, "format 3": nil} {
 		t.Run(name, func(t *testing.T) {

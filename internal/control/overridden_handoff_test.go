@@ -41,6 +41,7 @@ func requireAccepted(c *nodetest.Cluster, request control.Request) {
 }
 
 func TestOverrideBetweenTwoPollsSealsNoOutdatedOwnership(t *testing.T) {
+	t.Parallel()
 	for name, isSealInFlight := range map[string]bool{"start before the override": true, "start after the override": false} {
 		t.Run(name, func(t *testing.T) {
 			nodetest.RunWithSSDs(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {

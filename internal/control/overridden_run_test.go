@@ -129,6 +129,7 @@ func completeDrain(c *nodetest.Cluster) control.RunStatus {
 }
 
 func TestReportCountsTheLostVersionsOfAnEarlierRun(t *testing.T) {
+	t.Parallel()
 	for name, isBetweenRuns := range map[string]bool{"between the runs": true, "in the second run": false} {
 		t.Run(name, func(t *testing.T) {
 			nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
@@ -301,6 +302,7 @@ func changeVersionsInMidMove(c *nodetest.Cluster) {
 
 // After a power loss one of three voters stays off, and the other two cannot confirm each other without an override.
 func TestAccountBalancesAfterAnOverrideThatKeptAQuorum(t *testing.T) {
+	t.Parallel()
 	for name, set := range map[string]clustermap.SetID{"source": 1, "target": 2} {
 		for _, runCount := range []int{1, 2} {
 			t.Run(fmt.Sprintf("%s in run %d", name, runCount), func(t *testing.T) {

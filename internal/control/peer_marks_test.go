@@ -45,6 +45,7 @@ func requireTargetWaitsForOriginals(c *nodetest.Cluster, target []*nodetest.Serv
 }
 
 func TestTargetThatIsRestoredWithTheControlVotersStops(t *testing.T) {
+	t.Parallel()
 	for name, sourceDelay := range map[string]time.Duration{"together": 0, "source starts later": 30 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			nodetest.RunWithCluster(t, []int{3, 5}, func(_ *testing.T, c *nodetest.Cluster) {

@@ -80,6 +80,7 @@ func TestPoolAddSaysWhatWouldSurviveARacksLoss(t *testing.T) {
 }
 
 func TestClusterReturnsAfterEveryAddressHasChanged(t *testing.T) {
+	t.Parallel()
 	for name, getAddress := range map[string]func(c *nodetest.Cluster, index int) string{
 		"new": func(_ *nodetest.Cluster, index int) string { return fmt.Sprintf("moved-%d:9001", index) },
 		"rotated": func(c *nodetest.Cluster, index int) string {

@@ -108,6 +108,7 @@ func TestEvictionOfAHealthyNodeNeedsForce(t *testing.T) {
 }
 
 func TestControlGroupSurvivesTheRemovalOfAWorkingNodeOfThree(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"node-1", "node-2", "node-3"} {
 		for _, request := range []control.Request{
 			{Kind: control.KindNodeReplace, Name: name}, {Kind: control.KindNodeEvict, Nodes: []string{name}, Force: true},

@@ -173,6 +173,7 @@ func TestResumedCopyThatRestartsStopsWhenTheControlGroupReturns(t *testing.T) {
 }
 
 func TestResumedCopyThatHasLoggedMoreThanItLostStopsWhenTheControlGroupReturns(t *testing.T) {
+	t.Parallel()
 	for name, isOverridden := range map[string]bool{"originals": false, "override": true} {
 		t.Run(name, func(t *testing.T) {
 			nodetest.RunWithCluster(t, []int{5, 3}, func(t *testing.T, c *nodetest.Cluster) {

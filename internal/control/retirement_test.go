@@ -124,6 +124,7 @@ func TestReusedMachinesAreNotTakenForTheirRetiredNodes(t *testing.T) {
 }
 
 func TestReportDoesNotCallReusedMachinesSafeToPowerOff(t *testing.T) {
+	t.Parallel()
 	for _, isPoolRemoved := range []bool{false, true} {
 		t.Run(fmt.Sprint("removed=", isPoolRemoved), func(t *testing.T) {
 			nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {

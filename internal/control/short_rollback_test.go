@@ -74,6 +74,7 @@ func TestIdleGatewayResolvesItsFirstWriteAfterAColdStart(t *testing.T) {
 }
 
 func TestIdleGatewayWritesAfterAColdStartAlthoughTheLeaderPauses(t *testing.T) {
+	t.Parallel()
 	for name, isConnected := range map[string]bool{"connected": true, "not connected": false} {
 		t.Run(name, func(t *testing.T) {
 			nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {

@@ -37,6 +37,7 @@ func addPoolAndCrash(c *nodetest.Cluster, index int) *nodetest.Server {
 }
 
 func TestSetThatNeverFormedTakesAReplacement(t *testing.T) {
+	t.Parallel()
 	for index := range 6 {
 		for _, isNodeLost := range []bool{true, false} {
 			t.Run(fmt.Sprintf("member=%d,isNodeLost=%t", index, isNodeLost), func(t *testing.T) {

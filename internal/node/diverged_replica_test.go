@@ -108,6 +108,7 @@ func listKeepers(c *nodetest.Cluster) []*nodetest.Server {
 }
 
 func TestReplicaThatDiffersFromAQuorumAnswersNothingAndIsReplaced(t *testing.T) {
+	t.Parallel()
 	for rank := range 3 {
 		t.Run(fmt.Sprint("voter ", rank), func(t *testing.T) {
 			nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
@@ -144,6 +145,7 @@ func TestDivergedReplicaThatWinsAColdStartAnswersNothing(t *testing.T) {
 }
 
 func TestDivergedReplicaServesNoSealedRecords(t *testing.T) {
+	t.Parallel()
 	for rank := range 3 {
 		t.Run(fmt.Sprint("voter ", rank), func(t *testing.T) {
 			nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
@@ -162,6 +164,7 @@ func TestDivergedReplicaServesNoSealedRecords(t *testing.T) {
 }
 
 func TestDivergedSetOfAnEarlierReleaseServesNothingUntilACatalogIsChosen(t *testing.T) {
+	t.Parallel()
 	for _, divergedCount := range []int{1, 2} {
 		for _, version := range []clustermap.FormatVersion{3, 4} {
 			t.Run(fmt.Sprintf("%d voters at format %d", divergedCount, version), func(t *testing.T) {
@@ -225,6 +228,7 @@ func TestOperatorSwitchesToAnotherDivergedCatalogAndBack(t *testing.T) {
 }
 
 func TestSetFromFormat3WaitsForEveryVoter(t *testing.T) {
+	t.Parallel()
 	for name, endWait := range map[string]func(c *nodetest.Cluster, voters []*nodetest.Server){
 		"it returns": func(c *nodetest.Cluster, voters []*nodetest.Server) { c.StartServers(voters[4]) },
 		"it is fenced": func(c *nodetest.Cluster, voters []*nodetest.Server) {

@@ -52,6 +52,7 @@ func requireOnlyHungDrive(c *nodetest.Cluster, s *nodetest.Server, path string) 
 }
 
 func TestHungDriveIsNamedAndBlocksNothingElse(t *testing.T) {
+	t.Parallel()
 	for index := range 6 { // Some of these drives hold the leader of a set or of the control group.
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
 			nodetest.RunWithNetwork(t, func(_ *testing.T, c *nodetest.Cluster) {
@@ -171,6 +172,7 @@ func TestSpareOfAHungDriveJoinsItsSet(t *testing.T) {
 // Each case blocks the drive from its first operation on a file with the prefix, so at another step of its
 // attachment. The empty prefix blocks it while it serves. It resumes after its spare has joined.
 func TestReplacedDriveThatResumesLeavesItsSpareAlone(t *testing.T) {
+	t.Parallel()
 	for _, prefix := range []string{"", "extents", "peers.mark", "catalog.created", "catalog/log"} {
 		for _, result := range []error{nil, syscall.EIO} {
 			t.Run(fmt.Sprintf("%q resumes with %v", prefix, result), func(t *testing.T) {

@@ -52,6 +52,7 @@ func TestRunContinuesAfterItsSourcesLeaderRestartsWithoutALinkToTheControlLeader
 }
 
 func TestCutLinkStallsNoRequestForTwoSeconds(t *testing.T) {
+	t.Parallel()
 	for _, peerIndex := range []int{0, 1, 5} { // the leader and two followers, each with a drive
 		for _, size := range []int{100, 300_000, 9 << 20} {
 			t.Run(fmt.Sprint("voter ", peerIndex, ", ", size, " bytes"), func(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 )
 
 func TestClusterStartsAfterAPowerLossWithParityManyVotersAbsent(t *testing.T) {
+	t.Parallel()
 	for _, shape := range []struct{ nodeCount, parity int }{{4, 1}, {6, 2}, {16, 4}} {
 		t.Run(fmt.Sprint(shape.nodeCount, " nodes"), func(t *testing.T) {
 			nodetest.RunWithSSDs(t, []int{shape.nodeCount}, func(t *testing.T, c *nodetest.Cluster) {

@@ -134,6 +134,7 @@ func TestRolledBackVoterWaitsForAFullOne(t *testing.T) {
 }
 
 func TestStoppedReplicaIsDeletedOnlyAfterAnIdleMemberHasItsVote(t *testing.T) {
+	t.Parallel()
 	for _, nodeCount := range []int{3, 4, 5} {
 		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) {
 			nodetest.RunWithNetwork(t, func(t *testing.T, c *nodetest.Cluster) {

@@ -12,6 +12,7 @@ import (
 )
 
 func TestPoolThatStartsWithWrongCatalogDirectoriesLosesNothing(t *testing.T) {
+	t.Parallel()
 	for name, newSSD := range map[string]func() *drivetest.FS{"empty": drivetest.NewFS, "none": func() *drivetest.FS { return nil }} {
 		t.Run(name, func(t *testing.T) {
 			nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {

@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -103,8 +104,15 @@ func (c *Cluster) CreateCluster(poolSizes ...int) {
 	c.PutObjects(20, 100)
 }
 
-// RunWithNetwork runs test on a cluster that has no server yet.
+// parallelTests has each *testing.T that RunWithNetwork has made parallel. A test may run several clusters in turn.
+var parallelTests sync.Map
+
+// RunWithNetwork runs test on a cluster that has no server yet. Such a cluster uses about one core, so a top-level
+// test runs beside others. A subtest does not, because its parent may check the results of all.
 func RunWithNetwork(t *testing.T, test func(*testing.T, *Cluster)) {
+	if _, isParallel := parallelTests.LoadOrStore(t, true); !isParallel && !strings.Contains(t.Name(), "/") {
+		t.Parallel()
+	}
 	synctest.Test(t, func(t *testing.T) {
 		c := &Cluster{Network: rpctest.NewNetwork(1), T: t, DriveCount: 1, Objects: map[string][]byte{}}
 		c.Tier.Store = tiertest.NewStore()
