@@ -81,8 +81,14 @@ func TestTargetThatWasCopiedDuringAControlOutageStops(t *testing.T) {
 		target := c.Servers[8:]
 		voters := slices.DeleteFunc(c.ListControlVoters(), func(s *nodetest.Server) bool { return slices.Contains(target, s) })
 		require.Len(t, voters, 4)
+		path := listPathsOwnedBy(c, 3, 1)[0]
 		c.CrashServers(voters...)
 		swapDrives := clonePoolDrives(target)
+		// The source may have lost its quorum with these voters, so a client makes sure that the copy lacks a version.
+		c.Objects[path] = []byte("newer than the copy")
+		c.WaitUntil("the target accepts a write", func() bool {
+			return target[0].SendS3Request(http.MethodPut, path, c.Objects[path]).Code == http.StatusOK
+		})
 		time.Sleep(time.Minute)
 		c.CrashServers(c.Servers[5:]...)
 		swapDrives()

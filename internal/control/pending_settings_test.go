@@ -11,6 +11,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
+	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 	"github.com/poolstore/poolstore/internal/tier/tiertest"
 )
 
@@ -84,6 +85,7 @@ func TestLeaderRefusesAnEmptyURLForATierThatGotItsFirstVersion(t *testing.T) {
 			return nil
 		}))
 		// A loss of the control quorum would make any of these revisions last, so none may stop the clients' writes.
+		c.SetConditions(rpctest.Conditions{Delay: time.Millisecond}) // so that the loop sees each revision
 		agent, hasSuspended := c.GetLeader().GetAgent(), false
 		outcome := executeInBackground(c, newTierRequest("http://second.invalid"))
 		for changed := agent.Changed(); len(outcome) == 0; changed = agent.Changed() {
