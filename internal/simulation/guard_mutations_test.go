@@ -190,7 +190,7 @@ func listGuardGroups() []guardGroup {
 			{"location.Size() != value.StoredSize()", "false"},
 			{"failure = checkBodyCRC(*body.value, crc)", "_ = crc"},
 			{"m.moveFailures[0] = checkBodyCRC(value, crc)", "_ = crc"},
-			{"cmp.Or(failure, c.mismatch)", "failure"},
+			{"cmp.Or(failure, c.mismatch)", "cmp.Or(failure)"},
 			{"failure = newMoveFailure(clustermap.FailureUnreadable, err)", "_ = err"},
 			{"if current[i].IsTombstone() {", "if true {"},
 			{"if segment.Offset > end {", "if segment.Offset > end+100_000 {"},
