@@ -177,12 +177,17 @@ func (a *applyContext) updateState(update func(*setState)) {
 
 // set, setJSON, delete and deleteRange write keys without any accounting.
 func (a *applyContext) set(key, value []byte) {
-	a.writes.recordWrite(key, a.position)
+	a.recordWrite(key)
 	a.check(a.batch.Set(key, value, nil))
 }
 
-func (a *applyContext) delete(key []byte) {
+func (a *applyContext) recordWrite(key []byte) {
 	a.writes.recordWrite(key, a.position)
+	delete(a.outbox.fresh, string(key))
+}
+
+func (a *applyContext) delete(key []byte) {
+	a.recordWrite(key)
 	a.check(a.batch.Delete(key, nil))
 }
 
@@ -190,6 +195,9 @@ func (a *applyContext) deleteRange(lower, upper []byte) {
 	a.writes.recordRangeDelete(lower, upper, a.position)
 	a.logRemoval(lower, upper)
 	a.rangeDeleteCount++
+	if len(lower) == 0 || lower[0] < record.PartitionCount {
+		a.outbox.fresh = nil
+	}
 	a.check(a.batch.DeleteRange(lower, upper, nil))
 }
 
@@ -204,7 +212,11 @@ func (a *applyContext) setJSON(key []byte, value any) {
 func (a *applyContext) putRecord(key record.Key, previous, value record.Value) {
 	a.recordKeyChange(value.Slot(), key)
 	a.accountRecord(key, previous, value)
+	_, wasFresh := a.outbox.fresh[string(key)] // a caller that stages a new record does not read previous
 	a.set(key, value.Bytes())
+	if !previous.Exists() && !wasFresh && key.Kind().IsOutbox() {
+		a.addFreshRecord(key, value)
+	}
 }
 
 // deleteRecord removes previous, which the set stores under key, without a trace.

@@ -1,10 +1,12 @@
 package statemachine
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -72,6 +74,28 @@ func TestOutboxSurvivesARestartAndASnapshot(t *testing.T) {
 	restored := newOwnerStore(t)
 	require.NoError(t, restored.Restore(readSnapshot(t, snapshot)))
 	require.ElementsMatch(t, received[1:], restored.listOutbox())
+}
+
+func TestOutboxFinishLeavesNoValueAndUsuallyNoTombstone(t *testing.T) {
+	for _, isRewritten := range []bool{false, true} {
+		s := newOwnerStore(t)
+		s.addNotificationRule()
+		s.applyAll(s.encodePut("key"))
+		stored := s.listOutbox()[0]
+		if isRewritten { // as the repair of a record does
+			a := &s.applier
+			a.batch = s.db.NewIndexedBatch()
+			a.set(stored.Key, a.getStored(stored.Key).Bytes())
+			require.NoError(t, errors.Join(a.batch.Commit(pebble.NoSync), a.batch.Close()))
+		}
+		require.NoError(t, s.applyCommand(catalog.OpFinishOutbox, stored.AppendTo(nil)))
+		require.NoError(t, s.db.Flush())
+		require.Empty(t, s.listOutbox())
+		tombstoneCount := 0
+		require.NoError(t, s.db.ScanInternal(t.Context(), 0, stored.Key, record.GetSuccessor(stored.Key),
+			func(*pebble.InternalKey, pebble.LazyValue, pebble.IteratorLevel) error { tombstoneCount++; return nil }, nil, nil, nil, nil))
+		require.Equal(t, isRewritten, tombstoneCount > 0)
+	}
 }
 
 func TestOutboxFinishHidesTheRecordOfASource(t *testing.T) {

@@ -62,6 +62,7 @@ func (s TestHooks) FindFirstReadError() (first error) {
 }
 
 // FlipRecordBits damages every record of this replica at offsets, as faulty memory would.
+// It writes past the applier, so the replica must have no record in outboxChanges.fresh.
 func (s TestHooks) FlipRecordBits(offsets ...int) (err error) {
 	scanErr := s.store.GetLocalReader().ScanRecords(catalog.GetAllSlots(), nil,
 		func(key record.Key, value record.Value) bool {
