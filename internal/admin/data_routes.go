@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/poolstore/poolstore/internal/archive"
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogclient"
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -31,6 +32,7 @@ const (
 
 // DataServices are the parts of the data path that admin routes use.
 type DataServices struct {
+	Archive  *archive.Service
 	Catalog  *catalogclient.ControlClient
 	Reports  *catalogclient.ReportClient
 	Objects  *objects.Service

@@ -100,6 +100,7 @@ func NewHandler(config Config) *Handler {
 		routeInspect:      newQueryRoute(h.inspectObject),
 	}
 	h.addImportRoutes()
+	h.addRestoreRoutes()
 	return h
 }
 

@@ -24,6 +24,9 @@ func newStatusCommand() *cobra.Command {
 				s.printProblems(status.ProblemDetails)
 				s.printLine("%s\n", display.DescribeCluster(status))
 				s.printDisplayTable(display.TabulatePools(status))
+				if text := display.DescribeRecoveryPoints(status); text != "" {
+					s.printLine("\n%s", text)
+				}
 				if status.Run != nil {
 					s.printLine("")
 					s.printRun(*status.Run)

@@ -13,6 +13,7 @@ import (
 
 func newSetCommand() *cobra.Command {
 	return newParentCommand("set", "Recover from the loss of an erasure set",
+		newSetRestoreCommand(), newSetLostCommand(),
 		newReleaseHoldCommand(),
 		newSetAbandonCommand(),
 	)

@@ -35,6 +35,8 @@ type SetSummary struct {
 	// IsUnverified is set only by the release of format version 4, which serves before it has heard the witnesses.
 	// No mark advances to such a summary, because that would refuse the original drives.
 	IsUnverified bool `json:"IsUnverified,omitempty"`
+	// Archive is nil unless the set archives its catalog.
+	Archive *ArchiveSummary `json:"Archive,omitempty"`
 }
 
 // LeaderLoad describes a leader's key operations in the last seconds. It is zero unless it has been busy for a while.

@@ -105,7 +105,7 @@ type Services struct {
 	IsBucketEmpty func(context.Context, clustermap.BucketID) (bool, error)
 	// IsTierInUse reports whether any record refers to an object in the named tier.
 	IsTierInUse func(context.Context, string) (bool, error)
-	// FindScrubBlocker returns what a drained set's scrub of remote objects has yet to pass on, or "".
+	// FindScrubBlocker returns what a drained set has yet to pass on, as from its scrub of remote objects, or "".
 	FindScrubBlocker func(context.Context, clustermap.SetID) (string, error)
 	// GetShardHealth asks the set's leader.
 	GetShardHealth func(context.Context, clustermap.SetID) (clusterhealth.ShardHealth, error)

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -31,6 +32,12 @@ func (m metricsCollector) Collect(metrics chan<- prometheus.Metric) {
 	gauges.writeProblems(&status)
 	for _, pool := range status.Pools {
 		gauges.writePool(pool, status.Sets)
+	}
+	for _, set := range status.Sets {
+		if age := set.RecoveryPointAgeSeconds; age != nil {
+			gauges.write("set_recovery_point_age_seconds", "Age of the newest state that a restore of the set from its hard disks would reach.",
+				float64(*age), "set", fmt.Sprint(set.ID), "pool", set.Pool)
+		}
 	}
 	if status.Run != nil {
 		gauges.writeRun(status.Run)

@@ -370,6 +370,8 @@ func (p *setPacker) retireExtents() {
 			extent.retire()
 		} else if extent.hasOldCells() {
 			extent.advance()
+		} else {
+			extent.flushOldStripes()
 		}
 	}
 	if len(p.open) == 0 && len(p.batched) == 0 {

@@ -35,6 +35,8 @@ type sharedExtent struct {
 	writeTime  time.Time // when the last write of stripes ended
 	list       recordList
 	cache      bodyCache
+	// stripeTimes has the stripes that may be above flushed, if the journals are on SSDs.
+	stripeTimes []stripeTime
 	codedTail
 
 	flushed, written, acknowledged, length int64
@@ -147,6 +149,7 @@ func (e *sharedExtent) addBody(request *appendRequest) {
 func (e *sharedExtent) addRequest(request *appendRequest) {
 	request.offset, request.flushEnd, request.journalEnd, request.stagedEnd = e.length, 0, 0, 0
 	e.length += int64(len(request.body))
+	e.recordStripeTimes(request.offset)
 	e.packer.unwrittenBytes += int64(len(request.body))
 	e.waiting, e.fragmentCount = append(e.waiting, request), e.fragmentCount+1
 	switch policy := &e.packer.policy; {

@@ -90,9 +90,9 @@ func TestStagedExtentIsWrittenInFewLargeSyncedRuns(t *testing.T) {
 					}
 					return nil
 				})
-				for range totalBytes / size / 4 { // A trickle, which lasts 17 minutes or more.
+				for range totalBytes / size / 4 { // A trickle of 17 minutes, which just reaches each sync within MaxStagingAge.
 					c.packBodies(4, size, 1)
-					time.Sleep(time.Minute)
+					time.Sleep(17 * time.Minute * time.Duration(4*size) / totalBytes)
 				}
 				require.Less(t, c.servers[0].GetStagedBytes(), int64(totalBytes*45/100), "synced stripes are released")
 				c.requireBodies(c.reader)
@@ -105,6 +105,25 @@ func TestStagedExtentIsWrittenInFewLargeSyncedRuns(t *testing.T) {
 				require.GreaterOrEqual(t, shardBytes/seekCount.Load(), int64(2<<20), "%d seeks", seekCount.Load())
 				c.requireBodiesWithout(0)
 				require.Zero(t, c.requireRepair(RepairAll))
+			})
+		})
+	}
+}
+
+func TestSlowTrickleReachesTheDrivesWithinMaxStagingAge(t *testing.T) {
+	for name, size := range map[string]int{"short stripe": 1000, "full stripes": 60_000} {
+		t.Run(name, func(t *testing.T) {
+			runStagedCluster(t, 2, 1, func(t *testing.T, c *testCluster) {
+				const minuteCount, stagedMinutes = 40, int(MaxStagingAge/time.Minute) + 1
+				syncCount := countOperations(c.drives[:1], drivetest.OperationSync, format.ShardsDirectory)
+				for range minuteCount {
+					c.packBodies(4, size, 1)
+					time.Sleep(time.Minute)
+					stagedBytes := c.servers[0].GetStagedBytes() + c.servers[1].GetStagedBytes() + c.servers[2].GetStagedBytes()
+					require.LessOrEqual(t, stagedBytes, int64(2*stagedMinutes*4*(size+64)), "two copies of the last minutes")
+				}
+				require.LessOrEqual(t, syncCount.Load(), int64(minuteCount/5))
+				c.requireBodies(c.reader)
 			})
 		})
 	}

@@ -141,6 +141,11 @@ func (s *taskRunner) submitDueTasks(ctx context.Context) (readDuration time.Dura
 		if keepsIntents = keepsIntents || slices.ContainsFunc(due, isIntent) && s.mayHaveLostCommits(ctx); keepsIntents {
 			due = slices.DeleteFunc(due, isIntent)
 		}
+		if s.group.kind == record.KindPendingDelete && len(due) > 0 { // A restore must not bring their versions back.
+			if err := s.set.WaitUntilArchived(ctx); err != nil {
+				return readDuration, err
+			}
+		}
 		if epoch := s.set.GetSummary().Epoch; epoch != s.epoch {
 			s.epoch, s.leaseArrivalTime = epoch, time.Now().Add(max(time.Until(s.leaseArrivalTime), catalogserver.DropGracePeriod))
 		}

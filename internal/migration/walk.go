@@ -77,6 +77,10 @@ func (s *Service) runWalk(ctx context.Context, set *catalogserver.Set, run clust
 		s.config.View.RequestRefresh()
 		return err
 	}
+	// Only archived records move. A pending delete could otherwise destroy the body of a version that a restore brings back.
+	if err := set.WaitUntilArchived(ctx); err != nil {
+		return err
+	}
 	w := &walk{Service: s, set: set, gate: s.gate.forSet(set), startTime: time.Now(), workers: newWorkerPool()}
 	w.sourceQueue.countWaitingRuns = func() (int, bool) { return s.config.CountWaitingRuns(set.ID(), admission.ClassMove) }
 	w.copyBudget = semaphore.NewWeighted(maxCopiedAheadRecords)

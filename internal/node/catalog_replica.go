@@ -71,6 +71,7 @@ func (d *localDrive) superviseReplica(ctx context.Context, opened *drive.Drive, 
 	defer stopPeerMarks()
 	for backoff := (wait.Backoff{Min: minReopenDelay, Max: maxReopenDelay}); ; {
 		start := time.Now()
+		d.installRestoredCatalog(assigned.Set, location)
 		d.node.reportKeptCatalogs(assigned.Set, location)
 		err := d.runReplica(ctx, opened, assigned, location)
 		if ctx.Err() != nil {
@@ -163,7 +164,7 @@ func (d *localDrive) runReplica(
 func (d *localDrive) watchReplica(
 	ctx context.Context, set *catalogserver.Set, location catalogLocation,
 ) (isObsolete bool) {
-	mayHaveRemovedFiles := true
+	mayHaveRemovedFiles, mayHaveRestoreFiles := true, true
 	for neededTime := time.Now(); time.Since(neededTime) < obsoleteReplicaDelay; {
 		select {
 		case <-ctx.Done():
@@ -180,6 +181,9 @@ func (d *localDrive) watchReplica(
 			mayHaveRemovedFiles = d.node.getReplicaStorage(set.ID(), location).DeleteRemoved(ctx) != nil
 		}
 		status := set.Group().GetStatus()
+		if mayHaveRestoreFiles && status.Leader != 0 && status.Generation > 1 { // from an attempt that another node has overtaken
+			mayHaveRestoreFiles = location.filesystem.RemoveAll(location.getRestoreDirectory()) != nil
+		}
 		if status.Role != replica.RoleIdle || status.AppliedIndex == 0 || !d.node.hasVoteMoved(set.ID()) {
 			neededTime = time.Now()
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/poolstore/poolstore/internal/archive"
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
@@ -35,6 +36,7 @@ type localDrive struct {
 
 	peerMarks      atomic.Pointer[peerMarkFile] // nil unless the drive is attached
 	controlReserve atomic.Pointer[controlReserve]
+	installation   atomic.Pointer[installation] // nil unless a restored catalog waits
 
 	ssdWatchdog   *drive.Watchdog // shared by the node's drives; nil without a catalog-dir
 	isOpenHung    atomic.Bool     // the first attempt to open the drive has not returned
@@ -269,6 +271,13 @@ func (d *localDrive) serveSet(opened *drive.Drive, assigned clustermap.Drive) {
 		return
 	}
 	defer detach()
+	scheduler := d.node.services.Load().ExtentServer.GetScheduler(assigned.Set)
+	if scheduler == nil || attached.ctx.Err() != nil { // A spare has replaced the drive.
+		return
+	}
+	defer d.node.services.Load().Archive.AttachDrive(archive.DriveConfig{
+		Set: assigned.Set, FS: opened, Scheduler: scheduler, IsHung: d.isHung, Catalog: d.describeCatalogSite(d.node.getCatalogLocation(opened)),
+	})()
 	d.logger.Info("attached the drive", "set", assigned.Set)
 
 	var tasks sync.WaitGroup

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/poolstore/poolstore/internal/admin"
+	"github.com/poolstore/poolstore/internal/archive"
 	"github.com/poolstore/poolstore/internal/catalog/catalogclient"
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -36,6 +37,7 @@ type Services struct {
 	Packer        *extent.Packer
 	Tiers         *tier.Registry
 	Objects       *objects.Service
+	Archive       *archive.Service
 	Repair        *repair.Service
 	Throttle      *throttle.Service
 	Importer      *importer.Service
@@ -92,8 +94,13 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 		DayLength: config.DayLength, LateUploadWindow: config.LateUploadWindow,
 		Now: config.Now, Logger: logger, Registerer: registry,
 	})
+	s.Archive = archive.NewService(archive.Config{
+		Transport: transport, View: view, Agent: view, Replicas: s.Replicas, Catalogs: s.CatalogServer,
+		Reports: s.Catalog.ReportClient, Versions: s.Catalog.ObjectClient, Extents: s.Extents, HasCatalogDirectory: config.CatalogFS != nil,
+		Now: config.Now, Faults: &n.faults, Logger: logger, Registerer: registry,
+	})
 	s.Repair = repair.NewService(repair.Config{
-		Transport: transport, View: view, Catalog: s.Catalog.ExtentClient, Extents: s.Extents,
+		Transport: transport, View: view, Catalog: s.Catalog.ExtentClient, Extents: s.Extents, ScrubArchive: s.Archive.ScrubSet,
 		Faults: &n.faults, Now: config.Now, Logger: logger, Registerer: registry,
 	})
 	walker := migration.New(migration.Config{
@@ -114,7 +121,13 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 		Faults: &n.faults, Now: config.Now, Logger: logger, Registerer: registry,
 	})
 	s.leaderTasks = append(s.leaderTasks, deliverer.RunSet)
-	s.leaderTasks = append(s.leaderTasks, walker.RunSet, s.Repair.RunSet, scanner.RunSet)
+	findRetirementBlocker := func(ctx context.Context, set clustermap.SetID) (string, error) {
+		if blocker, err := scanner.FindRetirementBlocker(ctx, set); blocker != "" || err != nil {
+			return blocker, err
+		}
+		return s.Archive.HandOverReports(ctx, set)
+	}
+	s.leaderTasks = append(s.leaderTasks, walker.RunSet, s.Repair.RunSet, s.Archive.RunSet, scanner.RunSet)
 	n.services.Store(s)
 	rpc.HandleJSON(transport, methodGetPeerMark, n.handleGetPeerMark)
 	for _, local := range n.drives {
@@ -124,14 +137,14 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	n.workers.Go(n.sweepFormerDrives)
 	logger.Info("joined the cluster", "cluster", view.GetMap().ClusterID, "node_id", id)
 	return control.Services{Replicas: s.Replicas, Catalog: s.Catalog.ControlClient, IsBucketEmpty: s.Catalog.IsBucketEmpty, IsTierInUse: s.Catalog.IsTierInUse,
-		FindScrubBlocker: scanner.FindRetirementBlocker, DeleteKeptCatalogs: n.deleteKeptCatalogs,
+		FindScrubBlocker: findRetirementBlocker, DeleteKeptCatalogs: n.deleteKeptCatalogs,
 		GetShardHealth: n.getShardHealth, ListReplicas: n.listReplicas, ListReadSets: s.Objects.ListReadSets}, nil
 }
 
 func (n *Node) getDataServices() admin.DataServices {
 	s := n.services.Load()
 	return admin.DataServices{Catalog: s.Catalog.ControlClient, Reports: s.Catalog.ReportClient, Objects: s.Objects, Repair: s.Repair,
-		Importer: s.Importer}
+		Archive: s.Archive, Importer: s.Importer}
 }
 
 func (s *Services) leadSet(ctx context.Context, set *catalogserver.Set) {

@@ -25,6 +25,7 @@ const (
 // DeleteShards. No other copy is needed: the entry has found the extent closed and without a reference, and
 // no later entry can add one. That proof fails for a catalog that has lost entries, so its kept extents stay.
 // It also fails while the voters differ or their catalogs are kept, because another one may reference the extent.
+// The archive is such a catalog until it has the entry, so the files wait for that.
 func dropExtents(
 	ctx context.Context,
 	set *catalogserver.Set,
@@ -36,16 +37,46 @@ func dropExtents(
 		return 0, nil
 	}
 	ids = slices.DeleteFunc(slices.Clone(ids), set.GetKeptExtents().IsUnknown)
+	var dropped []record.ExtentID
 	for batch := range slices.Chunk(ids, dropBatchSize) {
-		dropped, err := set.DropExtents(ctx, batch)
-		if err != nil {
-			return droppedCount, err
+		var confirmed []record.ExtentID
+		if confirmed, err = set.DropExtents(ctx, batch); err != nil {
+			break
 		}
-		droppedCount += len(dropped)
-		kept := set.GetKeptExtents() // at least as new as the entry
-		drives.DeleteShards(ctx, slices.DeleteFunc(dropped, kept.Contains), isBusy)
+		dropped = append(dropped, confirmed...)
 	}
-	return droppedCount, nil
+	if droppedCount = len(dropped); droppedCount == 0 {
+		return 0, err
+	}
+	if err := set.WaitUntilArchived(ctx); err != nil {
+		return droppedCount, err
+	}
+	kept := set.GetKeptExtents() // at least as new as the entries
+	for batch := range slices.Chunk(slices.DeleteFunc(dropped, kept.Contains), dropBatchSize) {
+		drives.DeleteShards(ctx, batch, isBusy)
+	}
+	return droppedCount, err
+}
+
+// deleteOrphans deletes the files of ids, which the extent table lacks. In a set with an archive it
+// leaves that to runCollections, because no poll and no inventory may wait for the archive.
+func (w *setWorker) deleteOrphans(ctx context.Context, ids []record.ExtentID, isBusy bool) error {
+	if ids = slices.DeleteFunc(ids, w.set.GetKeptExtents().Contains); !w.set.HasArchive() {
+		_, err := dropExtents(ctx, w.set, w.drives, ids, isBusy)
+		return err
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.orphans = slices.Compact(slices.Sorted(slices.Values(append(w.orphans, ids...))))
+	return nil
+}
+
+// takeOrphans returns and forgets what deleteOrphans has left. A later listing finds those that are not deleted.
+func (w *setWorker) takeOrphans() (ids []record.ExtentID) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	ids, w.orphans = w.orphans, nil
+	return ids
 }
 
 // runCollections drops the extents that no record references and no read is using.
@@ -117,7 +148,13 @@ func (w *setWorker) collectExtents(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	droppedCount, err := dropExtents(ctx, w.set, w.drives, w.set.SelectUnpinned(unreferenced), w.isBusy.Load())
-	w.service.metrics.droppedExtents.Add(float64(droppedCount))
+	unpinned := w.set.SelectUnpinned(unreferenced)
+	// An ID that was unassigned when a drive reported it may be that of an unreferenced extent by now.
+	orphans := slices.DeleteFunc(w.takeOrphans(), func(id record.ExtentID) bool {
+		_, exists, err := findExtent(w.set, id)
+		return exists || err != nil
+	})
+	droppedCount, err := dropExtents(ctx, w.set, w.drives, slices.Concat(unpinned, orphans), w.isBusy.Load())
+	w.service.metrics.droppedExtents.Add(float64(min(droppedCount, len(unpinned))))
 	return err
 }

@@ -277,8 +277,7 @@ func (i *inventory) checkPage(
 		}
 	}
 	i.markPage(ctx, listing, incomplete, isFinal)
-	deletable := slices.DeleteFunc(slices.Sorted(maps.Keys(orphans)), w.set.GetKeptExtents().Contains)
-	_, err = dropExtents(ctx, w.set, w.drives, deletable, w.isBusy.Load())
+	err = w.deleteOrphans(ctx, slices.Sorted(maps.Keys(orphans)), w.isBusy.Load())
 	w.logFailure(ctx, "delete the files of dropped extents", err)
 	return isFinal, ctx.Err()
 }

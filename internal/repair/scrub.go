@@ -144,6 +144,9 @@ func (s *scrubber) scrubNextExtent(ctx context.Context) error {
 	case err != nil:
 		return err
 	case len(page) == 0 || page[0].ID > progress.LastExtent:
+		if err := s.scrubArchive(ctx, &progress.ScrubStatus); err != nil {
+			return err
+		}
 		progress.IsRunning, progress.EndTime = false, s.worker.service.config.Now()
 		progress.TotalBytes = progress.CheckedBytes
 		progress.DueTime = progress.EndTime.Add(scrubPeriod)
@@ -165,6 +168,19 @@ func (s *scrubber) scrubNextExtent(ctx context.Context) error {
 		s.checkpoint = progress
 	}
 	return nil
+}
+
+// scrubArchive counts the pieces of the catalog's archive as shards. A drive that fails does not hold up the scrub.
+func (s *scrubber) scrubArchive(ctx context.Context, status *ScrubStatus) error {
+	if scrub := s.worker.service.config.ScrubArchive; scrub != nil {
+		corruptCount, rebuiltCount, err := scrub(ctx, s.worker.set.ID())
+		status.CorruptShards, status.RepairedShards = status.CorruptShards+corruptCount, status.RepairedShards+rebuiltCount
+		if err != nil {
+			status.SkippedShards++
+		}
+		s.worker.logFailure(ctx, "scrub the archive", err)
+	}
+	return ctx.Err()
 }
 
 // scrubExtent also checks an open extent without a record, because its writer may still commit one.

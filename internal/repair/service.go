@@ -48,14 +48,16 @@ var errNotLeader = rpc.NewError("repair.not_leader", "node does not lead the set
 
 // Config configures a Service. The fields from Now on are optional.
 type Config struct {
-	Transport  *rpc.Transport
-	View       clustermap.View
-	Catalog    *catalogclient.ExtentClient
-	Extents    *extent.Client
-	Now        func() time.Time
-	Faults     *fault.Registry
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	Transport *rpc.Transport
+	View      clustermap.View
+	Catalog   *catalogclient.ExtentClient
+	Extents   *extent.Client
+	Now       func() time.Time
+	// ScrubArchive checks and rebuilds the pieces of the set's archive.
+	ScrubArchive func(context.Context, clustermap.SetID) (corruptCount, rebuiltCount int, err error)
+	Faults       *fault.Registry
+	Logger       *slog.Logger
+	Registerer   prometheus.Registerer
 }
 
 // Service is a node's repair service. Every node needs one, because leaders share out rebuilds.

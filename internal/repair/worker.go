@@ -47,6 +47,7 @@ type setWorker struct {
 
 	mutex   sync.Mutex
 	members []memberState
+	orphans []record.ExtentID // see deleteOrphans
 }
 
 type memberState struct {
@@ -264,7 +265,7 @@ func (w *setWorker) queueReports(statuses []extent.DriveStatus) (unknown []recor
 func (w *setWorker) handleReports(ctx context.Context, statuses []extent.DriveStatus) error {
 	unknown, err := w.queueReports(statuses)
 	if err == nil {
-		_, err = dropExtents(ctx, w.set, w.drives, slices.DeleteFunc(unknown, w.set.GetKeptExtents().Contains), false)
+		err = w.deleteOrphans(ctx, unknown, false)
 	}
 	return err
 }

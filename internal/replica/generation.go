@@ -31,7 +31,7 @@ func (l *raftLoop) getNextGeneration(markedGeneration uint64) uint64 {
 	for _, logged := range l.storage.listMemberships(l.dispatchedIndex) {
 		highest = max(highest, logged.Generation)
 	}
-	return max(highest+clockGenerationStep, uint64(max(l.now.UnixMilli(), 0))) / clockGenerationStep * clockGenerationStep
+	return GetGenerationAfter(highest, l.now)
 }
 
 // startGeneration installs a membership without consensus. It may be called only within restartRaft.

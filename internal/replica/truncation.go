@@ -63,7 +63,8 @@ func (l *raftLoop) advanceTruncation() time.Time {
 	for len(storage.segments) > limit && storage.getLast().Index > 0 {
 		count, end := len(storage.segments), storage.getSegmentEnd(storage.segments[0])
 		isNeededByFollower := count <= laggingSegmentCount && end > l.followers.getReplicatedIndex(l.storage, l.now.Add(-laggingFollowerTimeout)) ||
-			count <= l.group.getRestoringSegmentLimit() && l.followers.isNeededAfterSnapshot(end, l.now)
+			count <= l.group.getRestoringSegmentLimit() &&
+				(l.followers.isNeededAfterSnapshot(end, l.now) || l.group.isRetained(l.state.membership.Generation, end))
 		if end > storage.appliedIndex || isNeededByFollower && level < reserve.LevelCritical {
 			break
 		}

@@ -32,6 +32,7 @@ const (
 	MethodBaseNode
 	MethodBaseAdmin
 	MethodBaseImport
+	MethodBaseArchive
 )
 
 // Class selects a connection, so that bulk transfers never delay small messages.

@@ -19,6 +19,21 @@ type guardGroup struct {
 func listGuardGroups() []guardGroup {
 	const sourceReadTests = "catalog/catalogserver DoesNotMiss|Follower|RemovalInItsRange"
 	return []guardGroup{
+		{"repair", "archive DroppedExtent", [][2]string{{"set.WaitUntilArchived(ctx)", "ctx.Err()"}}},
+		{"lifecycle", "archive RemoteObjectStays", [][2]string{{"s.set.WaitUntilArchived(ctx)", "ctx.Err()"}}},
+		{"migration", "archive RemoteObjectStays", [][2]string{{"set.WaitUntilArchived(ctx)", "ctx.Err()"}}},
+		{"catalog/catalogclient", "archive SourceKeepsItsCopies", [][2]string{{"c.WaitUntilArchived(ctx, fence.Target, receipts)", "ctx.Err()"}}},
+		{"catalog/catalogserver", "archive SourceStaysListed|RefusesTheReceipts|VotersKeep", [][2]string{
+			{"s.WaitUntilArchived(ctx)", "ctx.Err()"},
+			{"s.store.GetPositionSkips().IsSkipped(position)", "false"},
+			{"if !s.HasArchive() {\n\t\treturn math.MaxUint64", "if s != nil {\n\t\treturn math.MaxUint64"},
+		}},
+		{"archive", "KnowsLaterSettings|BetterWayOut|RefusesTheReceipts", [][2]string{
+			{"j.listAffectedSlots(store))", "nil)"},
+			{"!plan.survey.Logs[node].IsBehind(archived)", "archived.Index == 0"},
+			{"Count: catalogserver.ChooseRestoreSkip()", "Count: min(catalogserver.ChooseRestoreSkip(), 0)"},
+		}},
+		{"extent", "archive SlowStream", [][2]string{{"time.Since(e.stripeTimes[0].time) < MaxStagingAge", "e.length >= 0"}}},
 		{"catalog", sourceReadTests, [][2]string{
 			{"reached.Compare(receipt) >= 0", "reached.Epoch >= receipt.Epoch"},
 			{"reached.Compare(receipt) >= 0", "receipt.Epoch != math.MaxUint32 && reached.Position >= receipt.Position"},

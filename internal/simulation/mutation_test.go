@@ -202,6 +202,7 @@ func TestCheckersCatchBrokenBuilds(t *testing.T) {
 	checkMutationsAreCaught(t, "TestSettingsDeltas", listDeltaMutations())
 	checkMutationsAreCaught(t, "TestPolicyChanges", listPolicyMutations())
 	checkMutationsAreCaught(t, "TestEvents", listEventMutations())
+	checkMutationsAreCaught(t, "TestLostSSDs", listLostSSDMutations())
 }
 
 // checkMutationsAreCaught requires that a seed of the test named scenario catches each mutation.

@@ -111,6 +111,9 @@ func (c *WalkClient) Remove(
 func (c *WalkClient) sendRemove(
 	ctx context.Context, fence catalog.Fence, payload []byte, receipts []catalog.Receipt,
 ) error {
+	if err := c.WaitUntilArchived(ctx, fence.Target, receipts); err != nil {
+		return err
+	}
 	op, payload := catalog.AddReceiptSequence(payload, receipts)
 	_, err := c.callSet(ctx, fence.Source.Set, rpc.ClassInteractive, op, payload)
 	return err

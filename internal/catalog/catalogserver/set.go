@@ -61,6 +61,7 @@ type Set struct {
 	bodyReads bodyReadQueue
 	idCheck   extentIDCheck
 	override  *overrideMarker
+	archive   archiveState
 
 	caughtUpTime atomic.Pointer[time.Time] // the replica has applied all that was committed before it
 	comparison   atomic.Pointer[voterComparison]
@@ -91,7 +92,7 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the reserve of set %d: %w", config.ID, err)
 	}
-	directory := path.Join(config.Directory, "db")
+	directory := path.Join(config.Directory, databaseDirectoryName)
 	if err := config.FS.MkdirAll(directory); err != nil {
 		return nil, fmt.Errorf("create the catalog directory of set %d: %w", config.ID, err)
 	}
@@ -121,6 +122,7 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 		MayBootstrap:        config.MayBootstrap,
 		Witness:             config.Witness,
 		RecordOverride:      set.override.recordOverride,
+		GetRetainedIndex:    set.getRetainedIndex,
 		LogBytes:            config.LogBytes,
 		KeepsSuperseded:     config.KeepsSuperseded,
 		GetRequestShare: func() float64 {

@@ -40,6 +40,8 @@ func getHandler(op catalog.Opcode) (handlerFunc, statemachine.OperationKind) {
 		return serveOpenExtent, statemachine.KindLeaderQuery
 	case catalog.OpSealInGeneration:
 		return newJSONHandler(serveSealInGeneration), statemachine.KindLeaderQuery
+	case catalog.OpWaitUntilArchived:
+		return newJSONHandler(serveWaitUntilArchived), statemachine.KindQuery
 	case catalog.OpHasLostEntries:
 		return newJSONHandler(serveHasLostEntries), statemachine.KindQuery
 	case catalog.OpImport:
@@ -140,6 +142,7 @@ func (s *Set) GetSummary() clustermap.SetSummary {
 		summary.Generation, summary.IntactParent = status.Generation, s.group.GetIntactParent(status.Generation)
 	}
 	summary.Leader, summary.IsStagingBlocked = s.group.GetLeader(), s.isStagingBlocked.Load()
+	summary.Archive = s.summarizeArchive()
 	summary.Load = s.load.summarizeWindows(time.Now())
 	summary.Walk, summary.WalkActivity = s.describeWalk()
 	space := s.group.GetVoterSpace()

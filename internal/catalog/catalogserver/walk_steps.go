@@ -87,6 +87,10 @@ func (s *Set) ReleaseSlots(ctx context.Context, fence catalog.Fence) error {
 	if err := s.store.CheckSlotsEmpty(fence); err != nil {
 		return err
 	}
+	// A restore must not bring records back into a set that nobody lists.
+	if err := s.WaitUntilArchived(ctx); err != nil {
+		return err
+	}
 	if err := s.server.config.Client.DropSource(ctx, fence); err != nil {
 		return err
 	}

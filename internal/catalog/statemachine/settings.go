@@ -47,6 +47,10 @@ func applySettingsDelta(a *applyContext, delta *settings.Delta) ([]byte, error) 
 			a.set(encodeSettingsKey(key), value)
 		}
 	}
+	for range settings.DeletionHolds.ListChanged(next, a.state.settings) { // A restored source may bring deleted versions back.
+		a.gaps.clear()
+		a.store.readerGaps.clear()
+	}
 	a.updateState(func(state *setState) { state.settings = next })
 	return nil, nil
 }

@@ -58,6 +58,16 @@ func (s *Server) CountWaitingRuns(set clustermap.SetID, class admission.Class) (
 	return attached.scheduler.CountWaitingRuns(class), attached.scheduler.IsHardDisk()
 }
 
+// GetScheduler returns the scheduler of the drive of set, or nil if none is attached.
+func (s *Server) GetScheduler(set clustermap.SetID) *drive.Scheduler {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if attached := s.stores[set]; attached != nil {
+		return attached.scheduler
+	}
+	return nil
+}
+
 // getReadBuffers returns the budget of a request's class. Clients never wait for memory that a paused run holds.
 func (s *store) getReadBuffers(ctx context.Context) *semaphore.Weighted {
 	if protocol.IsBackground(ctx) {

@@ -173,6 +173,11 @@ func (s *Snapshot) describeSet(set *SetHealth) SetStatus {
 		DrivesUp: set.countDrivesUp(), VersionCount: set.Statistics.Stored.Versions, NearlyFull: set.space.IsNearlyFull(),
 		FailuresTolerated: set.countToleratedFailures(), VoterCount: set.voterCount,
 		VotersUp: set.CountMembers(MemberHealth.IsVoting), Age: s.getStatisticsAge(set)}
+	if set.summary != nil && set.summary.Archive != nil {
+		if status.HasArchive, status.RecoveryPoint = true, set.summary.Archive.RecoveryPoint; !status.RecoveryPoint.IsZero() {
+			status.RecoveryPointAgeSeconds = new(int64(max(s.WallTime.Sub(status.RecoveryPoint), 0).Seconds()))
+		}
+	}
 	if leader := s.Map.GetNode(set.leader); leader != nil {
 		status.Leader = leader.Name
 	}

@@ -296,8 +296,8 @@ func (s *Snapshot) isWaitingForComparison(set *SetHealth) bool {
 
 // RestoreCatalogsRemedy is the advice for a set whose catalogs are all empty.
 const RestoreCatalogsRemedy = "check each node's --catalog-dir and its mount, and put the original SSDs back; " +
-	"an older copy lacks the writes since then and is refused. The drives hold only bodies, so " +
-	"`poolstore cluster recover` cannot rebuild a catalog"
+	"an older copy lacks the writes since then and is refused. Only if they are gone, " +
+	"`poolstore set restore SET` rebuilds the catalog from its archive on the drives, and loses the last minutes"
 
 const unrebuildableDriveRemedy = "mount the original drives, because the set has too few others to rebuild them. " +
 	"Only if they are gone, `poolstore drive replace --force` gives up the bodies that they held"

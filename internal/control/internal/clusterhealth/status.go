@@ -1,6 +1,8 @@
 package clusterhealth
 
 import (
+	"time"
+
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/fault"
@@ -69,6 +71,11 @@ type SetStatus struct {
 	FailuresTolerated int `json:"failures_tolerated"`
 	VoterCount        int `json:"voter_count"`
 	VotersUp          int `json:"voters_up"`
+	// HasArchive means that the set keeps a copy of its catalog on its hard disks. A restore
+	// would lose the requests after RecoveryPoint, which is zero while it is unknown.
+	HasArchive              bool      `json:"has_archive,omitempty"`
+	RecoveryPoint           time.Time `json:"recovery_point,omitzero"`
+	RecoveryPointAgeSeconds *int64    `json:"recovery_point_age_seconds,omitempty"`
 	Age
 }
 

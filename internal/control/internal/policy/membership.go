@@ -156,10 +156,12 @@ func moveCatalogVotes(s *clusterhealth.Snapshot, next *clustermap.Map) (names []
 		if !set.HasQuorum {
 			continue // it could not change its membership
 		}
+		// A restore or an override starts with one voter, and the set refuses writes until it has 2m.
+		isShortOfVoters := set.CountMembers(func(member clusterhealth.MemberHealth) bool { return member.IsVoter }) < 2*set.Pool.ParityShards
 		timeout := catalogVoterDownTimeout
 		if 2*set.CountMembers(func(member clusterhealth.MemberHealth) bool {
 			return member.IsVoter && (!member.IsWorking() || !s.Nodes[member.Node].ReplicaStopTimes[set.ID].IsZero())
-		}) > set.Pool.ParityShards {
+		}) > set.Pool.ParityShards || isShortOfVoters {
 			timeout = VoterDownTimeout
 		}
 		presences := map[clustermap.Member]clustermap.Presence{}

@@ -1,0 +1,70 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/archive"
+	"github.com/poolstore/poolstore/internal/wait"
+)
+
+const (
+	routeRestoreSet    = "restore-set"
+	routeRestoreStatus = "restore-status"
+	routeSetLosses     = "set-losses"
+
+	restorePollInterval = 500 * time.Millisecond
+)
+
+func (h *Handler) addRestoreRoutes() {
+	getService := func() *archive.Service { return h.config.GetDataServices().Archive }
+	h.routes[routeRestoreSet] = newSecretRoute(func(ctx context.Context, request archive.RestoreRequest) (archive.RestoreStatus, error) {
+		return getService().RestoreSet(ctx, request)
+	})
+	status := newQueryRoute(func(ctx context.Context, query archive.RestoreQuery) (archive.RestoreStatus, error) {
+		return getService().GetRestoreStatus(ctx, query)
+	})
+	status.needsSecret = true
+	h.routes[routeRestoreStatus] = status
+	h.routes[routeSetLosses] = newQueryRoute(func(ctx context.Context, query archive.LossQuery) (archive.LossPage, error) {
+		return getService().ListLosses(ctx, query)
+	})
+}
+
+// RestoreSet starts to rebuild a set's catalog from its hard disks, on the authority of the cluster secret.
+// It changes nothing if a restore is running.
+func (c *Client) RestoreSet(ctx context.Context, clusterSecret string, request archive.RestoreRequest) (archive.RestoreStatus, error) {
+	return callLastResortRoute[archive.RestoreStatus](ctx, c, clusterSecret, routeRestoreSet, request, request.IsDryRun)
+}
+
+// FollowRestore polls the restore that has returned status until it has completed or failed, and starts it again after a crash.
+// observe gets each result, with the error of a poll that has failed.
+func (c *Client) FollowRestore(
+	ctx context.Context, clusterSecret string, request archive.RestoreRequest, status archive.RestoreStatus, observe func(archive.RestoreStatus, error),
+) (archive.RestoreStatus, error) {
+	query := archive.RestoreQuery{Set: request.Set, Node: status.Node}
+	for status.State != archive.RestoreCompleted && status.State != archive.RestoreFailed {
+		if err := wait.Sleep(ctx, restorePollInterval); err != nil {
+			return status, err
+		}
+		next, err := callLastResortRoute[archive.RestoreStatus](ctx, c, clusterSecret, routeRestoreStatus, query, true)
+		if err == nil && next.State == archive.RestoreReady {
+			if next, err = c.RestoreSet(ctx, clusterSecret, request); err == nil {
+				query.Node = next.Node
+			}
+		}
+		if failure, isFailure := errors.AsType[*Error](err); isFailure && failure.Code == CodeAccessDenied {
+			return status, err
+		} else if err == nil {
+			status = next
+		}
+		observe(status, err)
+	}
+	return status, nil
+}
+
+// ListSetLosses returns one page of what the restores of a set have lost.
+func (c *Client) ListSetLosses(ctx context.Context, query archive.LossQuery) (archive.LossPage, error) {
+	return queryRoute[archive.LossPage](ctx, c, routeSetLosses, query)
+}

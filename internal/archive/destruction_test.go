@@ -1,0 +1,139 @@
+package archive_test
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/extent/format"
+	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/node/nodetest"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/tier/tiertest"
+)
+
+func TestFilesOfADroppedExtentStayUntilTheDropIsArchived(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		body := make([]byte, 500_000)
+		path := putVersion(c, "/archive/deleted", body)
+		drainStaging(c)
+		blockArchive(c.Servers)
+		sendRequest(c, http.StatusNoContent, http.MethodDelete, path, nil)
+		time.Sleep(2 * time.Minute) // Inventories find the files too.
+		loseSSDs(c, c.Servers, 0)
+		require.Zero(t, restoreSet(c, 1).LostVersionCount)
+		requireBody(c, path, body)
+	})
+}
+
+func TestSpaceIsFreedOnceTheArchiveWorksAgain(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		countShards := func() (count int) {
+			for _, s := range c.Servers {
+				count += len(s.Drives[0].ListFiles(format.ShardsDirectory))
+			}
+			return count
+		}
+		drainStaging(c)
+		count := countShards()
+		path := putVersion(c, "/archive/deleted", make([]byte, 500_000))
+		drainStaging(c)
+		unblock := blockArchive(c.Servers)
+		sendRequest(c, http.StatusNoContent, http.MethodDelete, path, nil)
+		time.Sleep(5 * time.Minute)
+		require.Contains(t, c.WaitForProblem(fault.ArchiveBehind).Cause, "no space left")
+		require.GreaterOrEqual(t, *c.GetStatus().Sets[0].RecoveryPointAgeSeconds, int64(300))
+		require.Regexp(t, `poolstore_set_recovery_point_age_seconds\{pool="pool-1",set="1"\} 3\d\d`, c.GetLeader().ScrapeMetrics())
+		require.Greater(t, countShards(), count)
+		unblock()
+		c.WaitUntilHealthy()
+		c.WaitUntil("the files are deleted", func() bool { return countShards() <= count })
+		require.Less(t, *c.GetStatus().Sets[0].RecoveryPointAgeSeconds, int64(30))
+	})
+}
+
+func TestRemoteObjectStaysUntilItsDeleteIsArchived(t *testing.T) {
+	for name, isMoved := range map[string]bool{"at rest": false, "before a move": true} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+				c.RequireApplied(control.Request{Kind: control.KindTierAdd, Name: "COLD", Tier: *tiertest.NewConfig("COLD")})
+				sendRequest(c, http.StatusOK, http.MethodPut, "/masters", nil)
+				sendRequest(c, http.StatusOK, http.MethodPut, "/masters/key", []byte("tiered"))
+				sendRequest(c, http.StatusOK, http.MethodPut, "/masters?lifecycle", []byte("<LifecycleConfiguration><Rule><Filter/><Status>Enabled</Status>"+
+					"<Transition><Days>0</Days><StorageClass>COLD</StorageClass></Transition></Rule></LifecycleConfiguration>"))
+				c.WaitUntil("the version is tiered", func() bool { return getSummary(c, 1).Stored.Tiered == 1 })
+				drainStaging(c)
+				objects, members := c.Tier.ListKeys(), listMembers(c, 1)
+				blockArchive(members)
+				sendRequest(c, http.StatusNoContent, http.MethodDelete, "/masters/key", nil)
+				if isMoved {
+					startDecommission(c)
+				}
+				time.Sleep(2 * time.Minute)
+				loseSSDs(c, members, 0)
+				restoreSet(c, 1)
+				require.Equal(t, objects, c.Tier.ListKeys())
+				c.WaitUntil("the version has returned", func() bool {
+					return c.GetGateway().SendS3Request(http.MethodHead, "/masters/key", nil).Code == http.StatusOK
+				})
+				sendRequest(c, http.StatusNoContent, http.MethodDelete, "/masters/key", nil)
+				c.WaitUntil("the remote object is deleted", func() bool { return len(c.Tier.ListKeys()) < len(objects) })
+			})
+		})
+	}
+}
+
+func TestSourceKeepsItsCopiesUntilTheOwnerHasArchivedThem(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		drainStaging(c)
+		blockArchive(listMembers(c, 2))
+		startDecommission(c)
+		c.WaitUntil("the owner has a copy", func() bool { return getSummary(c, 2).Stored.Versions > 0 })
+		time.Sleep(archiveDelay)
+		require.EqualValues(t, len(c.Objects), getSummary(c, 1).Stored.Versions)
+	})
+}
+
+func TestRestoredSetRefusesTheReceiptsOfTheStateThatItHasLost(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		drainStaging(c)
+		members, position := listMembers(c, 1), getSummary(c, 1).Position
+		blockArchive(members)
+		c.PutObjects(1, 100)
+		lostPosition := getSummary(c, 1).Position
+		loseSSDs(c, members, 0)
+		restoreSet(c, 1)
+		waitForReceipt := func(position uint64) error {
+			receipts := make([]catalog.Receipt, 1)
+			catalog.ReadReceiptSequence(codec.NewReader(catalog.AppendReceiptSequence(nil, record.Sequence{Epoch: 1, Position: position})), receipts)
+			return c.GetGateway().GetServices().Catalog.WalkClient.WaitUntilArchived(t.Context(), 1, receipts)
+		}
+		require.NoError(t, waitForReceipt(position))
+		require.ErrorIs(t, waitForReceipt(lostPosition), catalog.ErrReceiptLost)
+	})
+}
+
+func TestSourceStaysListedUntilItHasArchivedThatItIsEmpty(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		drainStaging(c)
+		unblockTarget := blockArchive(listMembers(c, 2))
+		startDecommission(c)
+		c.WaitUntil("the owner has a copy", func() bool { return getSummary(c, 2).Stored.Versions > 0 })
+		blockArchive(listMembers(c, 1))
+		count := getSummary(c, 1).Stored.Versions
+		unblockTarget()
+		c.WaitUntil("the source has removed a version", func() bool { return getSummary(c, 1).Stored.Versions < count })
+		time.Sleep(time.Minute)
+		owner := c.Servers[getSummary(c, 2).Leader-1].GetServices().CatalogServer.GetSet(2)
+		for path := range c.Objects {
+			m := c.GetAgent().GetMap()
+			slot := m.HashSlot(c.GetAgent().GetSettings().GetBucket(nodetest.BucketName).ID, path[len("/archive/"):])
+			require.NotEmpty(t, catalog.SlotTable(owner.GetSlotStates()).GetState(slot).Sources, path)
+		}
+	})
+}

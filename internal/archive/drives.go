@@ -1,0 +1,243 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/poolstore/poolstore/internal/admission"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+// setDrives reads and writes the blocks of one set. A member is an index into the set's members.
+type setDrives struct {
+	service                  *Service
+	set                      clustermap.SetID
+	dataShards, parityShards int
+
+	mutex        sync.Mutex
+	failureTimes [clustermap.MaxSetSize]time.Time // by member
+}
+
+func (s *Service) getDrives(set clustermap.SetID) (*setDrives, error) {
+	pool := s.config.View.GetMap().GetSetPool(set)
+	if pool == nil {
+		return nil, fmt.Errorf("set %d does not exist", set)
+	}
+	drives, _ := s.drives.LoadOrStore(set, &setDrives{service: s, set: set, dataShards: pool.DataShards, parityShards: pool.ParityShards})
+	return drives.(*setDrives), nil
+}
+
+func (d *setDrives) getAllMembers() (members extent.MemberSet) {
+	for member := range d.dataShards + d.parityShards {
+		members.Add(member)
+	}
+	return members
+}
+
+// getBlockBytes keeps a piece within four times pieceBytes, also in the narrowest block.
+func (d *setDrives) getBlockBytes() int {
+	return pieceBytes * min(d.dataShards, maxBlockPieces, 4*max(d.dataShards-d.parityShards, 1))
+}
+
+func (d *setDrives) callMember(ctx context.Context, member int, timeout time.Duration, method rpc.Method, parts ...[]byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	set := d.service.config.View.GetMap().GetSet(d.set)
+	if set == nil {
+		return nil, fmt.Errorf("set %d does not exist", d.set)
+	}
+	class := rpc.ClassBulk
+	if timeout < transferTimeout {
+		class = rpc.ClassInteractive
+	}
+	header := codec.AppendUvarint([]byte{requestVersion, byte(admission.GetClass(ctx))}, d.set)
+	return d.service.config.Transport.Call(ctx, set.Members[member].Node, class, method, append([][]byte{header}, parts...)...)
+}
+
+// runOnMembers runs step for all members at once. It returns those for which it has failed, and one of the errors.
+func runOnMembers(members extent.MemberSet, step func(member int) error) (failed extent.MemberSet, err error) {
+	var errs [clustermap.MaxSetSize]error
+	var steps sync.WaitGroup
+	for _, member := range members.ListMembers() {
+		steps.Go(func() { errs[member] = step(member) })
+	}
+	steps.Wait()
+	for member, memberErr := range errs {
+		if memberErr != nil {
+			failed.Add(member)
+			err = cmp.Or(err, fmt.Errorf("drive %d of the set: %w", member, memberErr))
+		}
+	}
+	return failed, err
+}
+
+// runWithoutStragglers is runOnMembers, but cancels the slowest steps once requiredCount others have succeeded.
+func runWithoutStragglers(
+	ctx context.Context, members extent.MemberSet, requiredCount int, step func(ctx context.Context, member int) error,
+) (failed extent.MemberSet, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var mutex sync.Mutex
+	var timer *time.Timer
+	startTime := time.Now()
+	failed, err = runOnMembers(members, func(member int) error {
+		if err := step(ctx, member); err != nil {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		if requiredCount--; requiredCount == 0 {
+			timer = time.AfterFunc(stragglerDelay+stragglerFactor*time.Since(startTime), cancel)
+		}
+		return nil
+	})
+	if timer != nil {
+		timer.Stop()
+	}
+	return failed, err
+}
+
+// listPieces fails unless all but m drives answer. Every block that counts is then readable.
+func (d *setDrives) listPieces(ctx context.Context) (listing, error) {
+	var mutex sync.Mutex
+	found := listing{holders: map[block]extent.MemberSet{}}
+	_, err := runWithoutStragglers(ctx, d.getAllMembers(), d.dataShards, func(ctx context.Context, member int) error {
+		reply, err := d.callMember(ctx, member, listTimeout, methodList)
+		if err != nil {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		found.answering.Add(member)
+		for reader := codec.NewReader(reply); reader.Len() > 0 && reader.Err() == nil; {
+			b, holder, err := parsePieceName(reader.String())
+			if err == nil && holder == member && b.set == uint64(d.set) && b.getMembers()&^d.getAllMembers() == 0 {
+				found.holders[b] |= extent.NewMemberSet([]int{member})
+			}
+		}
+		return nil
+	})
+	if count := found.answering.CountMembers(); count < d.dataShards {
+		return found, fmt.Errorf("only %d drives of set %d answer, and its archive needs %d: %w", count, d.set, d.dataShards, err)
+	}
+	return found, ctx.Err()
+}
+
+// driveRevisions has each member's pieceStore.revision, or zero if it does not answer.
+type driveRevisions [clustermap.MaxSetSize]uint64
+
+func (d *setDrives) pollRevisions(ctx context.Context) (revisions driveRevisions, hasHardDisks bool) {
+	others, _ := runOnMembers(d.getAllMembers(), func(member int) error {
+		reply, err := d.callMember(ctx, member, probeTimeout, methodGetRevision)
+		reader := codec.NewReader(reply)
+		if revisions[member] = reader.Uint64(); !reader.Bool() {
+			return cmp.Or(err, errors.New("it is not a hard disk"))
+		}
+		return nil
+	})
+	return revisions, 2*others.CountMembers() <= d.dataShards+d.parityShards
+}
+
+// selectWritableMembers leaves out the members that have failed recently, unless the block needs them.
+func (d *setDrives) selectWritableMembers() extent.MemberSet {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	members := d.getAllMembers()
+	for _, member := range members.ListMembers() {
+		if failureTime := d.failureTimes[member]; !failureTime.IsZero() && time.Since(failureTime) < avoidanceDuration {
+			members.Remove(member)
+		}
+	}
+	if members.CountMembers() < max(d.dataShards, d.parityShards+1) {
+		return d.getAllMembers()
+	}
+	return members
+}
+
+// writeBlock stores payload under the description b. While drives fail, it has fewer data shards and the same parity.
+// With at most m drives left, each gets a copy, which survives as many further failures as the set's bodies do.
+func (d *setDrives) writeBlock(ctx context.Context, b block, payload []byte) error {
+	b.set, b.size, b.checksum = uint64(d.set), uint64(len(payload)), xxh3.Hash(payload)
+	for members := d.selectWritableMembers(); ; {
+		b.members, b.dataShards = uint64(members), uint64(max(members.CountMembers()-d.parityShards, 1))
+		failed, err := d.writePieces(ctx, b, payload, members)
+		if err == nil || ctx.Err() != nil || failed == 0 {
+			return cmp.Or(ctx.Err(), err)
+		}
+		d.mutex.Lock()
+		for _, member := range failed.ListMembers() {
+			d.failureTimes[member] = time.Now()
+		}
+		d.mutex.Unlock()
+		if members &^= failed; members.CountMembers() < d.dataShards {
+			return fmt.Errorf("only %d drives of set %d take a block, and its archive needs %d: %w", members.CountMembers(), d.set, d.dataShards, err)
+		}
+	}
+}
+
+func (d *setDrives) writePieces(ctx context.Context, b block, payload []byte, members extent.MemberSet) (failed extent.MemberSet, err error) {
+	pieces, err := b.encodePieces(payload)
+	if err != nil {
+		return 0, err
+	}
+	return runWithoutStragglers(ctx, members, d.dataShards, func(ctx context.Context, member int) error {
+		piece := pieces[slices.Index(b.getMembers().ListMembers(), member)]
+		_, err := d.callMember(ctx, member, transferTimeout, methodWrite, codec.AppendString(nil, b.getPieceName(member)), piece)
+		if err == nil {
+			d.service.writtenBytes.Add(float64(len(piece)))
+		}
+		return err
+	})
+}
+
+// readBlock asks as few of holders as it needs, those with data shards first.
+func (d *setDrives) readBlock(ctx context.Context, b block, holders extent.MemberSet) ([]byte, error) {
+	members := b.getMembers().ListMembers()
+	pieces, cause := make([][]byte, len(members)), error(nil)
+	for missingCount := int(b.dataShards); missingCount > 0; {
+		if holders.CountMembers() < missingCount {
+			return nil, errors.Join(fmt.Errorf("%w: %s", errUnreadable, b.getPieceName(members[0])), cause, ctx.Err())
+		}
+		asked := extent.NewMemberSet(holders.ListMembers()[:missingCount])
+		var failed extent.MemberSet
+		failed, cause = runOnMembers(asked, func(member int) error {
+			name := b.getPieceName(member)
+			piece, err := d.callMember(ctx, member, transferTimeout, methodRead, codec.AppendString(nil, name))
+			if err != nil || len(piece) != b.getPieceBytes() || !isPieceIntact(name, piece) {
+				return cmp.Or(err, errNoPiece)
+			}
+			pieces[slices.Index(members, member)] = piece
+			return nil
+		})
+		holders, missingCount = holders&^asked, failed.CountMembers()
+	}
+	return b.decodePieces(pieces)
+}
+
+// deleteBlocks ignores the drives that fail. The next checkpoint deletes their pieces.
+func (d *setDrives) deleteBlocks(ctx context.Context, stored listing, isObsolete func(block) bool) {
+	var requests [clustermap.MaxSetSize][]byte
+	var members extent.MemberSet
+	for _, b := range slices.DeleteFunc(stored.listBlocks(), func(b block) bool { return !isObsolete(b) }) {
+		members |= stored.holders[b]
+		for _, member := range stored.holders[b].ListMembers() {
+			requests[member] = codec.AppendString(requests[member], b.getPieceName(member))
+		}
+	}
+	if _, err := runOnMembers(members, func(member int) error {
+		_, err := d.callMember(ctx, member, logTimeout, methodDelete, requests[member])
+		return err
+	}); err != nil {
+		d.service.config.Logger.Info("cannot delete obsolete pieces of the archive", "set", d.set, "error", err)
+	}
+}

@@ -1,0 +1,257 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/extent/format"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/wait"
+)
+
+// The archive can have a record whose body was only staged. After a restore the leader lists those versions. It changes
+// none of them: each keeps its ID, lock and metadata, and becomes readable again if its journals come back.
+
+const (
+	// extentPageSize covers a format.Page, for which the drives are listed at once.
+	extentPageSize = 4096
+	// suspectBatchSize bounds the records in memory, and maxBodyChecks the reads in flight.
+	suspectBatchSize = 1024
+	maxBodyChecks    = 16
+	// pageBytes leaves room for one more version below catalog.MaxPropertyBytes.
+	pageBytes = 128 << 10
+)
+
+// bodyCheck is one pass over the records of a restored set.
+type bodyCheck struct {
+	*leader
+	maintainer *extent.Maintainer
+	report     storedReport
+	// storedLengths has, for each extent that may lack bytes, the length below which its stripes are readable.
+	storedLengths map[record.ExtentID]int64
+	partitions    [record.PartitionCount]bool
+	// absent are the members that have not answered a listing.
+	absent extent.MemberSet
+	page   []byte // a JSON array without its end
+}
+
+// checkBodies completes the reports of the set's restores.
+func (l *leader) checkBodies(ctx context.Context) {
+	for backoff := (wait.Backoff{Min: time.Second, Max: maxRetryDelay}); ; {
+		properties, listErr := l.set.ListProperties(getReportPrefix(l.set.ID()))
+		reports, err := decodeReports(properties)
+		if err = cmp.Or(listErr, err); err == nil {
+			index := slices.IndexFunc(reports, func(report storedReport) bool { return !report.IsChecked })
+			if index < 0 {
+				return
+			}
+			err = (&bodyCheck{leader: l, report: reports[index], storedLengths: map[record.ExtentID]int64{}}).run(ctx)
+		}
+		if err != nil && ctx.Err() == nil {
+			l.logger.Info("cannot list the versions that the restore has lost yet", "cause", err)
+		}
+		if backoff.Sleep(ctx) != nil {
+			return
+		}
+	}
+}
+
+func (c *bodyCheck) run(ctx context.Context) (err error) {
+	// This write waits for the voters, which then no longer compete with the scan for the leader's SSD.
+	if err := c.storeReport(ctx, c.set.ID(), c.report); err != nil {
+		return err
+	}
+	if c.maintainer, err = c.config.Extents.NewMaintainer(ctx, c.set.ID()); err != nil {
+		return err
+	}
+	c.report.ListID = rand.Uint64() | 1
+	if err := c.findShortExtents(ctx); err != nil {
+		return err
+	}
+	for partition, isAffected := range c.partitions {
+		if isAffected {
+			if err := c.checkPartition(ctx, record.Partition(partition)); err != nil {
+				return err
+			}
+		}
+	}
+	if err := c.storePage(ctx); err != nil {
+		return err
+	}
+	c.report.IsChecked = true
+	c.logger.Warn("listed the versions whose bodies the restore has lost", "count", c.report.LostVersionCount, "bytes", c.report.LostBytes)
+	return c.storeReport(ctx, c.set.ID(), c.report)
+}
+
+// findShortExtents compares the drives with the extents from before the restore.
+func (c *bodyCheck) findShortExtents(ctx context.Context) error {
+	for after := record.ExtentID(0); ; {
+		descriptors, err := c.set.ListExtents(after, extentPageSize)
+		if err != nil || len(descriptors) == 0 || descriptors[0].ID >= c.report.FirstNewExtent {
+			return err
+		}
+		end := min(format.GetPage(descriptors[0].ID).GetLastID()+1, c.report.FirstNewExtent)
+		descriptors = slices.DeleteFunc(descriptors, func(descriptor extent.Descriptor) bool { return descriptor.ID >= end })
+		after = descriptors[len(descriptors)-1].ID
+		listings := make([]map[record.ExtentID]int64, c.maintainer.CountMembers())
+		failed, err := runOnMembers(c.drives.getAllMembers()&^c.absent, func(member int) (err error) {
+			listings[member], err = c.maintainer.ListShards(ctx, member, descriptors[0].ID, after)
+			return err
+		})
+		if c.absent |= failed; c.absent.CountMembers() > c.drives.parityShards {
+			return err
+		}
+		for _, descriptor := range descriptors {
+			c.checkExtent(descriptor, listings)
+		}
+	}
+}
+
+func (c *bodyCheck) checkExtent(descriptor extent.Descriptor, listings []map[record.ExtentID]int64) {
+	layout := &descriptor.Layout
+	lacking := extent.FindIncompleteMembers(descriptor, listings) | c.absent&extent.NewMemberSet(layout.Members)
+	var lengths []int64
+	for _, member := range layout.Members {
+		lengths = append(lengths, listings[member][descriptor.ID])
+	}
+	slices.Sort(lengths)
+	// A short last stripe has no cell on some drives, so their being complete says nothing about it.
+	isStored := lacking.CountMembers() <= layout.ParityShards && lengths[len(lengths)-1] >= descriptor.Length
+	if descriptor.LiveBytes == 0 || isStored {
+		return
+	}
+	c.storedLengths[descriptor.ID] = layout.GetStripeStart(lengths[layout.ParityShards])
+	for partition := record.GetPartition(layout.Slots.First); partition <= record.GetPartition(layout.Slots.Last); partition++ {
+		c.partitions[partition] = true
+	}
+}
+
+// appendDoubtfulRanges appends the parts of location that the drives' listings do not cover.
+func (c *bodyCheck) appendDoubtfulRanges(doubtful, location record.Location) record.Location {
+	for _, span := range location {
+		if storedLength, isShort := c.storedLengths[span.Extent]; isShort && span.End() > storedLength {
+			offset := max(span.Offset, storedLength)
+			doubtful = append(doubtful, record.Range{Extent: span.Extent, Offset: offset, Length: span.End() - offset})
+		}
+	}
+	return doubtful
+}
+
+func (c *bodyCheck) checkPartition(ctx context.Context, partition record.Partition) error {
+	var location, doubtful record.Location
+	for after, hasMore := record.Key(nil), true; hasMore; {
+		var suspects []record.Record
+		hasMore = false
+		if err := c.set.ScanRecords(partition.Slots(), after, func(key record.Key, value record.Value) bool {
+			location = value.AppendRanges(location[:0])
+			// A tiered version loses only its restored copy.
+			if doubtful = c.appendDoubtfulRanges(doubtful[:0], location); len(doubtful) > 0 && !value.IsTiered() {
+				after = slices.Clone(key)
+				_, value = value.CloneInto(nil)
+				if decoded, err := record.Decode(after, value); err == nil { // A corrupt record becomes a placeholder.
+					suspects = append(suspects, decoded)
+				}
+			}
+			hasMore = len(suspects) == suspectBatchSize
+			return !hasMore && ctx.Err() == nil
+		}); err != nil {
+			return err
+		}
+		if err := cmp.Or(ctx.Err(), c.checkSuspects(ctx, suspects)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *bodyCheck) checkSuspects(ctx context.Context, suspects []record.Record) error {
+	isLost := make([]bool, len(suspects))
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(maxBodyChecks)
+	for index := range suspects {
+		group.Go(func() (err error) {
+			isLost[index], err = c.isBodyLost(groupContext, &suspects[index])
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	bucketNames := map[clustermap.BucketID]string{}
+	for name, bucket := range c.config.View.GetSettings().ListBuckets() {
+		bucketNames[bucket.ID] = name
+	}
+	for index := range suspects {
+		if bucket := bucketNames[suspects[index].Bucket]; isLost[index] && bucket != "" {
+			if err := c.addVersion(ctx, bucket, &suspects[index]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// isBodyLost reads the doubtful bytes, which journals that have survived may still supply.
+func (c *bodyCheck) isBodyLost(ctx context.Context, suspect *record.Record) (bool, error) {
+	reader := c.config.Extents.NewReader(ctx, c.set.ID(), c.appendDoubtfulRanges(nil, suspect.Location))
+	_, err := reader.WriteTo(io.Discard)
+	switch err = errors.Join(err, reader.Close(), ctx.Err()); {
+	case err == nil || errors.Is(err, extent.ErrDropped):
+		return false, nil
+	// While a member is absent, no read can prove that its journal lacks the bytes.
+	case ctx.Err() != nil || !errors.Is(err, extent.ErrUnrecoverable) && (c.absent == 0 || !errors.Is(err, extent.ErrUnavailable)):
+		return false, err
+	case suspect.Kind != record.KindVersion:
+		return true, nil
+	}
+	// A move may have copied the body before the loss, or a client deleted the version since.
+	current, err := c.config.Versions.GetVersion(ctx, &catalog.GetRequest{
+		Target:  catalog.Target{Bucket: suspect.Bucket, Key: suspect.Key},
+		Version: catalog.Selector{Sequence: suspect.Sequence}, AvoidedBodySet: c.set.ID(),
+	})
+	if errors.Is(err, catalog.ErrNoSuchVersion) || errors.Is(err, catalog.ErrNoSuchKey) || errors.Is(err, catalog.ErrNoSuchBucket) {
+		return false, nil
+	}
+	return err == nil && !current.IsTiered() && (len(current.Location) == 0 || current.BodySet == c.set.ID()), err
+}
+
+func (c *bodyCheck) addVersion(ctx context.Context, bucket string, lost *record.Record) error {
+	version := LostVersion{
+		Bucket: bucket, Key: lost.Key, PartNumber: int(lost.PartNumber), Size: lost.Location.Size(), ModTime: time.Unix(0, lost.ModTime).UTC(),
+	}
+	if lost.Kind == record.KindVersion {
+		version.VersionID = lost.VersionID()
+	}
+	encoded, err := json.Marshal(version)
+	if err != nil {
+		return fmt.Errorf("encode a lost version of key %q: %w", lost.Key, err)
+	}
+	c.page = append(append(c.page, ','), encoded...)
+	c.report.LostVersionCount, c.report.LostBytes = c.report.LostVersionCount+1, c.report.LostBytes+version.Size
+	if len(c.page) < pageBytes {
+		return nil
+	}
+	return c.storePage(ctx)
+}
+
+func (c *bodyCheck) storePage(ctx context.Context) error {
+	if len(c.page) == 0 {
+		return nil
+	}
+	c.page[0] = '['
+	property := catalog.Property{Name: c.report.getPageName(c.report.PageCount), Value: append(c.page, ']')}
+	c.page, c.report.PageCount = nil, c.report.PageCount+1
+	return c.config.Reports.SetProperty(ctx, c.set.ID(), property)
+}

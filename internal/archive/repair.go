@@ -1,0 +1,123 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/admission"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/wait"
+)
+
+// runRepairs rebuilds the pieces of a drive that has restarted, was replaced or has found a corrupt one.
+func (l *leader) runRepairs(ctx context.Context) {
+	var repaired driveRevisions
+	var repairTime time.Time
+	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, drivePollInterval) == nil {
+		revisions, hasHardDisks := l.drives.pollRevisions(ctx)
+		l.hasHardDisks.Store(hasHardDisks)
+		if l.getTail().lineage == 0 || revisions == repaired && time.Since(repairTime) < listingInterval {
+			continue
+		}
+		if _, err := l.repairChain(ctx, nil); err == nil {
+			repaired, repairTime = revisions, time.Now()
+		} else if ctx.Err() == nil {
+			l.logger.Info("cannot repair the archive yet", "error", err)
+		}
+	}
+}
+
+// repairChain returns the number of rebuilt pieces. corrupt has those that a drive lists but cannot read.
+func (l *leader) repairChain(ctx context.Context, corrupt map[block]extent.MemberSet) (rebuiltCount int, err error) {
+	before := l.getTail()
+	stored, err := l.drives.listPieces(ctx)
+	if err != nil {
+		return 0, err
+	}
+	for b, members := range corrupt {
+		stored.holders[b] &^= members
+	}
+	found, exists := stored.findChain()
+	if before.lineage != 0 && (!exists || found.parts[0].lineage < before.lineage || found.last.Index < before.last.Index) {
+		l.logger.Warn("the archive has lost more pieces than its parity, so it needs a checkpoint")
+		l.isDamaged.Store(true)
+		return 0, nil
+	}
+	var unwritable extent.MemberSet
+	for _, b := range found.listBlocks() {
+		if b.isLog() && b.lastIndex > before.last.Index {
+			break // It may be in flight.
+		}
+		failed, err := l.rebuildBlock(ctx, stored, b)
+		if err != nil {
+			return rebuiltCount, err
+		}
+		rebuiltCount += (stored.getMissingMembers(b) &^ failed).CountMembers()
+		unwritable, stored.answering = unwritable|failed, stored.answering&^failed
+	}
+	if unwritable != 0 {
+		return rebuiltCount, errors.New("a drive has not taken its pieces")
+	}
+	return rebuiltCount, nil
+}
+
+// rebuildBlock gives the answering members their pieces of b. One that takes none counts as a failed drive.
+func (l *leader) rebuildBlock(ctx context.Context, stored listing, b block) (failed extent.MemberSet, err error) {
+	missing := stored.getMissingMembers(b)
+	if missing == 0 {
+		return 0, nil
+	}
+	request := rebuildRequest{Piece: b.getPieceName(missing.ListMembers()[0]), Holders: stored.holders[b], Missing: missing}
+	return callWriter[extent.MemberSet](ctx, l, methodRebuild, logTimeout, request)
+}
+
+// ScrubSet has each drive check its pieces of the archive, and rebuilds the corrupt and missing ones.
+// It does nothing unless this node leads the set and the set has an archive.
+func (s *Service) ScrubSet(ctx context.Context, set clustermap.SetID) (corruptCount, rebuiltCount int, err error) {
+	running, exists := s.leaders.Load(set)
+	if !exists {
+		return 0, 0, nil
+	}
+	l := running.(*leader)
+	stored, err := l.drives.listPieces(ctx)
+	if err != nil {
+		return 0, 0, err
+	}
+	found, _ := stored.findChain()
+	var mutex sync.Mutex
+	corrupt := map[block]extent.MemberSet{}
+	_, verifyErr := runOnMembers(stored.answering, func(member int) error {
+		for _, b := range found.listBlocks() {
+			if !stored.holders[b].Contains(member) {
+				continue
+			}
+			name := codec.AppendString(nil, b.getPieceName(member))
+			if _, err := l.drives.callMember(admission.WithClass(ctx, admission.ClassScrub), member, logTimeout, methodVerify, name); errors.Is(err, errNoPiece) {
+				mutex.Lock()
+				corrupt[b] |= extent.NewMemberSet([]int{member})
+				mutex.Unlock()
+			} else if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	// A checkpoint may have deleted the blocks meanwhile.
+	if stored, err = l.drives.listPieces(ctx); err != nil {
+		return 0, 0, err
+	}
+	found, _ = stored.findChain()
+	for _, b := range found.listBlocks() {
+		corruptCount += corrupt[b].CountMembers()
+	}
+	rebuiltCount, err = l.repairChain(ctx, corrupt)
+	if err == nil { // runRepairs may have rebuilt some first.
+		corruptCount = max(corruptCount, rebuiltCount)
+		rebuiltCount = corruptCount
+	}
+	return corruptCount, min(rebuiltCount, corruptCount), errors.Join(verifyErr, err)
+}

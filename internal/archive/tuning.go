@@ -1,0 +1,53 @@
+package archive
+
+import "time"
+
+const (
+	// logInterval is the time between two log blocks while nothing waits for the archive.
+	logInterval = 15 * time.Second
+	// hardDiskLogInterval replaces it while something waits. A small block takes a hard disk about 30 ms, or 1%.
+	hardDiskLogInterval = 3 * time.Second
+	// fastLogInterval replaces that on drives that do not seek.
+	fastLogInterval = 100 * time.Millisecond
+	// idleLogInterval is the time between the empty blocks of an idle set, which keep the reported interval short.
+	idleLogInterval = 5 * time.Minute
+
+	// pieceBytes makes a full block transfer for about as long as it seeks.
+	pieceBytes = 4 << 20
+	// maxBlockPieces bounds the memory of one block with its parity to about 112 MiB.
+	maxBlockPieces = 12
+
+	// A checkpoint is due when the log is as large as the last one, which at most doubles the bytes written and
+	// keeps the replay within minutes. minCheckpointLogBytes spares a small catalog frequent checkpoints.
+	minCheckpointLogBytes = 8 << 20
+	// maxLogBlocks keeps a listing below 1 MB, and the seeks of a restore below a minute.
+	maxLogBlocks = 4096
+
+	// probeTimeout bounds a request that reads no piece.
+	probeTimeout = 2 * time.Second
+	// listTimeout covers a cold directory of maxLogBlocks on a busy hard disk.
+	listTimeout = 10 * time.Second
+	// transferTimeout covers a piece that waits for its share of a link and a disk.
+	transferTimeout = 80 * time.Second
+	// A member is left out of a block if it takes stragglerFactor times as long as all but m others, plus stragglerDelay.
+	stragglerFactor = 4
+	stragglerDelay  = 2 * time.Second
+	// avoidanceDuration is how long a writer leaves out a member that has failed.
+	avoidanceDuration = 30 * time.Second
+
+	// logTimeout covers the 4 GiB of entries that a voter retains at most.
+	logTimeout = 5 * time.Minute
+	// checkpointTimeout ends the checkpoint of a replica whose SSD hangs. It covers 100 GB at a repair's guaranteed rate.
+	checkpointTimeout = 2 * time.Hour
+	// maxRetryDelay bounds the delay after a failed log block, and maxCheckpointRetryDelay that after a failed checkpoint.
+	maxRetryDelay           = 5 * time.Second
+	maxCheckpointRetryDelay = 5 * time.Minute
+
+	// drivePollInterval is how soon the pieces of a replaced drive are rebuilt.
+	drivePollInterval = 5 * time.Second
+	// listingInterval is how soon a piece that was deleted from outside is rebuilt.
+	listingInterval = 10 * time.Minute
+
+	// maxLag is the age of the recovery point from which `status` warns. It is a third of the promised 15 minutes.
+	maxLag = 5 * time.Minute
+)

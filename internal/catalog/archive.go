@@ -1,0 +1,28 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+// ErrReceiptLost means that a set has lost the state from which it read a receipt. The records must be imported again.
+var ErrReceiptLost = rpc.NewError("catalog.receipt_lost", "receipt is from a state that its set has lost")
+
+// The operations of a catalog's archive on the hard disks. They need format version 5.
+const (
+	// OpStartArchive has no payload. From this entry on, whatever destroys data outside the catalog waits for the archive.
+	OpStartArchive Opcode = 210 + iota
+	// OpWaitUntilArchived takes the positions of receipts, and replies whether the archive has reached them within a second.
+	OpWaitUntilArchived
+)
+
+// ListReceiptPositions returns the distinct positions of the states from which receipts were read.
+func ListReceiptPositions(receipts []Receipt) (positions []uint64) {
+	for index := range receipts {
+		if position := receipts[index].sequence.Position; position != 0 && !slices.Contains(positions, position) {
+			positions = append(positions, position)
+		}
+	}
+	return positions
+}

@@ -1,0 +1,186 @@
+package catalogserver
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/replica"
+)
+
+// archivePollTimeout bounds a remote wait for the archive, which its client repeats.
+const archivePollTimeout = time.Second
+
+// ArchivePoint is the state that a restore from the hard disks would reach at least.
+type ArchivePoint struct {
+	Position uint64
+	Summary  clustermap.ArchiveSummary
+}
+
+// archiveState connects package archive, which publishes points while the replica leads, with those who wait for them.
+type archiveState struct {
+	mark atomic.Pointer[clustermap.CommitMark] // the end of the archive, as a leader has last announced it
+
+	mutex            sync.Mutex
+	point            ArchivePoint
+	demandedPosition uint64
+	changed          chan struct{} // closed when either changes; nil while nothing waits
+}
+
+func (a *archiveState) update(change func()) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if change(); a.changed != nil {
+		close(a.changed)
+		a.changed = nil
+	}
+}
+
+// getChannel returns nil if isDone, and otherwise a channel that the next update closes.
+func (a *archiveState) getChannel(isDone func() bool) <-chan struct{} {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if isDone() {
+		return nil
+	} else if a.changed == nil {
+		a.changed = make(chan struct{})
+	}
+	return a.changed
+}
+
+// StartArchive logs that the set has an archive, unless it has one. The replica must be the leader.
+func (s *Set) StartArchive(ctx context.Context) (err error) {
+	if !s.HasArchive() {
+		_, err = s.propose(ctx, catalog.OpStartArchive, nil)
+	}
+	return err
+}
+
+// ReadArchiveTarget returns the state that holds everything committed before the call, and its position in the log.
+func (s *Set) ReadArchiveTarget(ctx context.Context) (point ArchivePoint, mark clustermap.CommitMark, err error) {
+	if err := s.checkExtentIDs(ctx); err != nil { // for an override that has arrived during the term
+		return point, mark, err
+	}
+	generation := s.group.GetStatus().Generation
+	if err := s.group.ReadBarrier(ctx); err != nil {
+		return point, mark, err
+	}
+	progress, err := s.store.ReadProgress()
+	if s.group.GetStatus().Generation != generation {
+		return point, mark, replica.ErrNotLeader
+	}
+	point.Position, point.Summary.SettingsRevision = progress.Position, progress.SettingsRevision
+	return point, clustermap.CommitMark{Generation: generation, Index: progress.Index}, err
+}
+
+// PublishArchive releases those who wait for point. The zero value follows the end of a term.
+func (s *Set) PublishArchive(point ArchivePoint) {
+	s.archive.update(func() { s.archive.point = point })
+}
+
+// GetArchivePoint returns the last argument of PublishArchive.
+func (s *Set) GetArchivePoint() ArchivePoint {
+	s.archive.mutex.Lock()
+	defer s.archive.mutex.Unlock()
+	return s.archive.point
+}
+
+// WaitForArchiveDemand returns when something waits for a state that is not archived, and at the latest after timeout.
+func (s *Set) WaitForArchiveDemand(ctx context.Context, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for ctx.Err() == nil {
+		changed := s.archive.getChannel(func() bool { return s.archive.demandedPosition > s.archive.point.Position })
+		if changed == nil {
+			return
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// SetArchivedMark lets the replica truncate its log up to mark.
+func (s *Set) SetArchivedMark(mark clustermap.CommitMark) { s.archive.mark.Store(&mark) }
+
+// getRetainedIndex implements replica.GroupConfig.GetRetainedIndex.
+func (s *Set) getRetainedIndex(generation uint64) uint64 {
+	if !s.HasArchive() {
+		return math.MaxUint64
+	} else if mark := s.archive.mark.Load(); mark != nil && mark.Generation == generation {
+		return mark.Index
+	}
+	return 0
+}
+
+// WaitUntilArchived returns once a restore would keep everything that the replica has applied, at once in a set
+// without an archive. It must precede whatever destroys data outside the catalog. The replica must be the leader.
+func (s *Set) WaitUntilArchived(ctx context.Context) error {
+	if !s.HasArchive() {
+		return nil
+	}
+	progress, err := s.store.ReadProgress()
+	if err != nil {
+		return err
+	}
+	return s.waitForArchivedPosition(ctx, progress.Position)
+}
+
+func (s *Set) waitForArchivedPosition(ctx context.Context, position uint64) error {
+	s.archive.update(func() { s.archive.demandedPosition = max(s.archive.demandedPosition, position) })
+	for {
+		roleChanged := s.group.Changed()
+		changed := s.archive.getChannel(func() bool { return s.archive.point.Position >= position })
+		if changed == nil {
+			return nil
+		} else if !s.group.IsLeader() {
+			return replica.ErrNotLeader
+		}
+		select {
+		case <-changed:
+		case <-roleChanged:
+		case <-ctx.Done():
+			return fmt.Errorf("wait for the archive of set %d: %w", s.ID(), ctx.Err())
+		}
+	}
+}
+
+// serveWaitUntilArchived refuses the receipts of a state that the set has lost. A restore skips their positions.
+func serveWaitUntilArchived(ctx context.Context, s *Set, positions []uint64) (isArchived bool, err error) {
+	if !s.HasArchive() || len(positions) == 0 {
+		return true, nil
+	}
+	if err := s.checkOverrideLogged(); err != nil {
+		return false, err
+	}
+	progress, err := s.store.ReadProgress()
+	if err != nil {
+		return false, err
+	}
+	for _, position := range positions {
+		if position > progress.Position || s.store.GetPositionSkips().IsSkipped(position) {
+			return false, fmt.Errorf("%w: set %d has lost the log entries up to position %d", catalog.ErrReceiptLost, s.ID(), position)
+		}
+	}
+	pollContext, cancel := context.WithTimeout(ctx, archivePollTimeout)
+	defer cancel()
+	if err = s.waitForArchivedPosition(pollContext, slices.Max(positions)); pollContext.Err() != nil {
+		return false, ctx.Err()
+	}
+	return err == nil, err
+}
+
+// summarizeArchive returns nil for a set without an archive.
+func (s *Set) summarizeArchive() *clustermap.ArchiveSummary {
+	if !s.HasArchive() {
+		return nil
+	}
+	return new(s.GetArchivePoint().Summary)
+}

@@ -1,0 +1,226 @@
+package cli
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/poolstore/poolstore/internal/archive"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/display"
+	"github.com/poolstore/poolstore/internal/extent"
+)
+
+const truncationWarning = "The archive has lost more than its parity, so versions that had moved into the set may be lost too."
+
+func newSetRestoreCommand() *cobra.Command {
+	command := newLastResortCommand("restore SET", "Rebuild the catalog of a set that has lost all its SSDs from its hard disks", restoreSet)
+	command.Long = `Rebuild the catalog of a set that has lost all its SSDs, from the archive on its hard disks.
+
+First start the set's nodes with new, empty SSDs; as many drives as the parity may be missing. The set loses
+the requests after its recovery point, usually the last seconds: those versions disappear, and deleted ones
+return. It also loses the bodies that were only staged on the SSDs, from at most the last 12 minutes.
+"poolstore set lost" then lists both. Lifecycle rules, and deletes in locked buckets, wait for
+"poolstore set release-hold".
+
+The command proves itself with the cluster secret, and follows the restore to its end. Repeat it to continue
+one that was interrupted. It is refused while the set has a leader, while a replica is at least as new as
+the archive, and while any node reaches one whose replica does not answer.`
+	return command
+}
+
+func restoreSet(s lastResortSession) error {
+	set, err := parseSetID(s.getArgument(0))
+	if err != nil {
+		return err
+	}
+	request := archive.RestoreRequest{Set: set, LastResortOptions: s.options}
+	request.IsDryRun = true
+	status, err := s.client.RestoreSet(s.ctx, s.clusterSecret, request)
+	if err != nil {
+		return err
+	} else if s.options.IsDryRun {
+		return s.printResult(status, func() {
+			s.printLine("%s", describeRestorePlan(status))
+			s.printLine("This was a dry run: nothing was changed.")
+		})
+	}
+	if request.IsDryRun = false; status.State == archive.RestoreReady {
+		if err := s.askConfirmation(describeRestorePlan(status)); err != nil {
+			return err
+		}
+		if status, err = s.client.RestoreSet(s.ctx, s.clusterSecret, request); err != nil {
+			return err
+		}
+	}
+	progress := s.newProgressDisplay()
+	status, err = s.client.FollowRestore(s.ctx, s.clusterSecret, request, status, func(status archive.RestoreStatus, pollErr error) {
+		var notice string
+		if status.State == archive.RestoreCopying && len(status.AbsentNodes) > 0 {
+			notice = "These voters are absent: " + strings.Join(status.AbsentNodes, ", ") + ". If the set has no other member " +
+				"for their votes, it takes writes only once they are back, replaced or evicted."
+		}
+		progress.showLine(notice, describeRestoreProgress(status), pollErr)
+	})
+	if progress.endDisplay(); err != nil {
+		return fmt.Errorf("the restore goes on, and repeating the command follows it: %w", err)
+	} else if status.State == archive.RestoreFailed {
+		return fmt.Errorf("the restore of set %d has failed on %s: %s. Remove that cause, and repeat the command", set, status.Node, status.Error)
+	}
+	return s.printResult(status, func() {
+		s.printLine("Set %d is in service again.", set)
+		s.printRestoreReport(status.Report)
+		s.printLine("Next: `poolstore set lost %d`. Repeat the lost requests, and then run `poolstore set release-hold %d`.", set, set)
+	})
+}
+
+func describeRestorePlan(status archive.RestoreStatus) string {
+	if status.State != archive.RestoreReady {
+		return "A restore is running. " + describeRestoreProgress(status)
+	}
+	plan := fmt.Sprintf("%s would rebuild the catalog of set %d from an archive of %s. The set would lose its requests after %s, "+
+		"so versions that were deleted since then would return, and the bodies that were only staged, from about %s on.",
+		status.Node, status.Set, display.FormatBytes(status.TotalBytes), display.FormatTime(status.RecoveryPoint),
+		display.FormatTime(status.RecoveryPoint.Add(-extent.MaxStagingAge)))
+	if len(status.AbsentNodes) > 0 {
+		plan += " These nodes are absent, and whatever their SSDs hold would be given up: " + strings.Join(status.AbsentNodes, ", ") + "."
+	}
+	if status.IsTruncated {
+		plan += " " + truncationWarning
+	}
+	return plan
+}
+
+func describeRestoreProgress(status archive.RestoreStatus) string {
+	switch status.State {
+	case archive.RestoreReading:
+		return fmt.Sprintf("%s is reading the archive: %s of %s.", status.Node, display.FormatBytes(status.DoneBytes), display.FormatBytes(status.TotalBytes))
+	case archive.RestoreStarting:
+		return "The restored catalog is starting."
+	case archive.RestoreCopying:
+		return "The set answers reads, and its other voters are copying the catalog."
+	case archive.RestoreChecking:
+		return "The set takes writes, and is looking for versions whose bodies are gone."
+	}
+	return ""
+}
+
+func (p *printer) printRestoreReport(report archive.Report) {
+	p.printLine("Requests to set %d between %s and its restore at %s may be lost.",
+		report.Set, display.FormatTime(report.RecoveryPoint), display.FormatTime(report.RestoreTime))
+	if report.IsTruncated {
+		p.printLine("%s", truncationWarning)
+	}
+	switch {
+	case !report.IsChecked:
+		p.printLine("The set is still looking for older versions whose bodies are gone.")
+	case report.LostVersionCount == 0:
+		p.printLine("Every older version has its body.")
+	default:
+		p.printLine("Older versions and parts whose bodies were only on the SSDs, and are gone: %s (%s).",
+			humanize.Comma(report.LostVersionCount), display.FormatBytes(report.LostBytes))
+	}
+}
+
+func newSetLostCommand() *cobra.Command {
+	var isCSV bool
+	command := newOperatorCommand("lost SET", "List what a set has lost in its restores", func(s *operatorSession) error {
+		set, err := parseSetID(s.getArgument(0))
+		if err != nil {
+			return err
+		} else if isCSV && s.isJSON {
+			return operatorUsageError{errors.New("use either --csv or --json")}
+		}
+		losses, err := s.listSetLosses(set)
+		if err != nil {
+			return err
+		} else if isCSV {
+			return s.writeLossesAsCSV(losses)
+		}
+		return s.printResult(losses, func() { s.printLosses(set, losses) })
+	})
+	command.Long = `List what a set has lost in its restores: the interval of each, and the versions whose bodies are gone.
+
+A listed version keeps its ID, lock and metadata, and a GET of it fails. Upload it again and delete it; a run
+moves its record only after "poolstore migration accept-loss". The list stays as it was after the restore,
+also once the set's pool is retired. The audit log names the requests of an interval.
+
+--csv writes one row for each interval, version and part. A key that a spreadsheet would take for a formula
+starts with an apostrophe there; the column key_url has every key exactly, percent-encoded.`
+	command.Flags().BoolVar(&isCSV, "csv", false, "print the list as CSV")
+	return command
+}
+
+// setLosses is the result of `set lost`.
+type setLosses struct {
+	Restores []archive.Report      `json:"restores"`
+	Versions []archive.LostVersion `json:"versions"`
+}
+
+func (s *operatorSession) listSetLosses(set clustermap.SetID) (setLosses, error) {
+	first, err := s.client.ListSetLosses(s.ctx, archive.LossQuery{Set: set})
+	losses := setLosses{first.Restores, first.Versions}
+	for index := 1; index < first.PageCount && err == nil; index++ {
+		var page archive.LossPage
+		page, err = s.client.ListSetLosses(s.ctx, archive.LossQuery{Set: set, Page: index})
+		losses.Versions = append(losses.Versions, page.Versions...)
+	}
+	return losses, err
+}
+
+func (p *printer) printLosses(set clustermap.SetID, losses setLosses) {
+	if len(losses.Restores) == 0 {
+		p.printLine("Set %d has never been restored.", set)
+	}
+	for _, report := range losses.Restores {
+		p.printRestoreReport(report)
+	}
+	if len(losses.Versions) == 0 {
+		return
+	}
+	p.printLine("")
+	printTable(p, "BUCKET\tKEY\tVERSION\tSIZE\tMODIFIED", losses.Versions, func(version archive.LostVersion) []any {
+		id := version.VersionID
+		if id == "" {
+			id = fmt.Sprintf("part %d of an upload", version.PartNumber)
+		}
+		return []any{version.Bucket, version.Key, id, display.FormatBytes(version.Size), display.FormatTime(version.ModTime)}
+	})
+}
+
+func (p *printer) writeLossesAsCSV(losses setLosses) error {
+	formatTime := func(instant time.Time) string { return instant.UTC().Format(time.RFC3339Nano) }
+	rows := [][]string{{"kind", "bucket", "key", "key_url", "version_id", "part_number", "size", "time", "end_time"}}
+	for _, report := range losses.Restores {
+		if !report.IsChecked {
+			return fmt.Errorf("set %d is still looking for the versions whose bodies are gone; try again later", report.Set)
+		}
+		rows = append(rows, []string{"interval", "", "", "", "", "", "", formatTime(report.RecoveryPoint), formatTime(report.RestoreTime)})
+	}
+	for _, version := range losses.Versions {
+		kind, partNumber := "version", ""
+		if version.VersionID == "" {
+			kind, partNumber = "part", strconv.Itoa(version.PartNumber)
+		}
+		rows = append(rows, []string{
+			kind, version.Bucket, escapeFormula(version.Key), strings.ReplaceAll(url.QueryEscape(version.Key), "+", "%20"), escapeFormula(version.VersionID),
+			partNumber, strconv.FormatInt(version.Size, 10), formatTime(version.ModTime), "",
+		})
+	}
+	return csv.NewWriter(p.output).WriteAll(rows)
+}
+
+// escapeFormula keeps a spreadsheet from evaluating users' text, and a terminal from interpreting it.
+func escapeFormula(text string) string {
+	if text = quoteIfUnprintable(text); text != "" && strings.ContainsRune("=+-@", rune(text[0])) {
+		return "'" + text
+	}
+	return text
+}

@@ -1,0 +1,84 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive"
+)
+
+// Survey is what the replicas of a group report while an operator considers replacing its state.
+type Survey struct {
+	// Leader is zero unless a replica leads. VoterCount is from its membership.
+	Leader     clustermap.NodeID
+	VoterCount int
+	// Logs has the end of each log that holds an entry, whether or not its replica runs.
+	Logs map[clustermap.NodeID]clustermap.CommitMark
+	// Running are the nodes whose replicas run. Silent are those that have neither reported nor proven that they have no replica.
+	Running, Silent []clustermap.NodeID
+	// HighestGeneration and HighestTerm cover every report and the drives' commit marks.
+	HighestGeneration, HighestTerm uint64
+}
+
+// SurveyGroup polls the replicas on nodes, and those of the members that they name. It changes nothing.
+func (h *Host) SurveyGroup(ctx context.Context, group GroupID, nodes []clustermap.NodeID) Survey {
+	p := h.pollMembers(ctx, group, nodes)
+	survey := Survey{Logs: map[clustermap.NodeID]clustermap.CommitMark{}, Running: slices.Sorted(maps.Keys(p.Reports))}
+	reports := maps.Clone(p.Reports)
+	maps.Copy(reports, p.StoppedReports)
+	for _, node := range slices.Sorted(maps.Keys(reports)) {
+		r := reports[node]
+		survey.HighestGeneration = max(survey.HighestGeneration, r.Membership.Generation, r.StoredCommit.Generation)
+		survey.HighestTerm = max(survey.HighestTerm, r.Term)
+		if r.Last.Index > bootstrapIndex {
+			survey.Logs[node] = clustermap.CommitMark{Generation: r.Membership.Generation, Index: r.Last.Index}
+		}
+		if r.IsLeader {
+			survey.Leader, survey.VoterCount = node, len(r.Membership.Voters)
+		}
+	}
+	survey.Silent = slices.DeleteFunc(slices.Clone(nodes), func(node clustermap.NodeID) bool {
+		_, hasReported := reports[node]
+		return hasReported || slices.Contains(p.CorruptNodes, node) || slices.Contains(p.NodesWithoutDrive, node)
+	})
+	return survey
+}
+
+// GetGenerationAfter returns the generation of an override at now, which is above highest.
+func GetGenerationAfter(highest uint64, now time.Time) uint64 {
+	return max(highest+clockGenerationStep, uint64(max(now.UnixMilli(), 0))) / clockGenerationStep * clockGenerationStep
+}
+
+// Seed describes a replica that starts a generation as its only voter, from a state machine that is durable at Last.
+type Seed struct {
+	Node             clustermap.NodeID
+	Generation, Term uint64
+	Last             Position
+}
+
+// WriteLog replaces the log in the directory of a replica that does not run. The other nodes join it as after an override.
+func (s Seed) WriteLog(filesystem drive.FS, replicaDirectory string) error {
+	directory := path.Join(replicaDirectory, LogDirectoryName)
+	if err := errors.Join(filesystem.RemoveAll(directory), filesystem.MkdirAll(directory)); err != nil {
+		return err
+	}
+	id := newReplicaID(s.Node)
+	writer := logWriter{directory: logDirectory{filesystem, directory}}
+	_, err := writer.writeFrame(&frame{previous: s.Last, state: durableState{
+		id: id, term: max(s.Term, s.Last.Term), commit: s.Last.Index,
+		membership: membership{Generation: s.Generation, Version: 1, Voters: []uint64{id}},
+	}})
+	return errors.Join(err, writer.close())
+}
+
+// HasEntries reports whether the log in Directory holds an entry, or cannot be read. Its replica must not be running.
+func (s Storage) HasEntries() bool {
+	log, err := readLogStorage(logDirectory{s.FS, path.Join(s.Directory, LogDirectoryName)})
+	return err != nil && !errors.Is(err, fs.ErrNotExist) || err == nil && log.getLast().Index > bootstrapIndex
+}
