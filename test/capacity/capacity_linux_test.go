@@ -136,7 +136,7 @@ func TestMaintenanceOfALargeSet(t *testing.T) {
 	}
 	s := startLargeSet(t)
 	loader := s.startLoader()
-	s.measure(fmt.Sprintf("load %d extents", *extentCount), loader.storeSparseExtents)
+	s.measure(fmt.Sprintf("load %d extents", *extentCount), func() { loader.storeSparseExtents(loader.putVersion) })
 	time.Sleep(verificationTime)
 	require.NoError(t, s.emulator.SetTiming(true))
 	s.measure("one compaction", loader.prepareCompaction())

@@ -94,7 +94,7 @@ func (l *loader) putVersion(key string, location record.Location) error {
 }
 
 // storeSparseExtents stores extents with shard files of 16 MiB.
-func (l *loader) storeSparseExtents() {
+func (l *loader) storeSparseExtents(putVersion func(string, record.Location) error) {
 	ctx, client := l.t.Context(), l.node.GetServices().Catalog
 	layout := extent.Layout{
 		Slots:        catalog.GetAllSlots(),
@@ -112,7 +112,7 @@ func (l *loader) storeSparseExtents() {
 		}
 		// The last body comes first, so that an expired lease closes the extent at its full length.
 		for offset := descriptor.Length - bodyBytes; offset >= 0 && err == nil; offset -= bodyBytes {
-			err = l.putVersion(
+			err = putVersion(
 				fmt.Sprint(descriptor.ID, "/", offset),
 				record.Location{{Extent: descriptor.ID, Offset: offset, Length: bodyBytes}},
 			)
