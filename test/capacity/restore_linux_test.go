@@ -32,7 +32,7 @@ func (l *loader) putRealisticVersion(key string, location record.Location) error
 }
 
 // measureRestore empties every SSD and the drives' caches, and prints when the restore reaches each state.
-func (s *largeSet) measureRestore() {
+func (s *largeSet) measureRestore() (lostCount int64) {
 	require.NoError(s.t, devcluster.KillNodes(s.Nodes...))
 	for _, node := range s.Nodes {
 		require.NoError(s.t, os.RemoveAll(node.CatalogDirectory))
@@ -57,6 +57,7 @@ func (s *largeSet) measureRestore() {
 	require.NoError(s.t, err)
 	require.Equal(s.t, archive.RestoreCompleted, status.State, status.Error)
 	fmt.Printf(" %d versions, %d lost bodies\n", s.getStatus().Sets[0].VersionCount, status.LostVersionCount)
+	return status.LostVersionCount
 }
 
 // TestRestoreOfALargeCatalog restores twice: from the checkpoint and log that the load has left, and from a checkpoint alone.
@@ -81,7 +82,16 @@ func TestRestoreOfALargeCatalog(t *testing.T) {
 			return len(sets) > 0 && sets[0].RecoveryPoint.After(writeTime)
 		}, time.Hour, time.Second)
 		require.NoError(t, s.emulator.SetTiming(true))
-		s.measureRestore()
+		lostCount := s.measureRestore()
+		for index := range stagedCount {
+			output, err := client.GetObject(t.Context(), &s3.GetObjectInput{Bucket: aws.String("archive"), Key: new(fmt.Sprint(index))})
+			if err != nil {
+				lostCount--
+			} else {
+				require.NoError(t, output.Body.Close())
+			}
+		}
+		require.Zero(t, lostCount, "the listed versions minus the unreadable ones")
 		require.EqualValues(t, *extentCount**recordCount+stagedCount, s.getStatus().Sets[0].VersionCount)
 	}
 	for _, node := range s.Nodes {
