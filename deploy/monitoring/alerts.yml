@@ -98,11 +98,11 @@ groups:
         annotations:
           summary: "More than 0.1% of S3 requests fail with a server error."
       - alert: PoolstoreArchiveBehind
-        expr: poolstore_set_recovery_point_age_seconds > 600 or poolstore_node_faults{kind="archive_behind"} > 0
+        expr: poolstore_set_recovery_point_age_seconds > 600 or poolstore_node_faults{kind=~"archive_behind|archive_suspended"} > 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "A set does not archive its catalog, so it frees no space and would lose more if its SSDs failed. `poolstore status` names the cause."
+          summary: "A set does not archive its catalog, so it would lose more if its SSDs failed. `poolstore status` names the cause."
       - alert: PoolstoreAuditLogDropsEntries
         expr: increase(poolstore_audit_dropped_entries_total[10m]) > 0
         labels: {severity: warning}

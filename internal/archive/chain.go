@@ -23,7 +23,8 @@ type chain struct {
 	last        replica.Position
 	// recoveryPoint precedes every entry that the chain lacks.
 	recoveryPoint time.Time
-	// isTruncated means that the drives have blocks which follow an unreadable one. The loss then exceeds the parity.
+	// isTruncated means that the drives have blocks which follow an unreadable one. The loss then exceeds the parity,
+	// or the archive was suspended.
 	isTruncated bool
 }
 

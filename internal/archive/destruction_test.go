@@ -1,7 +1,10 @@
 package archive_test
 
 import (
+	"fmt"
 	"net/http"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -46,7 +49,7 @@ func TestSpaceIsFreedOnceTheArchiveWorksAgain(t *testing.T) {
 		unblock := blockArchive(c.Servers)
 		sendRequest(c, http.StatusNoContent, http.MethodDelete, path, nil)
 		time.Sleep(5 * time.Minute)
-		require.Contains(t, c.WaitForProblem(fault.ArchiveBehind).Cause, "no space left")
+		require.Contains(t, c.WaitForProblem(fault.ArchiveBehind).Cause, "cannot allocate memory")
 		require.GreaterOrEqual(t, *c.GetStatus().Sets[0].RecoveryPointAgeSeconds, int64(300))
 		require.Regexp(t, `poolstore_set_recovery_point_age_seconds\{pool="pool-1",set="1"\} 3\d\d`, c.GetLeader().ScrapeMetrics())
 		require.Greater(t, countShards(), count)
@@ -136,4 +139,94 @@ func TestSourceStaysListedUntilItHasArchivedThatItIsEmpty(t *testing.T) {
 			require.NotEmpty(t, catalog.SlotTable(owner.GetSlotStates()).GetState(slot).Sources, path)
 		}
 	})
+}
+
+func TestMovedAndCompactedBodiesAreOnTheDrivesBeforeTheirOriginalsGo(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		for _, size := range []int{1, 5000, 70_000, 3<<20 + 1, 150<<20 + 1} { // The last moves in segments.
+			c.PutObjects(1, size)
+		}
+		var paths []string
+		for range 10 {
+			paths = append(paths, putVersion(c, "/archive/compacted", make([]byte, 300_001)))
+		}
+		c.Objects[paths[0]] = make([]byte, 300_001)
+		startDecommission(c)
+		c.RequireRunCompletes()
+		c.CrashServers(listMembers(c, 1)...)
+		for _, path := range paths[1:] {
+			sendRequest(c, http.StatusNoContent, http.MethodDelete, path, nil)
+		}
+		members := listMembers(c, 2)
+		c.WaitUntil("the extent is compacted", func() bool {
+			return slices.ContainsFunc(members, func(s *nodetest.Server) bool {
+				return !strings.Contains(s.ScrapeMetrics(), "poolstore_repair_compacted_bytes_total 0")
+			})
+		})
+		time.Sleep(5 * time.Second)
+		loseSSDs(c, members, 0)
+		require.Zero(t, restoreSet(c, 2).LostVersionCount)
+		c.RequireObjectsReadable()
+	})
+}
+
+func TestRestoredTargetDropsASourceWhosePoolIsGone(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		drainStaging(c)
+		sources, targets := listMembers(c, 1), listMembers(c, 2)
+		unblockTarget := blockArchive(targets)
+		startDecommission(c)
+		c.WaitUntil("the owner has a copy", func() bool { return getSummary(c, 2).Stored.Versions > 0 })
+		unblockTarget()
+		c.WaitUntil("the source is empty", func() bool { return getSummary(c, 1).Stored.Versions == 0 })
+		blockArchive(targets)
+		c.RequireRunCompletes()
+		c.RequireApplied(control.Request{Kind: control.KindPoolRemove, Name: "pool-1"})
+		c.CrashServers(sources...)
+		loseSSDs(c, targets, 0)
+		restoreSet(c, 2)
+		c.RequireObjectsReadable()
+		sendRequest(c, http.StatusOK, http.MethodGet, "/archive?versions", nil)
+		c.WaitUntil("the source is dropped", func() bool {
+			return !c.Servers[getSummary(c, 2).Leader-1].GetServices().CatalogServer.GetSet(2).HasSources()
+		})
+	})
+}
+
+func TestFullSetWithoutRoomForItsArchiveFreesSpaceAndDrains(t *testing.T) {
+	// The first drives take log blocks, and no checkpoint.
+	for name, freeBytes := range map[string]int64{"new lineage": 12 << 20, "filled from outside": 0} {
+		for _, isDrained := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", drained ", isDrained), func(t *testing.T) {
+				nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+					large := putVersion(c, "/archive/large", make([]byte, 60<<20))
+					drainStaging(c)
+					members := listMembers(c, 1)
+					for _, s := range members {
+						usage, err := s.Drives[0].GetUsage()
+						require.NoError(t, err)
+						s.Drives[0].SetCapacity(usage.TotalBytes - usage.AvailableBytes + freeBytes)
+					}
+					if freeBytes > 0 {
+						loseSSDs(c, members, 0)
+						restoreSet(c, 1)
+					} else {
+						sendRequest(c, http.StatusOK, http.MethodPut, large+"&tagging", []byte("<Tagging><TagSet></TagSet></Tagging>"))
+					}
+					c.WaitForProblem(fault.ArchiveSuspended)
+					if isDrained {
+						startDecommission(c)
+						require.True(t, c.RequireRunCompletes().SafeToPowerOff)
+						return
+					}
+					sendRequest(c, http.StatusNoContent, http.MethodDelete, large, nil)
+					deleteTime := time.Now()
+					c.WaitUntil("the archive has resumed", func() bool { return getSummary(c, 1).Archive.RecoveryPoint.After(deleteTime) })
+					loseSSDs(c, members, 0)
+					require.False(t, restoreSet(c, 1).IsTruncated)
+					c.RequireObjectsReadable()
+				})
+			})
+		}
+	}
 }

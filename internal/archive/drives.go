@@ -64,7 +64,8 @@ func (d *setDrives) callMember(ctx context.Context, member int, timeout time.Dur
 	return d.service.config.Transport.Call(ctx, set.Members[member].Node, class, method, append([][]byte{header}, parts...)...)
 }
 
-// runOnMembers runs step for all members at once. It returns those for which it has failed, and one of the errors.
+// runOnMembers runs step for all members at once. It returns those for which it has failed, and one of the errors,
+// errNoSpace if there is one.
 func runOnMembers(members extent.MemberSet, step func(member int) error) (failed extent.MemberSet, err error) {
 	var errs [clustermap.MaxSetSize]error
 	var steps sync.WaitGroup
@@ -75,7 +76,9 @@ func runOnMembers(members extent.MemberSet, step func(member int) error) (failed
 	for member, memberErr := range errs {
 		if memberErr != nil {
 			failed.Add(member)
-			err = cmp.Or(err, fmt.Errorf("drive %d of the set: %w", member, memberErr))
+			if err == nil || errors.Is(memberErr, errNoSpace) {
+				err = fmt.Errorf("drive %d of the set: %w", member, memberErr)
+			}
 		}
 	}
 	return failed, err
@@ -133,19 +136,22 @@ func (d *setDrives) listPieces(ctx context.Context) (listing, error) {
 	return found, ctx.Err()
 }
 
-// driveRevisions has each member's pieceStore.revision, or zero if it does not answer.
-type driveRevisions [clustermap.MaxSetSize]uint64
+// driveState is zero for a member that does not answer.
+type driveState struct {
+	revision   uint64 // as in pieceStore
+	isHardDisk bool
+	roomBytes  int64 // for checkpoints
+}
 
-func (d *setDrives) pollRevisions(ctx context.Context) (revisions driveRevisions, hasHardDisks bool) {
-	others, _ := runOnMembers(d.getAllMembers(), func(member int) error {
-		reply, err := d.callMember(ctx, member, probeTimeout, methodGetRevision)
+func (d *setDrives) pollDrives(ctx context.Context) []driveState {
+	states := make([]driveState, d.dataShards+d.parityShards)
+	_, _ = runOnMembers(d.getAllMembers(), func(member int) error {
+		reply, err := d.callMember(ctx, member, probeTimeout, methodGetState)
 		reader := codec.NewReader(reply)
-		if revisions[member] = reader.Uint64(); !reader.Bool() {
-			return cmp.Or(err, errors.New("it is not a hard disk"))
-		}
-		return nil
+		states[member] = driveState{reader.Uint64(), reader.Bool(), reader.Size()}
+		return err
 	})
-	return revisions, 2*others.CountMembers() <= d.dataShards+d.parityShards
+	return states
 }
 
 // selectWritableMembers leaves out the members that have failed recently, unless the block needs them.

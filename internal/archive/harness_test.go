@@ -104,7 +104,7 @@ func blockArchive(servers []*nodetest.Server) (unblock func()) {
 	for _, s := range servers {
 		s.Drives[0].SetFaultHook(func(operation drivetest.Operation, name string) error {
 			if operation == drivetest.OperationWrite && strings.HasPrefix(name, archive.Directory) {
-				return syscall.ENOSPC
+				return syscall.ENOMEM
 			}
 			return nil
 		})

@@ -45,7 +45,7 @@ type leader struct {
 type tail struct {
 	lineage, generation uint64
 	last                replica.Position
-	blockTime           time.Time // of the last block that this leader has written
+	blockTime           time.Time // of the last log block that this leader has written since the checkpoint
 	checkpointBytes     int64
 	logBytes            int64 // since the checkpoint
 	logBlockCount       int
@@ -65,47 +65,58 @@ func (l *leader) updateTail(update func(*tail)) {
 
 // RunSet archives a set until ctx ends. The local replica must lead the set.
 func (s *Service) RunSet(ctx context.Context, set *catalogserver.Set) {
-	drives, err := s.waitUntilEnabled(ctx, set)
-	if err != nil {
-		return
+	drives, err := s.getDrives(set.ID())
+	for ; err != nil; drives, err = s.getDrives(set.ID()) {
+		if wait.Sleep(ctx, time.Second) != nil {
+			return
+		}
 	}
-	l := &leader{Service: s, set: set, drives: drives, logger: s.config.Logger.With("set", set.ID())}
-	l.checkpointLock = make(chan struct{}, 1)
-	s.leaders.Store(set.ID(), l)
-	defer s.leaders.CompareAndDelete(set.ID(), l)
-	defer set.PublishArchive(catalogserver.ArchivePoint{})
-	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context){l.runLogBlocks, l.runCheckpoints, l.runRepairs, l.reportLag, l.checkBodies} {
-		loops.Go(func() { loop(ctx) })
+	newLeader := func() *leader {
+		return &leader{Service: s, set: set, drives: drives, logger: s.config.Logger.With("set", set.ID()), checkpointLock: make(chan struct{}, 1)}
 	}
-	loops.Wait()
+	var checks sync.WaitGroup
+	defer checks.Wait()
+	checks.Go(func() { newLeader().checkBodies(ctx) })
+	for resumeDelay := time.Duration(0); ; resumeDelay = wait.DoubleDelay(resumeDelay, drivePollInterval, maxCheckpointRetryDelay) {
+		l := newLeader()
+		if l.waitUntilEnabled(ctx, resumeDelay) != nil {
+			return
+		}
+		l.runUntilSuspended(ctx)
+	}
 }
 
-// waitUntilEnabled starts the archive if this node has a catalog-dir, once the set has format version 5.
-func (s *Service) waitUntilEnabled(ctx context.Context, set *catalogserver.Set) (*setDrives, error) {
-	for {
-		if s.config.HasCatalogDirectory {
-			_ = set.StartArchive(ctx) // It fails until the upgrade, and while the set has too few voters.
-		}
-		if drives, err := s.getDrives(set.ID()); err == nil && set.HasArchive() {
-			return drives, nil
-		}
-		if err := wait.Sleep(ctx, time.Second); err != nil {
-			return nil, err
-		}
+func (l *leader) runUntilSuspended(ctx context.Context) {
+	l.leaders.Store(l.set.ID(), l)
+	defer l.leaders.CompareAndDelete(l.set.ID(), l)
+	defer l.set.PublishArchive(catalogserver.ArchivePoint{})
+	var loops sync.WaitGroup
+	defer loops.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for _, loop := range []func(context.Context){l.runCheckpoints, l.runRepairs, l.reportLag} {
+		loops.Go(func() { loop(ctx) })
 	}
+	l.runLogBlocks(ctx)
 }
 
 func (l *leader) runLogBlocks(ctx context.Context) {
-	for backoff := (wait.Backoff{Min: fastLogInterval, Max: maxRetryDelay}); ctx.Err() == nil; {
+	var fullTime time.Time
+	for backoff := (wait.Backoff{Min: fastLogInterval, Max: maxRetryDelay}); ctx.Err() == nil && l.set.HasArchive(); {
 		startTime := time.Now()
 		if err := l.extendArchive(ctx); err != nil {
 			if l.lastError.Swap(&err) == nil && ctx.Err() == nil {
 				l.logger.Warn("cannot archive the catalog, and will retry", "error", err)
 			}
+			if errors.Is(err, errNoSpace) {
+				if fullTime = cmp.Or(fullTime, startTime); time.Since(fullTime) >= suspensionDelay && l.suspendArchive(ctx, err) == nil {
+					return
+				}
+			}
 			_ = backoff.Sleep(ctx) // The loop checks ctx.
 			continue
 		}
+		fullTime = time.Time{}
 		l.lastError.Store(nil)
 		backoff.Reset()
 		minInterval := fastLogInterval
@@ -139,15 +150,14 @@ func (l *leader) extendArchive(ctx context.Context) error {
 	}
 	if err = l.writeLog(ctx, request); errors.Is(err, replica.ErrEntriesUnavailable) {
 		l.logger.Warn("the archive starts anew, because no voter has the log entries that follow it", "cause", err)
-		err = l.startLineage(ctx, l.getTail().lineage)
+		if err = l.startLineage(ctx, l.getTail().lineage); err == nil {
+			err = l.writeLog(ctx, request)
+		}
 	}
 	if err != nil {
 		return err
 	}
 	current := l.getTail()
-	if current.generation != request.Generation {
-		return fmt.Errorf("generation %d has ended", request.Generation)
-	}
 	point.Summary.Bytes = current.checkpointBytes + current.logBytes
 	l.set.PublishArchive(point)
 	message := codec.AppendUvarint([]byte{requestVersion}, request.Set)
@@ -170,7 +180,9 @@ func (l *leader) loadTail(ctx context.Context, generation uint64) error {
 	}
 	found, exists := stored.findChain()
 	// An archive that is ahead of the log is from before a rollback.
-	if !exists || found.isTruncated || found.parts[0].generation != generation || found.last.Index > l.set.Group().GetStatus().CommitIndex {
+	// A checkpoint that no log block has followed may be one that its leader has given up, and is deleting.
+	if !exists || found.isTruncated || countLogBlocks(stored, found.parts[0]) == 0 ||
+		found.parts[0].generation != generation || found.last.Index > l.set.Group().GetStatus().CommitIndex {
 		return l.startLineage(ctx, highestLineage)
 	}
 	l.set.PublishArchive(catalogserver.ArchivePoint{
@@ -207,7 +219,7 @@ func (l *leader) startLineage(ctx context.Context, previous uint64) error {
 	request, reply, err := l.writeCheckpoint(ctx, lineage)
 	if err == nil {
 		l.updateTail(func(t *tail) {
-			*t = tail{lineage: lineage, generation: request.Generation, last: reply.Last, blockTime: time.Now(), checkpointBytes: reply.Bytes}
+			*t = tail{lineage: lineage, generation: request.Generation, last: reply.Last, checkpointBytes: reply.Bytes}
 		})
 	}
 	return err
@@ -216,6 +228,9 @@ func (l *leader) startLineage(ctx context.Context, previous uint64) error {
 // writeLog writes blocks until the archive reaches request.Index.
 func (l *leader) writeLog(ctx context.Context, request writeRequest) error {
 	for current := l.getTail(); current.last.Index < request.Index || time.Since(current.blockTime) >= idleLogInterval; current = l.getTail() {
+		if current.generation != request.Generation {
+			return fmt.Errorf("generation %d has ended", request.Generation)
+		}
 		request.Lineage, request.After = current.lineage, current.last
 		reply, err := callWriter[writeReply](ctx, l, methodWriteLog, logTimeout, request)
 		if err != nil {
@@ -250,6 +265,7 @@ func (l *leader) runCheckpoints(ctx context.Context) {
 		l.updateTail(func(t *tail) {
 			if t.lineage == before.lineage {
 				t.checkpointBytes, t.logBytes, t.logBlockCount = reply.Bytes, t.logBytes-before.logBytes, t.logBlockCount-before.logBlockCount
+				t.blockTime = time.Time{}
 			}
 		})
 	}

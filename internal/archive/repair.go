@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,12 +16,18 @@ import (
 
 // runRepairs rebuilds the pieces of a drive that has restarted, was replaced or has found a corrupt one.
 func (l *leader) runRepairs(ctx context.Context) {
-	var repaired driveRevisions
+	var repaired []uint64
 	var repairTime time.Time
 	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, drivePollInterval) == nil {
-		revisions, hasHardDisks := l.drives.pollRevisions(ctx)
-		l.hasHardDisks.Store(hasHardDisks)
-		if l.getTail().lineage == 0 || revisions == repaired && time.Since(repairTime) < listingInterval {
+		var revisions []uint64
+		hardDiskCount := 0
+		for _, state := range l.drives.pollDrives(ctx) {
+			if revisions = append(revisions, state.revision); state.isHardDisk {
+				hardDiskCount++
+			}
+		}
+		l.hasHardDisks.Store(2*hardDiskCount >= len(revisions))
+		if l.getTail().lineage == 0 || slices.Equal(revisions, repaired) && time.Since(repairTime) < listingInterval {
 			continue
 		}
 		if _, err := l.repairChain(ctx, nil); err == nil {

@@ -29,7 +29,7 @@ type Report struct {
 	// The set has lost some or all requests that it acknowledged between RecoveryPoint and RestoreTime.
 	RecoveryPoint time.Time `json:"recovery_point,omitzero"`
 	RestoreTime   time.Time `json:"restore_time,omitzero"`
-	// IsTruncated means that the archive had lost more than its parity, so versions that moved here after RecoveryPoint may be lost too.
+	// IsTruncated means that the archive was suspended or had lost more than its parity, so versions that moved here after RecoveryPoint may be lost too.
 	IsTruncated bool `json:"truncated,omitempty"`
 	// IsChecked means that the set has listed the LostVersionCount versions and parts whose bodies are gone.
 	IsChecked        bool  `json:"checked"`

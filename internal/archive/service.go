@@ -24,7 +24,7 @@ import (
 const requestVersion = 1
 
 const (
-	methodGetRevision = rpc.MethodBaseArchive + iota
+	methodGetState = rpc.MethodBaseArchive + iota
 	methodList
 	methodWrite
 	methodRead
@@ -77,7 +77,7 @@ func NewService(config Config) *Service {
 	s.writtenBytes = promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
 		Name: "poolstore_archive_written_bytes_total", Help: "Bytes of the catalogs' archives that this node has sent to drives, with parity.",
 	})
-	s.handleOnDrive(methodGetRevision, (*pieceStore).handleGetRevision)
+	s.handleOnDrive(methodGetState, (*pieceStore).handleGetState)
 	s.handleOnDrive(methodList, (*pieceStore).handleList)
 	s.handleOnDrive(methodWrite, (*pieceStore).handleWrite)
 	s.handleOnDrive(methodRead, (*pieceStore).handleRead)

@@ -17,6 +17,7 @@ import (
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/extent/format"
+	"github.com/poolstore/poolstore/internal/reserve"
 	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/wait"
 )
@@ -29,6 +30,7 @@ const temporarySuffix = ".tmp"
 
 var (
 	errNoDrive = rpc.NewError("archive.no_drive", "node has no working drive of the set")
+	errNoSpace = rpc.NewError("archive.no_space", "drive is full")
 	errNoPiece = rpc.NewError("archive.no_piece", "piece is missing or corrupt")
 )
 
@@ -50,7 +52,7 @@ type pieceStore struct {
 	revision atomic.Uint64
 	job      atomic.Pointer[restoreJob] // nil unless a restore is running or has failed
 
-	mutex        sync.Mutex // held by open
+	openLock     chan struct{} // held by open
 	isOpen       bool
 	writtenNames sync.Map // the pieces that are being written
 }
@@ -58,7 +60,7 @@ type pieceStore struct {
 // AttachDrive serves the drive's pieces until detach is called. It performs no I/O, and replaces an earlier drive of the set.
 func (s *Service) AttachDrive(config DriveConfig) (detach func()) {
 	ctx, cancel := context.WithCancel(context.Background())
-	store := &pieceStore{DriveConfig: config, ctx: ctx, requests: wait.NewGate()}
+	store := &pieceStore{DriveConfig: config, ctx: ctx, requests: wait.NewGate(), openLock: make(chan struct{}, 1)}
 	store.revision.Store(rand.Uint64() | 1)
 	s.stores.Store(config.Set, store)
 	return func() {
@@ -101,8 +103,12 @@ func (s *Service) handleOnDrive(method rpc.Method, serve func(*pieceStore, conte
 
 // open completes the renames that a crash has undone. A piece is acknowledged before its rename is durable.
 func (p *pieceStore) open(ctx context.Context) error {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	select {
+	case p.openLock <- struct{}{}:
+		defer func() { <-p.openLock }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	if p.isOpen {
 		return nil
 	}
@@ -164,8 +170,9 @@ func readPieceName(reader *codec.Reader) (string, block) {
 	return name, b
 }
 
-func (p *pieceStore) handleGetRevision(context.Context, *codec.Reader) ([]byte, error) {
-	return codec.AppendBool(codec.AppendUint64(nil, p.revision.Load()), p.Scheduler.IsHardDisk()), nil
+func (p *pieceStore) handleGetState(context.Context, *codec.Reader) ([]byte, error) {
+	roomBytes, err := p.measureRoom()
+	return codec.AppendUvarint(codec.AppendBool(codec.AppendUint64(nil, p.revision.Load()), p.Scheduler.IsHardDisk()), roomBytes), err
 }
 
 func (p *pieceStore) handleList(context.Context, *codec.Reader) (reply []byte, err error) {
@@ -198,19 +205,27 @@ func (p *pieceStore) handleWrite(ctx context.Context, reader *codec.Reader) ([]b
 	defer run.End()
 	if err := p.writePiece(run, name, piece); err != nil {
 		_ = p.FS.Remove(path.Join(Directory, name+temporarySuffix)) // Otherwise the next open does.
+		if reserve.IsNoSpace(err) {
+			err = errors.Join(errNoSpace, err)
+		}
 		return nil, err
 	}
 	return nil, nil
 }
 
-// checkSpace leaves the last quarter of the drive's reserve to log blocks, without which no space can be freed.
+// measureRoom returns the space for checkpoints. The last quarter of the drive's reserve is for log blocks, without which no space is freed.
+func (p *pieceStore) measureRoom() (int64, error) {
+	usage, err := p.FS.GetUsage()
+	return max(usage.AvailableBytes-format.GetReservedBytes(usage.TotalBytes)/4, 0), err
+}
+
 func (p *pieceStore) checkSpace(b block) error {
 	if b.isLog() {
 		return nil
 	}
-	usage, err := p.FS.GetUsage()
-	if err == nil && usage.AvailableBytes-int64(b.getPieceBytes()) < format.GetReservedBytes(usage.TotalBytes)/4 {
-		return fmt.Errorf("the drive has only %d free bytes, too few for a checkpoint", usage.AvailableBytes)
+	roomBytes, err := p.measureRoom()
+	if err == nil && roomBytes < int64(b.getPieceBytes()) {
+		return fmt.Errorf("%w: %d bytes are left for a checkpoint", errNoSpace, roomBytes)
 	}
 	return err
 }

@@ -43,6 +43,9 @@ const (
 	maxRetryDelay           = 5 * time.Second
 	maxCheckpointRetryDelay = 5 * time.Minute
 
+	// suspensionDelay gives the deletion of obsolete files a moment to make room for the archive.
+	suspensionDelay = 5 * time.Second
+
 	// drivePollInterval is how soon the pieces of a replaced drive are rebuilt.
 	drivePollInterval = 5 * time.Second
 	// listingInterval is how soon a piece that was deleted from outside is rebuilt.

@@ -15,6 +15,8 @@ const (
 	OpStartArchive Opcode = 210 + iota
 	// OpWaitUntilArchived takes the positions of receipts, and replies whether the archive has reached them within a second.
 	OpWaitUntilArchived
+	// OpSuspendArchive has no payload, and undoes OpStartArchive until the next one.
+	OpSuspendArchive
 )
 
 // ListReceiptPositions returns the distinct positions of the states from which receipts were read.

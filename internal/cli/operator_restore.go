@@ -18,7 +18,7 @@ import (
 	"github.com/poolstore/poolstore/internal/extent"
 )
 
-const truncationWarning = "The archive has lost more than its parity, so versions that had moved into the set may be lost too."
+const truncationWarning = "The archive was suspended or has lost more than its parity, so versions that moved into the set since then may be lost too, and deleted tiered versions return without their bodies."
 
 func newSetRestoreCommand() *cobra.Command {
 	command := newLastResortCommand("restore SET", "Rebuild the catalog of a set that has lost all its SSDs from its hard disks", restoreSet)

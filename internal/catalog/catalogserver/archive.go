@@ -62,6 +62,15 @@ func (s *Set) StartArchive(ctx context.Context) (err error) {
 	return err
 }
 
+// SuspendArchive logs that nothing waits for the archive any more. The replica must be the leader.
+func (s *Set) SuspendArchive(ctx context.Context) error {
+	_, err := s.propose(ctx, catalog.OpSuspendArchive, nil)
+	return err
+}
+
+// GetDatabaseBytes returns the size of the replica's tables.
+func (s *Set) GetDatabaseBytes() int64 { return s.store.GetStatistics().TableBytes }
+
 // ReadArchiveTarget returns the state that holds everything committed before the call, and its position in the log.
 func (s *Set) ReadArchiveTarget(ctx context.Context) (point ArchivePoint, mark clustermap.CommitMark, err error) {
 	if err := s.checkExtentIDs(ctx); err != nil { // for an override that has arrived during the term
@@ -137,7 +146,7 @@ func (s *Set) waitForArchivedPosition(ctx context.Context, position uint64) erro
 	s.archive.update(func() { s.archive.demandedPosition = max(s.archive.demandedPosition, position) })
 	for {
 		roleChanged := s.group.Changed()
-		changed := s.archive.getChannel(func() bool { return s.archive.point.Position >= position })
+		changed := s.archive.getChannel(func() bool { return s.archive.point.Position >= position || !s.HasArchive() })
 		if changed == nil {
 			return nil
 		} else if !s.group.IsLeader() {
@@ -154,7 +163,7 @@ func (s *Set) waitForArchivedPosition(ctx context.Context, position uint64) erro
 
 // serveWaitUntilArchived refuses the receipts of a state that the set has lost. A restore skips their positions.
 func serveWaitUntilArchived(ctx context.Context, s *Set, positions []uint64) (isArchived bool, err error) {
-	if !s.HasArchive() || len(positions) == 0 {
+	if !s.HasArchive() && !s.IsArchiveSuspended() || len(positions) == 0 {
 		return true, nil
 	}
 	if err := s.checkOverrideLogged(); err != nil {
@@ -179,7 +188,7 @@ func serveWaitUntilArchived(ctx context.Context, s *Set, positions []uint64) (is
 
 // summarizeArchive returns nil for a set without an archive.
 func (s *Set) summarizeArchive() *clustermap.ArchiveSummary {
-	if !s.HasArchive() {
+	if !s.HasArchive() && !s.IsArchiveSuspended() {
 		return nil
 	}
 	return new(s.GetArchivePoint().Summary)

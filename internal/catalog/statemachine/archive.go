@@ -1,9 +1,17 @@
 package statemachine
 
 func applyStartArchive(a *applyContext, _ struct{}) ([]byte, error) {
-	a.updateState(func(state *setState) { state.HasArchive = true })
+	a.updateState(func(state *setState) { state.HasArchive, state.IsArchiveSuspended = true, false })
 	return nil, nil
 }
+
+func applySuspendArchive(a *applyContext, _ struct{}) ([]byte, error) {
+	a.updateState(func(state *setState) { state.HasArchive, state.IsArchiveSuspended = false, true })
+	return nil, nil
+}
+
+// IsArchiveSuspended reports whether the set has had an archive, and has none now.
+func (s LocalReader) IsArchiveSuspended() bool { return s.store.state.Load().IsArchiveSuspended }
 
 // HasArchive reports whether the locally applied log has started an archive.
 func (s LocalReader) HasArchive() bool { return s.store.state.Load().HasArchive }

@@ -67,6 +67,8 @@ func buildOperation(op catalog.Opcode) operation {
 		return getWalkOperation(op)
 	case op >= catalog.OpSaveCopy && op <= catalog.OpDropCopies:
 		return getCopyOperation(op)
+	case op == catalog.OpSuspendArchive:
+		return operation{command: newEntryHandler(decodeEmptyPayload, applySuspendArchive), minFormat: clustermap.FormatVersion5}
 	case op == catalog.OpStartArchive:
 		return operation{command: newEntryHandler(decodeEmptyPayload, applyStartArchive), minFormat: clustermap.FormatVersion5}
 	case op >= catalog.OpcodeBaseImport:

@@ -22,8 +22,9 @@ type setState struct {
 
 	// RetryHorizon is at or after the signing time of each attempt that a stored retry supersedes. It is zero before the first.
 	RetryHorizon int64 `json:"RetryHorizon,omitempty"`
-	// HasArchive is set by catalog.OpStartArchive.
-	HasArchive bool `json:"HasArchive,omitempty"`
+	// HasArchive is set by catalog.OpStartArchive. catalog.OpSuspendArchive replaces it by IsArchiveSuspended.
+	HasArchive         bool `json:"HasArchive,omitempty"`
+	IsArchiveSuspended bool `json:"IsArchiveSuspended,omitempty"`
 
 	// AbandonmentEpoch and AbandonedSets are those of the last catalog.FenceAbandonedSetsCommand.
 	AbandonmentEpoch clustermap.Epoch   `json:"AbandonmentEpoch,omitempty"`

@@ -1,0 +1,65 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/wait"
+)
+
+// Freeing space waits for the archive, and the archive needs space. So a set whose drives have none left for it
+// suspends its archive, which lets deletions and moves go on, and starts a new lineage once a checkpoint fits.
+
+// suspendArchive first marks the stored archive as truncated, if the drives take that one small block.
+func (l *leader) suspendArchive(ctx context.Context, cause error) error {
+	if stored, err := l.drives.listPieces(ctx); err == nil && len(stored.holders) > 0 {
+		marker := block{lineage: stored.listBlocks()[0].lineage + 1}
+		_ = l.drives.writeBlock(ctx, marker, encodeEntries(nil)) // Without it, a restore still reports its old recovery point.
+	}
+	l.logger.Warn("suspending the catalog's archive, because the drives are full", "cause", cause)
+	return l.set.SuspendArchive(ctx)
+}
+
+// waitUntilEnabled starts the archive if this node has a catalog-dir, once the set has format version 5.
+// It resumes a suspended one when the drives have room, and at the earliest after resumeDelay.
+func (l *leader) waitUntilEnabled(ctx context.Context, resumeDelay time.Duration) error {
+	subject := fmt.Sprint("set ", l.set.ID())
+	defer l.config.Faults.ClearReport(fault.ArchiveSuspended, subject)
+	for startTime := time.Now(); !l.set.HasArchive(); {
+		isDue, delay := l.config.HasCatalogDirectory, time.Second
+		if l.set.IsArchiveSuspended() {
+			isDue, delay = time.Since(startTime) >= resumeDelay && l.hasRoomForCheckpoint(ctx), drivePollInterval
+			l.config.Faults.SetReport(fault.Report{
+				Kind: fault.ArchiveSuspended, Subject: subject, Set: uint32(l.set.ID()),
+				Cause:  "the drives have no room for the catalog's archive, so the set would not survive the loss of all its SSDs",
+				Remedy: "delete data, or move it to another pool; the archive then resumes by itself",
+			})
+		}
+		// The entry fails until the upgrade, and while the set has too few voters.
+		if !isDue || l.set.StartArchive(ctx) != nil {
+			if err := wait.Sleep(ctx, delay); err != nil {
+				return err
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// hasRoomForCheckpoint takes the database's size, and half as much for slack, for that of a checkpoint.
+func (l *leader) hasRoomForCheckpoint(ctx context.Context) bool {
+	var rooms []int64
+	for _, state := range l.drives.pollDrives(ctx) {
+		rooms = append(rooms, state.roomBytes)
+	}
+	slices.Sort(rooms)
+	checkpointBytes := l.set.GetDatabaseBytes()*3/2 + minCheckpointLogBytes
+	for skippedCount := range l.drives.parityShards + 1 {
+		if dataShards := max(l.drives.dataShards-skippedCount, 1); rooms[skippedCount] >= checkpointBytes/int64(dataShards) {
+			return true
+		}
+	}
+	return false
+}
