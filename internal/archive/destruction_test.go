@@ -1,10 +1,10 @@
 package archive_test
 
 import (
-	"fmt"
 	"net/http"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -193,40 +193,47 @@ func TestRestoredTargetDropsASourceWhosePoolIsGone(t *testing.T) {
 	})
 }
 
-func TestFullSetWithoutRoomForItsArchiveFreesSpaceAndDrains(t *testing.T) {
-	// The first drives take log blocks, and no checkpoint.
-	for name, freeBytes := range map[string]int64{"new lineage": 12 << 20, "filled from outside": 0} {
-		for _, isDrained := range []bool{false, true} {
-			t.Run(fmt.Sprint(name, ", drained ", isDrained), func(t *testing.T) {
-				nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
-					large := putVersion(c, "/archive/large", make([]byte, 60<<20))
-					drainStaging(c)
-					members := listMembers(c, 1)
-					for _, s := range members {
-						usage, err := s.Drives[0].GetUsage()
-						require.NoError(t, err)
-						s.Drives[0].SetCapacity(usage.TotalBytes - usage.AvailableBytes + freeBytes)
-					}
-					if freeBytes > 0 {
-						loseSSDs(c, members, 0)
-						restoreSet(c, 1)
-					} else {
-						sendRequest(c, http.StatusOK, http.MethodPut, large+"&tagging", []byte("<Tagging><TagSet></TagSet></Tagging>"))
-					}
-					c.WaitForProblem(fault.ArchiveSuspended)
-					if isDrained {
-						startDecommission(c)
-						require.True(t, c.RequireRunCompletes().SafeToPowerOff)
-						return
-					}
-					sendRequest(c, http.StatusNoContent, http.MethodDelete, large, nil)
-					deleteTime := time.Now()
-					c.WaitUntil("the archive has resumed", func() bool { return getSummary(c, 1).Archive.RecoveryPoint.After(deleteTime) })
-					loseSSDs(c, members, 0)
-					require.False(t, restoreSet(c, 1).IsTruncated)
-					c.RequireObjectsReadable()
-				})
+func TestFullSetWithoutRoomForACheckpointFreesSpaceAndDrains(t *testing.T) {
+	for name, isDrained := range map[string]bool{"delete": false, "decommission": true} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+				large := putVersion(c, "/archive/large", make([]byte, 60<<20))
+				drainStaging(c)
+				members := listMembers(c, 1)
+				for _, s := range members {
+					usage, err := s.Drives[0].GetUsage()
+					require.NoError(t, err)
+					s.Drives[0].SetCapacity(usage.TotalBytes - usage.AvailableBytes + 1<<20)
+				}
+				loseSSDs(c, members, 0)
+				restoreSet(c, 1) // It needs a new lineage.
+				c.WaitForProblem(fault.ArchiveSuspended)
+				if isDrained {
+					startDecommission(c)
+					require.True(t, c.RequireRunCompletes().SafeToPowerOff)
+					return
+				}
+				sendRequest(c, http.StatusNoContent, http.MethodDelete, large, nil)
+				deleteTime := time.Now()
+				c.WaitUntil("the archive has resumed", func() bool { return getSummary(c, 1).Archive.RecoveryPoint.After(deleteTime) })
+				loseSSDs(c, members, 0)
+				require.False(t, restoreSet(c, 1).IsTruncated)
+				c.RequireObjectsReadable()
 			})
-		}
+		})
 	}
+}
+
+func TestRestoreAfterASuspensionListsTheBodiesThatWereDeletedMeanwhile(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		path := putVersion(c, "/archive/deleted", make([]byte, 500_000))
+		drainStaging(c)
+		failArchiveWrites(c.Servers, syscall.ENOSPC)
+		sendRequest(c, http.StatusNoContent, http.MethodDelete, path, nil)
+		c.WaitForProblem(fault.ArchiveSuspended)
+		time.Sleep(time.Minute)
+		loseSSDs(c, c.Servers, 0)
+		require.EqualValues(t, 500_000, restoreSet(c, 1).LostBytes)
+		c.RequireObjectsReadable()
+	})
 }

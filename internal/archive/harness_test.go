@@ -101,10 +101,14 @@ func drainStaging(c *nodetest.Cluster) {
 
 // blockArchive makes the drives of servers refuse pieces, until they crash or unblock is called.
 func blockArchive(servers []*nodetest.Server) (unblock func()) {
+	return failArchiveWrites(servers, syscall.ENOMEM)
+}
+
+func failArchiveWrites(servers []*nodetest.Server, err error) (unblock func()) {
 	for _, s := range servers {
 		s.Drives[0].SetFaultHook(func(operation drivetest.Operation, name string) error {
 			if operation == drivetest.OperationWrite && strings.HasPrefix(name, archive.Directory) {
-				return syscall.ENOMEM
+				return err
 			}
 			return nil
 		})

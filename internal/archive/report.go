@@ -13,6 +13,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -69,6 +70,8 @@ type LossPage struct {
 	Restores  []Report      `json:"restores"`
 	Versions  []LostVersion `json:"versions"`
 	PageCount int           `json:"page_count"`
+	// Abandonment is set if an operator has given the set up. No other set knows which versions it held.
+	Abandonment *control.AbandonedSet `json:"abandonment,omitempty"`
 }
 
 func (r storedReport) encode() (catalog.Property, error) {
@@ -134,8 +137,12 @@ func (s *Service) findReports(ctx context.Context, set clustermap.SetID) (holder
 
 // ListLosses serves `set lost`, also for a set whose pool has been retired since.
 func (s *Service) ListLosses(ctx context.Context, query LossQuery) (LossPage, error) {
-	holder, reports, err := s.findReports(ctx, query.Set)
 	page := LossPage{Restores: []Report{}, Versions: []LostVersion{}}
+	if abandonment := s.config.View.GetMap().FindAbandonment(query.Set); abandonment != nil {
+		page.Abandonment = new(control.DescribeAbandonment(*abandonment))
+		return page, nil // Its reports are gone with it.
+	}
+	holder, reports, err := s.findReports(ctx, query.Set)
 	for _, report := range reports {
 		if index := query.Page - page.PageCount; index >= 0 && index < report.PageCount {
 			property, err := s.readPage(ctx, holder, report.getPageName(index))

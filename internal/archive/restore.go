@@ -104,7 +104,8 @@ func (s *Service) planRestore(ctx context.Context, set clustermap.SetID) (plan r
 	}
 	var exists bool
 	if plan.chain, exists = plan.stored.findChain(); !exists {
-		return plan, fmt.Errorf("the drives of set %d hold no readable archive of its catalog; put its SSDs back if there is any way to", set)
+		return plan, fmt.Errorf("the drives of set %d hold no readable archive of its catalog; put its SSDs back if there is any way to, "+
+			"or give the set up with `poolstore set abandon %d`", set, set)
 	}
 	archived := clustermap.CommitMark{Generation: plan.chain.parts[0].generation, Index: plan.chain.last.Index}
 	var survivors []string

@@ -287,12 +287,12 @@ func (j *restoreJob) logRestore(ctx context.Context, store *statemachine.Store, 
 	for _, id := range open {
 		writer.applyJSON(catalog.OpCloseExtent, catalog.CloseExtentCommand{ID: id, Length: extent.CloseAtReferencedLength})
 	}
-	nextID, idErr := store.GetLocalReader().GetNextExtentID()
+	totals, totalsErr := store.GetLocalReader().GetExtentTotals()
 	report, encodingErr := storedReport{Report: Report{
 		Set: j.set, Generation: generation, RestoreTime: j.config.Now().UTC(), RecoveryPoint: source.recoveryPoint, IsTruncated: source.isTruncated,
-	}, ID: fmt.Sprintf("%d-%d", source.parts[0].lineage, source.last.Index), FirstNewExtent: nextID}.encode()
+	}, ID: fmt.Sprintf("%d-%d", source.parts[0].lineage, source.last.Index), FirstNewExtent: totals.NextID}.encode()
 	writer.applyJSON(catalog.OpSetProperty, report)
-	return errors.Join(writer.err, openErr, idErr, encodingErr)
+	return errors.Join(writer.err, openErr, totalsErr, encodingErr)
 }
 
 // listAffectedSlots returns those whose keys the lost entries may have changed.

@@ -61,7 +61,7 @@ func TestRestoreLosesOnlyWhatItReports(t *testing.T) {
 				for _, path := range staged {
 					sendRequest(c, http.StatusNoContent, http.MethodDelete, path, nil)
 				}
-				release, err := control.NewSettingsRequest(settings.ReleaseDeletionHold{Set: 1})
+				release, err := control.NewSettingsRequest(settings.ReleaseDeletionHold{Sets: []clustermap.SetID{1}})
 				require.NoError(t, err)
 				c.RequireApplied(release)
 				c.WaitUntilHealthy()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/archive"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/display"
 	"github.com/poolstore/poolstore/internal/extent"
 )
@@ -131,7 +132,7 @@ func (p *printer) printRestoreReport(report archive.Report) {
 
 func newSetLostCommand() *cobra.Command {
 	var isCSV bool
-	command := newOperatorCommand("lost SET", "List what a set has lost in its restores", func(s *operatorSession) error {
+	command := newOperatorCommand("lost SET", "List what a set has lost by a restore or its abandonment", func(s *operatorSession) error {
 		set, err := parseSetID(s.getArgument(0))
 		if err != nil {
 			return err
@@ -147,12 +148,13 @@ func newSetLostCommand() *cobra.Command {
 		return s.printResult(losses, func() { s.printLosses(set, losses) })
 	})
 	command.Long = `List what a set has lost in its restores: the interval of each, and the versions whose bodies are gone.
+For an abandoned set, show what it last held, and the slots whose keys are affected.
 
 A listed version keeps its ID, lock and metadata, and a GET of it fails. Upload it again and delete it; a run
 moves its record only after "poolstore migration accept-loss". The list stays as it was after the restore,
 also once the set's pool is retired. The audit log names the requests of an interval.
 
---csv writes one row for each interval, version and part. A key that a spreadsheet would take for a formula
+--csv writes one row for each interval, version, part and slot range. A key that a spreadsheet would take for a formula
 starts with an apostrophe there; the column key_url has every key exactly, percent-encoded.`
 	command.Flags().BoolVar(&isCSV, "csv", false, "print the list as CSV")
 	return command
@@ -160,13 +162,14 @@ starts with an apostrophe there; the column key_url has every key exactly, perce
 
 // setLosses is the result of `set lost`.
 type setLosses struct {
-	Restores []archive.Report      `json:"restores"`
-	Versions []archive.LostVersion `json:"versions"`
+	Restores    []archive.Report      `json:"restores"`
+	Versions    []archive.LostVersion `json:"versions"`
+	Abandonment *control.AbandonedSet `json:"abandonment,omitempty"`
 }
 
 func (s *operatorSession) listSetLosses(set clustermap.SetID) (setLosses, error) {
 	first, err := s.client.ListSetLosses(s.ctx, archive.LossQuery{Set: set})
-	losses := setLosses{first.Restores, first.Versions}
+	losses := setLosses{first.Restores, first.Versions, first.Abandonment}
 	for index := 1; index < first.PageCount && err == nil; index++ {
 		var page archive.LossPage
 		page, err = s.client.ListSetLosses(s.ctx, archive.LossQuery{Set: set, Page: index})
@@ -176,8 +179,11 @@ func (s *operatorSession) listSetLosses(set clustermap.SetID) (setLosses, error)
 }
 
 func (p *printer) printLosses(set clustermap.SetID, losses setLosses) {
-	if len(losses.Restores) == 0 {
-		p.printLine("Set %d has never been restored.", set)
+	if abandoned := losses.Abandonment; abandoned != nil {
+		p.printLine("Set %d was abandoned at %s. Its catalog was the only list of its versions.", set, display.FormatTime(abandoned.Time))
+		p.printAbandonedSet(*abandoned)
+	} else if len(losses.Restores) == 0 {
+		p.printLine("Set %d has been neither restored nor abandoned.", set)
 	}
 	for _, report := range losses.Restores {
 		p.printRestoreReport(report)
@@ -197,12 +203,17 @@ func (p *printer) printLosses(set clustermap.SetID, losses setLosses) {
 
 func (p *printer) writeLossesAsCSV(losses setLosses) error {
 	formatTime := func(instant time.Time) string { return instant.UTC().Format(time.RFC3339Nano) }
-	rows := [][]string{{"kind", "bucket", "key", "key_url", "version_id", "part_number", "size", "time", "end_time"}}
+	rows := [][]string{{"kind", "bucket", "key", "key_url", "version_id", "part_number", "size", "time", "end_time", "slots"}}
+	if abandoned := losses.Abandonment; abandoned != nil {
+		for _, slots := range abandoned.SlotRanges {
+			rows = append(rows, []string{"abandoned", "", "", "", "", "", "", "", formatTime(abandoned.Time), slots})
+		}
+	}
 	for _, report := range losses.Restores {
 		if !report.IsChecked {
 			return fmt.Errorf("set %d is still looking for the versions whose bodies are gone; try again later", report.Set)
 		}
-		rows = append(rows, []string{"interval", "", "", "", "", "", "", formatTime(report.RecoveryPoint), formatTime(report.RestoreTime)})
+		rows = append(rows, []string{"interval", "", "", "", "", "", "", formatTime(report.RecoveryPoint), formatTime(report.RestoreTime), ""})
 	}
 	for _, version := range losses.Versions {
 		kind, partNumber := "version", ""
@@ -210,11 +221,20 @@ func (p *printer) writeLossesAsCSV(losses setLosses) error {
 			kind, partNumber = "part", strconv.Itoa(version.PartNumber)
 		}
 		rows = append(rows, []string{
-			kind, version.Bucket, escapeFormula(version.Key), strings.ReplaceAll(url.QueryEscape(version.Key), "+", "%20"), escapeFormula(version.VersionID),
-			partNumber, strconv.FormatInt(version.Size, 10), formatTime(version.ModTime), "",
+			kind, version.Bucket, escapeFormula(version.Key), encodeKey(version.Key), escapeFormula(version.VersionID),
+			partNumber, strconv.FormatInt(version.Size, 10), formatTime(version.ModTime), "", "",
 		})
 	}
 	return csv.NewWriter(p.output).WriteAll(rows)
+}
+
+// encodeKey percent-encodes key, and also a leading minus sign, which would start a formula.
+func encodeKey(key string) string {
+	encoded := strings.ReplaceAll(url.QueryEscape(key), "+", "%20")
+	if rest, hasSign := strings.CutPrefix(encoded, "-"); hasSign {
+		return "%2D" + rest
+	}
+	return encoded
 }
 
 // escapeFormula keeps a spreadsheet from evaluating users' text, and a terminal from interpreting it.

@@ -24,10 +24,10 @@ import (
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
-const trackedBucket = "tracked"
+const restoredBucket = "restored"
 
-// trackedVersion is an acknowledged write. Its times are those of acknowledgements.
-type trackedVersion struct {
+// acknowledgedVersion is an acknowledged write. Its times are those of acknowledgements.
+type acknowledgedVersion struct {
 	path                string
 	body                []byte
 	putTime, deleteTime time.Time
@@ -38,7 +38,7 @@ type trackedVersion struct {
 type versionTracker struct {
 	*operator
 	mutex    sync.Mutex
-	versions []*trackedVersion
+	versions []*acknowledgedVersion
 	reports  []archive.Report
 	listed   map[string]bool // by path
 }
@@ -56,7 +56,7 @@ func TestLostSSDs(t *testing.T) {
 		}
 		o.createCluster(seed)
 		tracker := &versionTracker{operator: o, listed: map[string]bool{}}
-		require.NoError(t, o.getAgent().CreateBucket(ctx, clustermap.Bucket{Name: trackedBucket, Versioning: clustermap.VersioningEnabled}))
+		require.NoError(t, o.getAgent().CreateBucket(ctx, clustermap.Bucket{Name: restoredBucket, Versioning: clustermap.VersioningEnabled}))
 		stopTraffic := tracker.startTraffic(seed)
 		defer stopTraffic()
 		time.Sleep(10 * time.Second)
@@ -120,7 +120,7 @@ func (k *versionTracker) startTraffic(seed uint64) (stop func()) {
 	var clients sync.WaitGroup
 	for client := range uint64(3) {
 		clients.Go(func() {
-			var live []*trackedVersion
+			var live []*acknowledgedVersion
 			for random := rand.New(rand.NewPCG(seed, client)); wait.Sleep(ctx, 300*time.Millisecond) == nil; {
 				if index := random.IntN(2*len(live) + 1); index < len(live) {
 					live[index].mayBeDeleted = true
@@ -141,14 +141,14 @@ func (k *versionTracker) startTraffic(seed uint64) (stop func()) {
 	}
 }
 
-func (k *versionTracker) putVersion(random *rand.Rand) *trackedVersion {
-	path := fmt.Sprintf("/%s/key-%d", trackedBucket, random.IntN(40))
+func (k *versionTracker) putVersion(random *rand.Rand) *acknowledgedVersion {
+	path := fmt.Sprintf("/%s/key-%d", restoredBucket, random.IntN(40))
 	body := bytes.Repeat(fmt.Append(nil, random.Uint64()), 1<<random.IntN(13))
 	response := k.sendRequest(http.MethodPut, path, body)
 	if response.Code != http.StatusOK {
 		return nil
 	}
-	version := &trackedVersion{path: path + "?versionId=" + response.Header().Get("x-amz-version-id"), body: body, putTime: time.Now()}
+	version := &acknowledgedVersion{path: path + "?versionId=" + response.Header().Get("x-amz-version-id"), body: body, putTime: time.Now()}
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	k.versions = append(k.versions, version)
@@ -198,7 +198,7 @@ func (k *versionTracker) recordLosses(service *archive.Service, set clustermap.S
 		}
 		count, k.reports = page.PageCount, append(k.reports, page.Restores...)
 		for _, version := range page.Versions {
-			require.Equal(k.test, trackedBucket, version.Bucket, "a version from before the move has lost its body: %+v", version)
+			require.Equal(k.test, restoredBucket, version.Bucket, "a version from before the move has lost its body: %+v", version)
 			k.listed[fmt.Sprintf("/%s/%s?versionId=%s", version.Bucket, version.Key, version.VersionID)] = true
 		}
 	}
