@@ -200,12 +200,13 @@ func TestFullSetWithoutRoomForACheckpointFreesSpaceAndDrains(t *testing.T) {
 				large := putVersion(c, "/archive/large", make([]byte, 60<<20))
 				drainStaging(c)
 				members := listMembers(c, 1)
+				loseSSDs(c, members, 0)
+				time.Sleep(archiveDelay)
 				for _, s := range members {
 					usage, err := s.Drives[0].GetUsage()
 					require.NoError(t, err)
 					s.Drives[0].SetCapacity(usage.TotalBytes - usage.AvailableBytes + 1<<20)
 				}
-				loseSSDs(c, members, 0)
 				restoreSet(c, 1) // It needs a new lineage.
 				c.WaitForProblem(fault.ArchiveSuspended)
 				if isDrained {

@@ -55,6 +55,9 @@ func listMembers(c *nodetest.Cluster, set clustermap.SetID) (servers []*nodetest
 
 // loseSSDs cuts the power of servers, and starts all but the first absentCount with empty SSDs.
 func loseSSDs(c *nodetest.Cluster, servers []*nodetest.Server, absentCount int) {
+	for _, s := range servers {
+		s.Drives[0].SyncAll() // Otherwise files that were deleted too early would come back.
+	}
 	c.CrashServers(servers...)
 	for _, s := range servers {
 		s.SSD = drivetest.NewFS()

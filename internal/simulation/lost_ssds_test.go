@@ -160,6 +160,11 @@ func (k *versionTracker) loseSSDs(pool string) {
 	servers, current := k.getPoolServers(pool), k.getMap()
 	sets := slices.DeleteFunc(current.ListLiveSets(), func(set clustermap.SetID) bool { return current.GetSetPool(set).Name != pool })
 	k.logf("all SSDs of %s are lost", pool)
+	for _, s := range servers {
+		if k.random.IntN(2) == 0 { // Otherwise files that were deleted too early may come back.
+			s.forEach((*drivetest.FS).SyncAll)
+		}
+	}
 	k.crash(servers...)
 	for _, s := range servers {
 		s.storage[ssdIndex] = drivetest.NewFS()
