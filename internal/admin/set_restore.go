@@ -38,13 +38,13 @@ func (c *Client) RestoreSet(ctx context.Context, clusterSecret string, request a
 	return callLastResortRoute[archive.RestoreStatus](ctx, c, clusterSecret, routeRestoreSet, request, request.IsDryRun)
 }
 
-// FollowRestore polls the restore that has returned status until it has completed or failed, and starts it again after a crash.
+// FollowRestore polls the restore that has returned status until it has ended, and starts it again after a crash.
 // observe gets each result, with the error of a poll that has failed.
 func (c *Client) FollowRestore(
 	ctx context.Context, clusterSecret string, request archive.RestoreRequest, status archive.RestoreStatus, observe func(archive.RestoreStatus, error),
 ) (archive.RestoreStatus, error) {
 	query := archive.RestoreQuery{Set: request.Set, Node: status.Node}
-	for status.State != archive.RestoreCompleted && status.State != archive.RestoreFailed {
+	for !status.HasEnded() {
 		if err := wait.Sleep(ctx, restorePollInterval); err != nil {
 			return status, err
 		}

@@ -1,6 +1,7 @@
 package archive_test
 
 import (
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/extent/format"
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
@@ -114,10 +116,12 @@ func TestRestoredSetRefusesTheReceiptsOfTheStateThatItHasLost(t *testing.T) {
 		waitForReceipt := func(position uint64) error {
 			receipts := make([]catalog.Receipt, 1)
 			catalog.ReadReceiptSequence(codec.NewReader(catalog.AppendReceiptSequence(nil, record.Sequence{Epoch: 1, Position: position})), receipts)
-			return c.GetGateway().GetServices().Catalog.WalkClient.WaitUntilArchived(t.Context(), 1, receipts)
+			return c.GetGateway().GetServices().Catalog.WaitUntilArchived(t.Context(), 1, receipts)
 		}
 		require.NoError(t, waitForReceipt(position))
-		require.ErrorIs(t, waitForReceipt(lostPosition), catalog.ErrReceiptLost)
+		for lost := position + 1; lost <= lostPosition; lost++ {
+			require.ErrorIs(t, waitForReceipt(lost), catalog.ErrReceiptLost)
+		}
 	})
 }
 
@@ -171,7 +175,7 @@ func TestMovedAndCompactedBodiesAreOnTheDrivesBeforeTheirOriginalsGo(t *testing.
 }
 
 func TestRestoredTargetDropsASourceWhosePoolIsGone(t *testing.T) {
-	nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+	nodetest.RunWithSSDs(t, []int{3, 3}, func(_ *testing.T, c *nodetest.Cluster) {
 		drainStaging(c)
 		sources, targets := listMembers(c, 1), listMembers(c, 2)
 		unblockTarget := blockArchive(targets)
@@ -203,9 +207,13 @@ func TestFullSetWithoutRoomForACheckpointFreesSpaceAndDrains(t *testing.T) {
 				loseSSDs(c, members, 0)
 				time.Sleep(archiveDelay)
 				for _, s := range members {
+					// A drive of this size keeps 16 MiB for log blocks, which exceeds the free space and the control files' reserve.
+					filler, err := s.Drives[0].Open("filler", drive.Create)
+					require.NoError(t, err)
+					require.NoError(t, errors.Join(filler.Preallocate(0, 256<<20), filler.Close()))
 					usage, err := s.Drives[0].GetUsage()
 					require.NoError(t, err)
-					s.Drives[0].SetCapacity(usage.TotalBytes - usage.AvailableBytes + 1<<20)
+					s.Drives[0].SetCapacity(usage.TotalBytes - usage.AvailableBytes + 4<<20)
 				}
 				restoreSet(c, 1) // It needs a new lineage.
 				c.WaitForProblem(fault.ArchiveSuspended)

@@ -85,7 +85,7 @@ func followRestore(c *nodetest.Cluster, status archive.RestoreStatus) archive.Re
 	status, err := newAdminClient(c).FollowRestore(ctx, nodetest.ClusterSecret, archive.RestoreRequest{Set: status.Set}, status,
 		func(_ archive.RestoreStatus, err error) { pollErr = err })
 	require.NoError(c.T, err, "%+v: %v", status, pollErr)
-	require.Equal(c.T, archive.RestoreCompleted, status.State, status.Error)
+	require.Equal(c.T, archive.RestoreCompleted, status.State, "%+v", status)
 	return status
 }
 

@@ -9,6 +9,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -44,6 +45,8 @@ type bodyCheck struct {
 	partitions    [record.PartitionCount]bool
 	// absent are the members that have not answered a listing.
 	absent extent.MemberSet
+	// owners has the clustermap.SetID of each set on whose state the list depends.
+	owners sync.Map
 	page   []byte // a JSON array without its end
 }
 
@@ -89,6 +92,11 @@ func (c *bodyCheck) run(ctx context.Context) (err error) {
 	}
 	if err := c.storePage(ctx); err != nil {
 		return err
+	}
+	for owner := range c.owners.Range { // Its own restore must not undo a delete or a copy that has kept a version off the list.
+		if err := c.config.Reports.WaitUntilStateArchived(ctx, owner.(clustermap.SetID)); err != nil {
+			return err
+		}
 	}
 	c.report.IsChecked = true
 	c.logger.Warn("listed the versions whose bodies the restore has lost", "count", c.report.LostVersionCount, "bytes", c.report.LostBytes)
@@ -217,6 +225,8 @@ func (c *bodyCheck) isBodyLost(ctx context.Context, suspect *record.Record) (boo
 		return true, nil
 	}
 	// A move may have copied the body before the loss, or a client deleted the version since.
+	_, owner := c.config.Versions.GetOwner(suspect.Bucket, suspect.Key)
+	c.owners.Store(owner, nil)
 	current, err := c.config.Versions.GetVersion(ctx, &catalog.GetRequest{
 		Target:  catalog.Target{Bucket: suspect.Bucket, Key: suspect.Key},
 		Version: catalog.Selector{Sequence: suspect.Sequence}, AvoidedBodySet: c.set.ID(),

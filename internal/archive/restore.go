@@ -59,8 +59,15 @@ type RestoreStatus struct {
 	TotalBytes int64  `json:"total_bytes"`
 	// AbsentNodes are the members whose drives or replicas do not answer.
 	AbsentNodes []string `json:"absent_nodes,omitempty"`
-	Error       string   `json:"error,omitempty"`
+	// AwaitedSets are unavailable while the set is checking. The check may need them, and goes on by itself.
+	AwaitedSets []clustermap.SetID `json:"awaited_sets,omitempty"`
+	Error       string             `json:"error,omitempty"`
 	Report
+}
+
+// HasEnded reports whether the operator has nothing more to wait for.
+func (s RestoreStatus) HasEnded() bool {
+	return s.State == RestoreCompleted || s.State == RestoreFailed || len(s.AwaitedSets) > 0
 }
 
 // restorePlan is the result of the checks that precede a restore.
@@ -222,6 +229,12 @@ func (s *Service) describeRestoredSet(ctx context.Context, set clustermap.SetID,
 		for _, node := range catalog.GetVoters(m, set) {
 			if !slices.Contains(survey.Running, node) {
 				status.AbsentNodes = append(status.AbsentNodes, s.getNodeName(node))
+			}
+		}
+	} else if cluster, err := s.config.Agent.GetStatus(ctx); err == nil {
+		for _, other := range cluster.Sets {
+			if other.ID != set && other.State == control.Unavailable {
+				status.AwaitedSets = append(status.AwaitedSets, other.ID)
 			}
 		}
 	}

@@ -273,6 +273,8 @@ func (j *restoreJob) logRestore(ctx context.Context, store *statemachine.Store, 
 		return err
 	}
 	writer := entryWriter{store: store}
+	// The skip comes first. An entry before it would take the position of a lost state, whose receipts would then count.
+	writer.applyJSON(catalog.OpSkipPositions, catalog.SkipPositionsCommand{Count: catalogserver.ChooseRestoreSkip()})
 	if current, held := j.config.View.GetSettings(), store.GetSettingsVersion(); held.Revision < current.Revision {
 		op, payload, err := catalog.EncodeSettings(current, held)
 		if err != nil {
@@ -280,7 +282,6 @@ func (j *restoreJob) logRestore(ctx context.Context, store *statemachine.Store, 
 		}
 		writer.applyCommand(op, payload)
 	}
-	writer.applyJSON(catalog.OpSkipPositions, catalog.SkipPositionsCommand{Count: catalogserver.ChooseRestoreSkip()})
 	writer.applyJSON(catalog.OpKeepExtents, catalog.KeepExtentsCommand{IsOverride: true})
 	// A writer that has survived must not append behind bytes that were lost with the journals.
 	open, openErr := store.ListOpenExtents()

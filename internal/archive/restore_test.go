@@ -71,7 +71,7 @@ func TestRestoreLosesOnlyWhatItReports(t *testing.T) {
 }
 
 func TestRestoredSetGivesTheVotesOfAbsentNodesToOthers(t *testing.T) {
-	nodetest.RunWithNetwork(t, func(t *testing.T, c *nodetest.Cluster) {
+	nodetest.RunWithNetwork(t, func(_ *testing.T, c *nodetest.Cluster) {
 		c.HasSSDs, c.Parity = true, 3
 		c.CreateCluster(10)
 		drainStaging(c)
@@ -85,7 +85,7 @@ func TestRestoredSetGivesTheVotesOfAbsentNodesToOthers(t *testing.T) {
 }
 
 func TestRestoreFindsEveryBodyOfASlowStreamOfWrites(t *testing.T) {
-	nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+	nodetest.RunWithSSDs(t, []int{3}, func(_ *testing.T, c *nodetest.Cluster) {
 		writeTimes := map[string]time.Time{}
 		for range 20 { // One key, so that its extent is never idle.
 			writeTimes[putVersion(c, "/archive/stream", []byte("body"))] = time.Now()
@@ -262,7 +262,7 @@ func TestSetsAreRestoredInMidDecommission(t *testing.T) {
 func TestRestoredSetRepeatsTheHandoffThatItHasLost(t *testing.T) {
 	for name, set := range map[string]clustermap.SetID{"source": 1, "target": 2} {
 		t.Run(name, func(t *testing.T) {
-			nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+			nodetest.RunWithSSDs(t, []int{3, 3}, func(_ *testing.T, c *nodetest.Cluster) {
 				drainStaging(c)
 				members := listMembers(c, set)
 				blockArchive(members)

@@ -78,6 +78,9 @@ func restoreSet(s lastResortSession) error {
 	return s.printResult(status, func() {
 		s.printLine("Set %d is in service again.", set)
 		s.printRestoreReport(status.Report)
+		if len(status.AwaitedSets) > 0 {
+			s.printLine("That, and a run, may wait for these unavailable sets: %s. Restore or repair them.", strings.Trim(fmt.Sprint(status.AwaitedSets), "[]"))
+		}
 		s.printLine("Next: `poolstore set lost %d`. Repeat the lost requests, and then run `poolstore set release-hold %d`.", set, set)
 	})
 }

@@ -186,12 +186,15 @@ func (k *versionTracker) loseSSDs(pool string) {
 				time.Sleep(k.drawDuration(100 * time.Millisecond << (3 * k.random.IntN(3))))
 				k.restart(servers[k.random.IntN(len(servers))])
 			}
-			if status.State != archive.RestoreCompleted {
+			if !status.HasEnded() || status.State == archive.RestoreFailed {
 				return fmt.Errorf("%+v, %v", status, err)
 			}
-			return k.recordLosses(entry.GetServices().Archive, set)
+			return nil
 		})
 		require.False(k.test, status.IsTruncated)
+	}
+	for _, set := range sets {
+		k.waitUntil("the lost versions are listed", func() error { return k.recordLosses(k.findNewestNode(0).GetServices().Archive, set) })
 	}
 }
 
@@ -200,6 +203,9 @@ func (k *versionTracker) recordLosses(service *archive.Service, set clustermap.S
 		page, err := service.ListLosses(k.ctx, archive.LossQuery{Set: set, Page: index})
 		if err != nil {
 			return err
+		}
+		if slices.ContainsFunc(page.Restores, func(report archive.Report) bool { return !report.IsChecked }) {
+			return fmt.Errorf("%+v", page.Restores)
 		}
 		count, k.reports = page.PageCount, append(k.reports, page.Restores...)
 		for _, version := range page.Versions {

@@ -13,8 +13,21 @@ func (c *WalkClient) WaitUntilArchived(ctx context.Context, target clustermap.Se
 	if c.view.GetMap().GetFormatVersion() < clustermap.FormatVersion5 {
 		return nil
 	}
-	for positions := catalog.ListReceiptPositions(receipts); len(positions) > 0; {
-		if isArchived, err := callSetJSON[bool](ctx, c.router, target, catalog.OpWaitUntilArchived, positions); isArchived || err != nil {
+	return c.waitForArchivedPositions(ctx, target, catalog.ListReceiptPositions(receipts))
+}
+
+// WaitUntilStateArchived returns once a restore of set would keep its present state.
+func (c *ReportClient) WaitUntilStateArchived(ctx context.Context, set clustermap.SetID) error {
+	summary, err := callSetJSON[clustermap.SetSummary](ctx, c.router, set, catalog.OpGetSummary, struct{}{})
+	if err != nil {
+		return err
+	}
+	return c.waitForArchivedPositions(ctx, set, []uint64{summary.Position})
+}
+
+func (c *router) waitForArchivedPositions(ctx context.Context, set clustermap.SetID, positions []uint64) error {
+	for len(positions) > 0 {
+		if isArchived, err := callSetJSON[bool](ctx, c, set, catalog.OpWaitUntilArchived, positions); isArchived || err != nil {
 			return err
 		}
 	}
