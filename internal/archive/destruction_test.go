@@ -94,14 +94,20 @@ func TestRemoteObjectStaysUntilItsDeleteIsArchived(t *testing.T) {
 }
 
 func TestSourceKeepsItsCopiesUntilTheOwnerHasArchivedThem(t *testing.T) {
-	nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
-		drainStaging(c)
-		blockArchive(listMembers(c, 2))
-		startDecommission(c)
-		c.WaitUntil("the owner has a copy", func() bool { return getSummary(c, 2).Stored.Versions > 0 })
-		time.Sleep(archiveDelay)
-		require.EqualValues(t, len(c.Objects), getSummary(c, 1).Stored.Versions)
-	})
+	for name, err := range map[string]error{"behind": syscall.ENOMEM, "suspended": syscall.ENOSPC} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+				drainStaging(c)
+				unblock := failArchiveWrites(listMembers(c, 2), err)
+				startDecommission(c)
+				c.WaitUntil("the owner has a copy", func() bool { return getSummary(c, 2).Stored.Versions > 0 })
+				time.Sleep(2 * archiveDelay)
+				require.EqualValues(t, len(c.Objects), getSummary(c, 1).Stored.Versions)
+				unblock()
+				c.RequireRunCompletes()
+			})
+		})
+	}
 }
 
 func TestRestoredSetRefusesTheReceiptsOfTheStateThatItHasLost(t *testing.T) {

@@ -162,7 +162,8 @@ func (l *leader) extendArchive(ctx context.Context) error {
 	l.set.PublishArchive(point)
 	message := codec.AppendUvarint([]byte{requestVersion}, request.Set)
 	message = codec.AppendUvarint(codec.AppendUvarint(message, current.generation), current.last.Index)
-	for _, node := range l.listWriters() {
+	status := l.set.Group().GetStatus()
+	for _, node := range slices.Concat(status.Voters, status.Learners) {
 		l.config.Transport.Send(node, rpc.ClassInteractive, methodReleaseLog, message)
 	}
 	return nil

@@ -93,6 +93,7 @@ func (c *bodyCheck) run(ctx context.Context) (err error) {
 	if err := c.storePage(ctx); err != nil {
 		return err
 	}
+	c.owners.Delete(c.set.ID())         // Its archive has the list only after those changes.
 	for owner := range c.owners.Range { // Its own restore must not undo a delete or a copy that has kept a version off the list.
 		if err := c.config.Reports.WaitUntilStateArchived(ctx, owner.(clustermap.SetID)); err != nil {
 			return err

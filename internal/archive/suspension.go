@@ -11,16 +11,22 @@ import (
 )
 
 // Freeing space waits for the archive, and the archive needs space. So a set whose drives have none left for it
-// suspends its archive, which lets deletions and moves go on, and starts a new lineage once a checkpoint fits.
+// suspends its archive, which lets it delete files and move its records away,
+// and starts a new lineage once a checkpoint fits.
 
-// suspendArchive first marks the stored archive as truncated, if the drives take that one small block.
 func (l *leader) suspendArchive(ctx context.Context, cause error) error {
-	if stored, err := l.drives.listPieces(ctx); err == nil && len(stored.holders) > 0 {
-		marker := block{lineage: stored.listBlocks()[0].lineage + 1}
-		_ = l.drives.writeBlock(ctx, marker, encodeEntries(nil)) // Without it, a restore still reports its old recovery point.
-	}
+	l.markTruncated(ctx)
 	l.logger.Warn("suspending the catalog's archive, because the drives are full", "cause", cause)
 	return l.set.SuspendArchive(ctx)
+}
+
+// markTruncated makes a restore from the stored archive warn, if the drives take one empty block of a higher lineage.
+func (l *leader) markTruncated(ctx context.Context) (isMarked bool) {
+	stored, err := l.drives.listPieces(ctx)
+	if found, exists := stored.findChain(); err != nil || !exists || found.isTruncated {
+		return err == nil
+	}
+	return l.drives.writeBlock(ctx, block{lineage: stored.listBlocks()[0].lineage + 1}, encodeEntries(nil)) == nil
 }
 
 // waitUntilEnabled starts the archive if this node has a catalog-dir, once the set has format version 5.
@@ -28,14 +34,15 @@ func (l *leader) suspendArchive(ctx context.Context, cause error) error {
 func (l *leader) waitUntilEnabled(ctx context.Context, resumeDelay time.Duration) error {
 	subject := fmt.Sprint("set ", l.set.ID())
 	defer l.config.Faults.ClearReport(fault.ArchiveSuspended, subject)
-	for startTime := time.Now(); !l.set.HasArchive(); {
+	for startTime, isMarked := time.Now(), false; !l.set.HasArchive(); {
 		isDue, delay := l.config.HasCatalogDirectory, time.Second
 		if l.set.IsArchiveSuspended() {
+			isMarked = isMarked || l.markTruncated(ctx)
 			isDue, delay = time.Since(startTime) >= resumeDelay && l.hasRoomForCheckpoint(ctx), drivePollInterval
 			l.config.Faults.SetReport(fault.Report{
 				Kind: fault.ArchiveSuspended, Subject: subject, Set: uint32(l.set.ID()),
 				Cause:  "the drives have no room for the catalog's archive, so the set would not survive the loss of all its SSDs",
-				Remedy: "delete data, or move it to another pool; the archive then resumes by itself",
+				Remedy: "delete data, or move it to another pool; the archive then resumes by itself. Until then, moves into the set and its remote deletes wait",
 			})
 		}
 		// The entry fails until the upgrade, and while the set has too few voters.

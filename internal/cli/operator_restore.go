@@ -19,7 +19,7 @@ import (
 	"github.com/poolstore/poolstore/internal/extent"
 )
 
-const truncationWarning = "The archive was suspended or has lost more than its parity, so versions that moved into the set since then may be lost too, and deleted tiered versions return without their bodies."
+const truncationWarning = "The archive was suspended, so deleted versions may return without their bodies; or it has lost more than its parity, and then versions that moved into the set may be lost too."
 
 func newSetRestoreCommand() *cobra.Command {
 	command := newLastResortCommand("restore SET", "Rebuild the catalog of a set that has lost all its SSDs from its hard disks", restoreSet)

@@ -144,6 +144,8 @@ func (s *taskRunner) submitDueTasks(ctx context.Context) (readDuration time.Dura
 		if s.group.kind == record.KindPendingDelete && len(due) > 0 { // A restore must not bring their versions back.
 			if err := s.set.WaitUntilArchived(ctx); err != nil {
 				return readDuration, err
+			} else if s.set.IsArchiveSuspended() {
+				return readDuration, nil
 			}
 		}
 		if epoch := s.set.GetSummary().Epoch; epoch != s.epoch {

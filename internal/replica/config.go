@@ -104,7 +104,7 @@ type GroupConfig struct {
 	// the replica keeps a short log and avoids the leadership. It must not block.
 	GetSpace func() reserve.Space
 	// GetRetainedIndex, if set, returns the index after which the entries of generation should stay for ReadEntries.
-	// They stay as long as those for a follower that restores a snapshot. It must not block.
+	// They stay as long as those for a follower that restores a snapshot, unless the filesystem is full. It must not block.
 	GetRetainedIndex func(generation uint64) uint64
 	// LogBytes is the size above which the state machine is flushed and the log
 	// truncated. The default is 64 MiB.

@@ -12,6 +12,7 @@ import (
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/replica/recovery"
+	"github.com/poolstore/poolstore/internal/reserve"
 	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/wait"
 )
@@ -160,5 +161,5 @@ func (g *Group) ReadSnapshot(ctx context.Context, generation, minIndex uint64, r
 
 // isRetained reports whether GroupConfig.GetRetainedIndex needs the segment that ends at index end.
 func (g *Group) isRetained(generation, end uint64) bool {
-	return g.config.GetRetainedIndex != nil && end > g.config.GetRetainedIndex(generation)
+	return g.config.GetRetainedIndex != nil && g.getLocalSpace().Level < reserve.LevelFull && end > g.config.GetRetainedIndex(generation)
 }

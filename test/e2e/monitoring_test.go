@@ -41,7 +41,8 @@ func TestTargetsAreTheNodesThatMustRun(t *testing.T) {
 }
 
 func TestAlertsAndDashboardUseOnlyExportedMetrics(t *testing.T) {
-	cluster := harness.StartCluster(t, 2, harness.SmallShape)
+	cluster := harness.StartConfiguredCluster(t,
+		devcluster.Config{Directory: t.TempDir(), CatalogDirectory: t.TempDir(), HasAuditLogs: true}, 2, harness.SmallShape)
 	cluster.LoadVersions(bench.Small(), 100)
 	fetchURL(t, cluster.Nodes[0].GetURL(), "", "") // an S3 error
 	cluster.MustRunCLI("target", "add", "unused", "--webhook", cluster.Nodes[0].GetURL())

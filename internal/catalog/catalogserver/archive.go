@@ -12,6 +12,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/replica"
+	"github.com/poolstore/poolstore/internal/reserve"
 )
 
 // archivePollTimeout bounds a remote wait for the archive, which its client repeats.
@@ -62,7 +63,7 @@ func (s *Set) StartArchive(ctx context.Context) (err error) {
 	return err
 }
 
-// SuspendArchive logs that nothing waits for the archive any more. The replica must be the leader.
+// SuspendArchive ends the waits of WaitUntilArchived, and not those for receipts. The replica must be the leader.
 func (s *Set) SuspendArchive(ctx context.Context) error {
 	_, err := s.propose(ctx, catalog.OpSuspendArchive, nil)
 	return err
@@ -102,6 +103,9 @@ func (s *Set) GetArchivePoint() ArchivePoint {
 
 // WaitForArchiveDemand returns when something waits for a state that is not archived, and at the latest after timeout.
 func (s *Set) WaitForArchiveDemand(ctx context.Context, timeout time.Duration) {
+	if s.group.GetVoterSpace().Level >= reserve.LevelFull { // Such voters keep only a short log.
+		timeout = min(timeout, time.Second)
+	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for ctx.Err() == nil {
@@ -129,8 +133,8 @@ func (s *Set) getRetainedIndex(generation uint64) uint64 {
 	return 0
 }
 
-// WaitUntilArchived returns once a restore would keep everything that the replica has applied, at once in a set
-// without an archive. It must precede whatever destroys data outside the catalog. The replica must be the leader.
+// WaitUntilArchived returns once a restore would keep everything that the replica has applied, at once in a set whose
+// archive is absent or suspended. It must precede whatever destroys data outside the catalog. The replica must be the leader.
 func (s *Set) WaitUntilArchived(ctx context.Context) error {
 	if !s.HasArchive() {
 		return nil
@@ -139,14 +143,14 @@ func (s *Set) WaitUntilArchived(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.waitForArchivedPosition(ctx, progress.Position)
+	return s.waitForArchivedPosition(ctx, progress.Position, s.IsArchiveSuspended)
 }
 
-func (s *Set) waitForArchivedPosition(ctx context.Context, position uint64) error {
+func (s *Set) waitForArchivedPosition(ctx context.Context, position uint64, isWaived func() bool) error {
 	s.archive.update(func() { s.archive.demandedPosition = max(s.archive.demandedPosition, position) })
 	for {
 		roleChanged := s.group.Changed()
-		changed := s.archive.getChannel(func() bool { return s.archive.point.Position >= position || !s.HasArchive() })
+		changed := s.archive.getChannel(func() bool { return s.archive.point.Position >= position || isWaived() })
 		if changed == nil {
 			return nil
 		} else if !s.group.IsLeader() {
@@ -180,7 +184,8 @@ func serveWaitUntilArchived(ctx context.Context, s *Set, positions []uint64) (is
 	}
 	pollContext, cancel := context.WithTimeout(ctx, archivePollTimeout)
 	defer cancel()
-	if err = s.waitForArchivedPosition(pollContext, slices.Max(positions)); pollContext.Err() != nil {
+	// A suspension waives only what frees this set's own space.
+	if err = s.waitForArchivedPosition(pollContext, slices.Max(positions), func() bool { return false }); pollContext.Err() != nil {
 		return false, ctx.Err()
 	}
 	return err == nil, err
