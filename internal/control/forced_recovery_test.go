@@ -15,6 +15,7 @@ import (
 func TestWritesAfterAForcedRecoveryDoNotReadLostBodies(t *testing.T) {
 	nodetest.RunWithSSDs(t, []int{6}, func(t *testing.T, c *nodetest.Cluster) {
 		voters := c.ListCatalogVoters()
+		time.Sleep(time.Second) // so that the two survivors, which a commit does not need, have every entry
 		c.CrashServers(voters[4:]...)
 		surviving := maps.Clone(c.Objects)
 		c.PutObjects(30, 3000)

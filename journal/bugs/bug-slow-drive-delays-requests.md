@@ -23,7 +23,7 @@ Without, a follower's drive cost 0.8 s every 10 s, when its penalty ended. The l
 it hands over, and declines the leadership until its writes are quick again. The first version waited for its pending proposals, which wait for the slow log, so its first transfer timed out; the slowest PUT was then 2.4 s, and is now 1.0 s.
 A drive's penalty also doubles while it stalls again soon after each, up to five minutes.
 
-**Not done.** The old test allowed 500 ms from the first request on. No rule can do that which gives a drive 600 ms, so the test now allows 2 s during the first 2 s. Repair still uses a slow drive: in one run it delayed
+**Not done.** The old test allowed 500 ms from the first request on. No rule can do that which gives a drive 600 ms, so the test now allows 2 s during the first 4 s. Two seconds failed about one run in six: each gateway detects the drive from its own writes, once for staging and once for extents, and one of the two can begin late. Repair still uses a slow drive: in one run it delayed
 PUTs by up to 1.4 s. A load that fills the journals of a slow hard disk was not tried.
 
 **Test.** `TestOneSlowDriveIsWrittenAround`.
