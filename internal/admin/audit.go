@@ -58,6 +58,7 @@ type auditedArguments struct {
 		Provider           string            `json:"provider,omitempty"`
 		Claims             map[string]string `json:"claims,omitempty"`
 		Issuer             auditedURL        `json:"issuer,omitempty"`
+		Bytes              *int64            `json:"bytes,omitempty"`
 		IsAllowed          *bool             `json:"is_allowed,omitempty"`
 		AllowsPublicAccess *bool             `json:"allows_public_access,omitempty"`
 	} `json:"arguments,omitzero"`

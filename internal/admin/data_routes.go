@@ -19,6 +19,7 @@ import (
 	"github.com/poolstore/poolstore/internal/objects"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/repair"
+	"github.com/poolstore/poolstore/internal/usage"
 )
 
 const (
@@ -38,6 +39,7 @@ type DataServices struct {
 	Objects  *objects.Service
 	Repair   *repair.Service
 	Importer *importer.Service
+	Meter    *usage.Meter
 }
 
 // Failure names a version that the last run left on its source.

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
 )
 
 const (
@@ -37,7 +39,8 @@ type TierUsage struct {
 type BucketUsage struct {
 	Bucket string `json:"bucket"`
 	UsageCounts
-	UploadBytes int64       `json:"upload_bytes"` // parts of open uploads, not included in Bytes
+	UploadBytes int64       `json:"upload_bytes"`          // parts of open uploads, not included in Bytes
+	QuotaBytes  int64       `json:"quota_bytes,omitempty"` // limits Bytes plus UploadBytes
 	Tiers       []TierUsage `json:"tiers"`
 }
 
@@ -48,11 +51,40 @@ type Usage struct {
 	// IsExact is false while versions are on sets that do not own them. A version can then be
 	// counted twice, or after its deletion.
 	IsExact bool `json:"exact"`
+	// Traffic is nil unless the query asks for it.
+	Traffic *TrafficUsage `json:"traffic,omitempty"`
 }
 
 // UsageQuery selects one bucket, or all if Bucket is empty.
 type UsageQuery struct {
 	Bucket string `json:"bucket"`
+	// IncludesTraffic asks for the traffic of Month, which defaults to the present one.
+	IncludesTraffic bool   `json:"traffic,omitempty"`
+	Month           string `json:"month,omitempty"`
+}
+
+// TrafficUsage is the traffic of one month, by bucket and principal. It includes deleted buckets.
+type TrafficUsage struct {
+	control.TrafficReport
+	// UnreportedNodes may have traffic of their last seconds that the rows lack.
+	UnreportedNodes []string `json:"unreported_nodes,omitempty"`
+	// Error says why there are no rows.
+	Error string `json:"error,omitempty"`
+}
+
+// getTraffic reports a failure in its result, because the sets' counters are of use without the control group.
+func (h *Handler) getTraffic(ctx context.Context, query UsageQuery) *TrafficUsage {
+	traffic := &TrafficUsage{}
+	err, _ := ctx.Value(quorumErrorKey{}).(error)
+	if err == nil {
+		traffic.UnreportedNodes = h.config.GetDataServices().Meter.FlushCluster(ctx)
+		traffic.TrafficReport, err = h.config.Agent.GetTraffic(ctx, control.TrafficQuery{Month: query.Month, Bucket: query.Bucket})
+	}
+	if err != nil {
+		traffic = &TrafficUsage{Error: err.Error()}
+	}
+	traffic.Rows = append([]clustermap.TrafficRow{}, traffic.Rows...)
+	return traffic
 }
 
 func (c *UsageCounts) addCounts(counted catalog.TierUsage) {
@@ -78,7 +110,11 @@ func addTierUsage(tiers []TierUsage, counted catalog.TierUsage) []TierUsage {
 
 // GetUsage returns the versions and bytes of each bucket and tier.
 func (c *Client) GetUsage(ctx context.Context, query UsageQuery) (Usage, error) {
-	return queryRoute[Usage](ctx, c, routeUsage, query)
+	usage, err := queryRoute[Usage](ctx, c, routeUsage, query)
+	if refusal, isRefused := errors.AsType[*Error](err); isRefused && refusal.Code == CodeInvalidRequest && query.IncludesTraffic {
+		return queryRoute[Usage](ctx, c, routeUsage, UsageQuery{Bucket: query.Bucket}) // The node runs the release of format version 4.
+	}
+	return usage, err
 }
 
 // GetUsage sums the counters of all sets. It fails if one does not answer, because a partial sum would be wrong.
@@ -105,11 +141,14 @@ func (h *Handler) GetUsage(ctx context.Context, query UsageQuery) (Usage, error)
 	usage := Usage{Buckets: make([]BucketUsage, len(names)), Tiers: []TierUsage{}, IsExact: true}
 	sums := map[clustermap.BucketID]*BucketUsage{}
 	for index, name := range names {
-		usage.Buckets[index], sums[buckets[name].ID] = BucketUsage{Bucket: name,
+		usage.Buckets[index], sums[buckets[name].ID] = BucketUsage{Bucket: name, QuotaBytes: buckets[name].Access.QuotaBytes,
 			Tiers: []TierUsage{}}, &usage.Buckets[index]
 	}
 	for _, report := range reports {
 		usage.addReport(report, sums)
+	}
+	if query.IncludesTraffic {
+		usage.Traffic = h.getTraffic(ctx, query)
 	}
 	return usage, nil
 }
@@ -139,8 +178,8 @@ func (h *Handler) listBucketNames() map[clustermap.BucketID]string {
 
 // usageCollector exports the usage on the control leader, and nothing while it is unknown.
 type usageCollector struct {
-	handler                      *Handler
-	versions, bytes, uploadBytes *prometheus.Desc
+	handler                                  *Handler
+	versions, bytes, uploadBytes, quotaBytes *prometheus.Desc
 }
 
 // NewUsageCollector returns the collector of the buckets' usage.
@@ -152,6 +191,7 @@ func (h *Handler) NewUsageCollector() prometheus.Collector {
 			nil),
 		bytes: prometheus.NewDesc("poolstore_bucket_bytes", "Sizes of the versions, by storage class.", labels,
 			nil),
+		quotaBytes: prometheus.NewDesc("poolstore_bucket_quota_bytes", "The quota of a bucket that has one.", labels[:1], nil),
 		uploadBytes: prometheus.NewDesc("poolstore_bucket_upload_bytes", "Sizes of open uploads' parts.", labels[:1],
 			nil),
 	}
@@ -162,6 +202,7 @@ func (c usageCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	descriptions <- c.versions
 	descriptions <- c.bytes
 	descriptions <- c.uploadBytes
+	descriptions <- c.quotaBytes
 }
 
 // Collect implements prometheus.Collector.
@@ -177,6 +218,9 @@ func (c usageCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	for _, bucket := range usage.Buckets {
 		emitGauge(c.uploadBytes, bucket.UploadBytes, bucket.Bucket)
+		if bucket.QuotaBytes > 0 {
+			emitGauge(c.quotaBytes, bucket.QuotaBytes, bucket.Bucket)
+		}
 		for _, tier := range bucket.Tiers {
 			emitGauge(c.versions, tier.Versions, bucket.Bucket, tier.Tier)
 			emitGauge(c.bytes, tier.Bytes, bucket.Bucket, tier.Tier)

@@ -29,6 +29,8 @@ const (
 	maxPendingBytes = 8 << 20
 	// maxFieldBytes fits the longest object key, and bounds what an unauthenticated client can write.
 	maxFieldBytes = 1200
+	// maxUserAgentBytes holds the product and its version. SDKs append hundreds of bytes about their platform.
+	maxUserAgentBytes = 64
 	// faultLifetime keeps a loss in the status for several polls and scrapes.
 	faultLifetime = time.Minute
 	// closeTimeout keeps a hung disk from delaying a stop.
@@ -57,6 +59,11 @@ type Entry struct {
 	Detail       string `json:"detail,omitempty"`
 	Result       string `json:"result"`
 	RequestID    string `json:"request_id,omitempty"`
+
+	ReceivedBytes int64  `json:"received_bytes,omitempty"`
+	SentBytes     int64  `json:"sent_bytes,omitempty"`
+	Range         string `json:"range,omitempty"`
+	UserAgent     string `json:"user_agent,omitempty"`
 }
 
 // NewRequestEntry returns an Entry with the addresses of request's client.
@@ -133,6 +140,7 @@ func (l *Log) WriteEntry(entry Entry) {
 	} {
 		*field = (*field)[:min(len(*field), maxFieldBytes)]
 	}
+	entry.UserAgent = entry.UserAgent[:min(len(entry.UserAgent), maxUserAgentBytes)]
 	// The last addresses are those that proxies added.
 	entry.ForwardedFor = entry.ForwardedFor[max(len(entry.ForwardedFor)-maxFieldBytes, 0):]
 	l.mutex.Lock()

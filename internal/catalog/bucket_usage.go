@@ -45,3 +45,18 @@ type Property struct {
 	Name  string `json:"Name"`
 	Value []byte `json:"Value"` // empty deletes the property
 }
+
+// UsageRequest is the payload of OpListBucketUsage.
+type UsageRequest struct {
+	// Buckets, unless empty, selects the buckets. It needs format version 5.
+	Buckets []clustermap.BucketID `json:"Buckets,omitempty"`
+}
+
+// CountBytes returns the sizes of the versions, in any storage class, and of the parts of open uploads. A quota limits that sum.
+func (u *BucketUsage) CountBytes() int64 {
+	byteCount := u.UploadBytes
+	for _, tier := range u.Tiers {
+		byteCount += tier.Bytes
+	}
+	return byteCount
+}

@@ -236,5 +236,6 @@ func runServer(ctx context.Context, options *serverOptions) error {
 	if server.Shutdown(drainContext) != nil {
 		config.Logger.Warn("closing connections with unfinished requests", "timeout", drainTimeout)
 	}
+	started.FlushTraffic()
 	return errors.Join(err, server.Close(), started.Close())
 }

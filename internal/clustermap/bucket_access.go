@@ -11,6 +11,8 @@ type BucketAccess struct {
 	HasNoPublicAccessBlock bool               `json:"has_no_public_access_block,omitempty"`
 	// HasNoOwnershipControls changes only the reply to GetBucketOwnershipControls. No ACL ever grants access.
 	HasNoOwnershipControls bool `json:"has_no_ownership_controls,omitempty"`
+	// QuotaBytes, unless zero, limits the sizes of the bucket's versions and parts together.
+	QuotaBytes int64 `json:"quota_bytes,omitempty"`
 }
 
 // PublicAccessBlock has the four switches of S3.
@@ -37,7 +39,7 @@ func (a *BucketAccess) IsPublicRestricted() bool {
 	return a.Policy.IsPublic() && a.GetPublicAccessBlock().RestrictPublicBuckets
 }
 
-// DecidesLike reports whether every request is authorized under a as under other.
+// DecidesLike reports whether every request is authorized and admitted under a as under other.
 func (a *BucketAccess) DecidesLike(other *BucketAccess) bool {
-	return a.Policy.GetText() == other.Policy.GetText() && a.IsPublicRestricted() == other.IsPublicRestricted()
+	return a.Policy.GetText() == other.Policy.GetText() && a.IsPublicRestricted() == other.IsPublicRestricted() && a.QuotaBytes == other.QuotaBytes
 }

@@ -142,6 +142,8 @@ func (a *Agent) registerHandlers() {
 	handleOnLeader(a, methodRegisterWaiting, (*coordinator).handleRegisterWaiting)
 	handleOnLeader(a, methodExecute, (*coordinator).handleExecute)
 	handleOnLeader(a, methodGetImport, (*coordinator).handleGetImport)
+	handleOnLeader(a, methodRecordTraffic, (*coordinator).handleRecordTraffic)
+	handleOnLeader(a, methodGetTraffic, (*coordinator).handleGetTraffic)
 	handleOnLeader(a, methodPlan, (*coordinator).handlePlan)
 	handleOnLeader(a, methodPlanAbandonment, (*coordinator).handlePlanAbandonment)
 	handleOnLeader(a, methodPlanPool, (*coordinator).handlePlanPool)

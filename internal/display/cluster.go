@@ -116,23 +116,31 @@ func sumTiers(tiers []admin.TierUsage) admin.TierUsage {
 func TabulateUsage(usage admin.Usage) (table Table, note string) {
 	table = newTable(Column{"Bucket", ColumnName}, Column{"Tier", ColumnName}, Column{"Versions", ColumnNumber},
 		Column{"Markers", ColumnNumber}, Column{"Bytes", ColumnNumber}, Column{"Open uploads", ColumnNumber})
-	addRows := func(bucket string, tiers []admin.TierUsage, uploads string) {
+	hasQuotas := slices.ContainsFunc(usage.Buckets, func(bucket admin.BucketUsage) bool { return bucket.QuotaBytes > 0 })
+	if hasQuotas {
+		table.Columns = append(table.Columns, Column{"Quota", ColumnNumber})
+	}
+	addRows := func(bucket string, tiers []admin.TierUsage, uploads, quota string) {
 		if len(tiers) == 0 {
 			tiers = []admin.TierUsage{{}}
 		} else if len(tiers) > 1 {
 			tiers = append([]admin.TierUsage{sumTiers(tiers)}, tiers...)
 		}
 		for _, tier := range tiers {
-			table.addRow(bucket, tier.Tier, humanize.Comma(tier.Versions), humanize.Comma(tier.Markers),
-				FormatBytes(tier.Bytes), uploads)
-			uploads = ""
+			cells := []string{bucket, tier.Tier, humanize.Comma(tier.Versions), humanize.Comma(tier.Markers), FormatBytes(tier.Bytes), uploads, quota}
+			table.addRow(cells[:len(table.Columns)]...)
+			uploads, quota = "", ""
 		}
 	}
 	for _, bucket := range usage.Buckets {
-		addRows(bucket.Bucket, bucket.Tiers, FormatBytes(bucket.UploadBytes))
+		var quota string
+		if bucket.QuotaBytes > 0 {
+			quota = fmt.Sprintf("%.0f%% of %s", 100*float64(bucket.Bytes+bucket.UploadBytes)/float64(bucket.QuotaBytes), FormatBytes(bucket.QuotaBytes))
+		}
+		addRows(bucket.Bucket, bucket.Tiers, FormatBytes(bucket.UploadBytes), quota)
 	}
 	if len(usage.Buckets) > 1 {
-		addRows("(all)", usage.Tiers, "")
+		addRows("(all)", usage.Tiers, "", "")
 	}
 	if !usage.IsExact {
 		note = "Some keys are between two sets, so these figures can include a version twice, or after its deletion."

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/poolstore/poolstore/internal/admin"
 	"github.com/poolstore/poolstore/internal/archive"
@@ -24,6 +25,7 @@ import (
 	"github.com/poolstore/poolstore/internal/s3api"
 	"github.com/poolstore/poolstore/internal/throttle"
 	"github.com/poolstore/poolstore/internal/tier"
+	"github.com/poolstore/poolstore/internal/usage"
 	"github.com/poolstore/poolstore/internal/webhook"
 )
 
@@ -41,6 +43,8 @@ type Services struct {
 	Repair        *repair.Service
 	Throttle      *throttle.Service
 	Importer      *importer.Service
+
+	Meter *usage.Meter
 
 	s3       *s3api.Handler
 	webhooks *webhook.Sender
@@ -82,10 +86,14 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 		DivertFullSets: view.DivertFullSets, DayLength: config.DayLength, Now: config.Now, Faults: &n.faults, Logger: logger,
 	})
 	s.Throttle = throttle.New(throttle.Config{Transport: transport, View: view, Faults: &n.faults, Registerer: registry})
+	s.Meter = usage.NewMeter(usage.MeterConfig{Transport: transport, View: view, RecordTraffic: view.RecordTraffic})
+	registry.MustRegister(s.Meter)
+	n.workers.Go(func() { s.Meter.RunFlushes(n.ctx) })
+	quotas := usage.NewQuotas(usage.QuotaConfig{Transport: transport, View: view, ListBucketUsage: s.Catalog.ListBucketUsage})
 	s.s3 = s3api.NewHandler(s3api.Config{
 		Cluster: view, Objects: s.Objects, Region: config.Region, Domains: config.Domains, Limits: config.S3Limits,
-		TrustedProxies: config.TrustedProxies,
-		AuditLog:       n.auditLog, Faults: &n.faults,
+		TrustedProxies: config.TrustedProxies, Quotas: quotas, Meter: s.Meter,
+		AuditLog: n.auditLog, Faults: &n.faults,
 		ObserveLatency: s.Throttle.ObserveLatency, Now: config.Now, Logger: logger, Registerer: registry,
 	})
 	scanner := lifecycle.New(lifecycle.Config{
@@ -144,7 +152,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 func (n *Node) getDataServices() admin.DataServices {
 	s := n.services.Load()
 	return admin.DataServices{Catalog: s.Catalog.ControlClient, Reports: s.Catalog.ReportClient, Objects: s.Objects, Repair: s.Repair,
-		Archive: s.Archive, Importer: s.Importer}
+		Archive: s.Archive, Importer: s.Importer, Meter: s.Meter}
 }
 
 func (s *Services) leadSet(ctx context.Context, set *catalogserver.Set) {
@@ -165,4 +173,16 @@ func (s *Services) closeAll() error {
 	s.Tiers.Close()
 	s.webhooks.Close()
 	return s.CatalogServer.Close()
+}
+
+// FlushTraffic tries to log the traffic that the node has counted. A server calls it between its last request and Close.
+func (n *Node) FlushTraffic() {
+	const timeout = time.Second // A whole cluster that stops has no quorum for its last nodes.
+	if s := n.services.Load(); s != nil {
+		ctx, cancel := context.WithTimeout(n.ctx, timeout)
+		defer cancel()
+		if err := s.Meter.Flush(ctx); err != nil {
+			n.config.Logger.Info("the traffic since the last report is not recorded", "error", err)
+		}
+	}
 }

@@ -33,6 +33,7 @@ const (
 	MethodBaseAdmin
 	MethodBaseImport
 	MethodBaseArchive
+	MethodBaseUsage
 )
 
 // Class selects a connection, so that bulk transfers never delay small messages.

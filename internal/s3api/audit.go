@@ -40,6 +40,8 @@ func (h *Handler) auditRequest(r *request, errorCode string) {
 	if uploadID := r.query.Get("uploadId"); uploadID != "" && entry.Detail == "" {
 		entry.Detail = "upload=" + uploadID
 	}
+	entry.ReceivedBytes, entry.SentBytes, entry.UserAgent = r.receivedBytes, r.sentBytes, r.original.UserAgent()
+	entry.Range = header.Get("Content-Range")
 	h.auditLog.WriteEntry(entry)
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/poolstore/poolstore/internal/sdkattempt"
 	"github.com/poolstore/poolstore/internal/settings"
 	"github.com/poolstore/poolstore/internal/socket"
+	"github.com/poolstore/poolstore/internal/usage"
 )
 
 // translations maps the errors of other packages to S3 errors. The first match wins.
@@ -57,6 +58,7 @@ var translations = []struct {
 	{catalog.ErrStaleSettings, errServiceUnavailable},
 	{settings.ErrAuthorizationOutdated, errPoliciesUnconfirmed},
 	{settings.ErrFormatTooOld, errNotImplemented},
+	{usage.ErrQuotaExceeded, apiError{status: http.StatusForbidden, code: "QuotaExceeded"}},
 	{iam.ErrMalformed, errMalformedPolicy},
 	{sdkattempt.ErrSuperseded, errServiceUnavailable.withMessage("")},
 	{sdkattempt.ErrTooOld, errServiceUnavailable.withMessage("")},

@@ -26,6 +26,7 @@ import (
 	"github.com/poolstore/poolstore/internal/objects"
 	"github.com/poolstore/poolstore/internal/settings"
 	"github.com/poolstore/poolstore/internal/sts"
+	"github.com/poolstore/poolstore/internal/usage"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
@@ -49,6 +50,8 @@ type Cluster interface {
 type Config struct {
 	Cluster Cluster
 	Objects *objects.Service
+	Quotas  *usage.Quotas // needed once a bucket has a quota
+	Meter   *usage.Meter
 	Region  string
 	// Domains are the host names under which BUCKET.DOMAIN addresses a bucket, in addition to localhost.
 	Domains []string
@@ -70,6 +73,8 @@ type Handler struct {
 	faults         *fault.Registry
 	cluster        Cluster
 	objects        *objects.Service
+	quotas         *usage.Quotas
+	meter          *usage.Meter
 	region         string
 	hostSuffixes   []string
 	trustedProxies []netip.Prefix
@@ -98,6 +103,8 @@ func NewHandler(config Config) *Handler {
 		faults:         config.Faults,
 		cluster:        config.Cluster,
 		objects:        config.Objects,
+		quotas:         config.Quotas,
+		meter:          config.Meter,
 		region:         cmp.Or(config.Region, defaultRegion),
 		hostSuffixes:   buildHostSuffixes(config.Domains),
 		trustedProxies: config.TrustedProxies,
@@ -132,6 +139,9 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Reques
 	h.auditRequest(r, errorCode)
 	latency := time.Since(startTime)
 	h.metrics.observeRequest(r, latency)
+	if r.bucket != nil { // Only an authorized request has one, so nobody else can add rows or raise a bill.
+		h.meter.CountRequest(r.bucket.Name, r.identity.GetName(), r.receivedBytes, r.sentBytes)
+	}
 	if h.observeLatency != nil && (!r.identity.IsAnonymous() || r.access.settings != nil) {
 		h.observeLatency(latency)
 	}

@@ -202,6 +202,9 @@ func (h *Handler) copyBody(r *request, copyRequest *objects.CopyRequest) (catalo
 	if copyRequest.Size > maxPutBytes {
 		return catalog.PutResult{}, errInvalidRequest.withMessage("One copy is limited to 5 GiB, not %d bytes; copy ranges with UploadPartCopy.", copyRequest.Size)
 	}
+	if err := r.enforceQuota(&copyRequest.PutRequest, nil); err != nil {
+		return catalog.PutResult{}, err
+	}
 	readBytes, err := h.admission.enterReadShare(r, copyRequest.Source, copyRequest.Size)
 	if err != nil {
 		return catalog.PutResult{}, err
@@ -211,7 +214,11 @@ func (h *Handler) copyBody(r *request, copyRequest *objects.CopyRequest) (catalo
 		return catalog.PutResult{}, err
 	}
 	defer stopWatching()
-	return runWithKeepAlive(r, func() (catalog.PutResult, error) { return h.objects.Copy(r.Context(), copyRequest) })
+	return runWithKeepAlive(r, func() (catalog.PutResult, error) {
+		result, err := h.objects.Copy(r.Context(), copyRequest)
+		r.quota.releaseRoom(mayBeApplied(err))
+		return result, err
+	})
 }
 
 func (r *request) writeCopyResult(rootName string, result *catalog.PutResult, checksumType string) error {

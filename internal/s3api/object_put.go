@@ -12,6 +12,7 @@ import (
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/objects"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/usage"
 )
 
 // parsePutRequest returns everything that PutObject, CopyObject and PostObject store, except the body.
@@ -60,15 +61,20 @@ func (h *Handler) storeRequestBody(r *request, put *objects.PutRequest, algorith
 // storeBody stores body as a version or a part, and sets the response headers that describe it.
 func (h *Handler) storeBody(r *request, put *objects.PutRequest, body *requestBody) (result catalog.PutResult, err error) {
 	put.Size, put.Body, put.ArrivalTime = body.size, body, time.Now()
-	stopWatching, err := h.admitUpload(r, put.Target, body.size, 0)
+	var stopWatching func()
+	if err = r.enforceQuota(put, body); err == nil {
+		stopWatching, err = h.admitUpload(r, put.Target, body.size, 0)
+	}
 	if err == nil {
 		result, err = h.objects.Put(r.Context(), put)
+		r.quota.releaseRoom(mayBeApplied(err))
 		stopWatching()
 	}
 	if err == nil {
 		r.setHeader("ETag", quoteETag(result.ETag))
 		r.setChecksumHeaders(result.Checksum, 0)
-	} else if errors.Is(err, extent.ErrNoSpace) || errors.Is(err, catalog.ErrUnavailable) || errors.Is(err, catalog.ErrOverloaded) {
+	} else if errors.Is(err, extent.ErrNoSpace) || errors.Is(err, catalog.ErrUnavailable) || errors.Is(err, catalog.ErrOverloaded) ||
+		errors.Is(err, usage.ErrQuotaExceeded) && r.getHeader("Expect") == "" {
 		// Closing the connection while the client still sends would reset it and hide the error.
 		_, _ = io.CopyN(io.Discard, &body.connection, maxDiscardedBytes)
 	}

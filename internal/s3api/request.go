@@ -33,6 +33,7 @@ type request struct {
 	areSettingsConfirmed atomic.Bool
 	bucket               *clustermap.Bucket
 	access               authorization // of the route's action
+	quota                quotaAuthorizer
 	startTime            time.Time
 
 	notes         auditNotes

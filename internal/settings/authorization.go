@@ -79,11 +79,18 @@ type SetPublicAccess struct {
 	IsAllowed bool   `json:"is_allowed"`
 }
 
+// SetQuota sets the quota of an existing bucket, or removes it if Bytes is zero.
+type SetQuota struct {
+	Bucket string `json:"bucket"`
+	Bytes  int64  `json:"bytes"`
+}
+
 // PublicAccessCommand is the name of SetPublicAccess. A name that starts with "bucket " would denote an S3 request.
 const PublicAccessCommand = "public-access"
 
 func init() {
 	DefineCommand[AccessDefaults]("cluster public-access")
+	DefineCommand[SetQuota]("quota")
 	DefineCommand[SetPublicAccess](PublicAccessCommand)
 }
 
@@ -101,6 +108,14 @@ func (command SetPublicAccess) Apply(c *Change) error {
 	return c.editBucket(command.Bucket, "a change of public access", func(bucket *clustermap.Bucket) {
 		bucket.Access.PublicAccessBlock, bucket.Access.HasNoPublicAccessBlock = nil, command.IsAllowed
 	})
+}
+
+// Apply implements Command.
+func (command SetQuota) Apply(c *Change) error {
+	if command.Bytes < 0 {
+		return fmt.Errorf("the quota of %d bytes is negative", command.Bytes)
+	}
+	return c.editBucket(command.Bucket, "a quota", func(bucket *clustermap.Bucket) { bucket.Access.QuotaBytes = command.Bytes })
 }
 
 // editBucket applies an operator's command that needs format version 5 to the named bucket.

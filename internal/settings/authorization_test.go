@@ -56,7 +56,7 @@ func TestAccessSettingsNeedFormatVersion5(t *testing.T) {
 	require.NoError(t, err)
 	bucket := current.GetBucket("videos")
 	for _, command := range []Command{
-		newCreateKey("none", clustermap.PermissionNone), SetKeyPolicy{"studio", policy}, SetPublicAccess{"videos", true}, AccessDefaults{true},
+		newCreateKey("none", clustermap.PermissionNone), SetKeyPolicy{"studio", policy}, SetPublicAccess{"videos", true}, AccessDefaults{true}, SetQuota{"videos", 1},
 		CreateRole{RoleSpec{Name: "editor", Policy: policy, MaxSessionSeconds: 900}}, AddProvider{ProviderSpec{Name: "a", Issuer: "https://id.invalid", ClientID: "a"}},
 		UpdateBucket{Name: "videos", Expected: bucket, Bucket: &clustermap.Bucket{Access: clustermap.BucketAccess{Policy: policy}}},
 	} {

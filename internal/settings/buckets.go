@@ -39,7 +39,7 @@ type BucketSummary struct {
 	SequenceBase uint64 `json:"SequenceBase,omitempty"`
 
 	Events *EventRules `json:"Events,omitempty"` // from format version 5
-	// AccessRevision is the revision that last changed which requests the bucket's policy allows, or zero.
+	// AccessRevision is the revision that last changed which requests the bucket's policy and quota allow, or zero.
 	AccessRevision uint64 `json:"AccessRevision,omitempty"`
 }
 

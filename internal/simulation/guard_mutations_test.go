@@ -357,6 +357,11 @@ func listGuardGroups() []guardGroup {
 			{"k.grant.IsAppendOnly || ", ""},
 		}},
 		{"control/internal/policy", "control PolicyChange", [][2]string{{"request.AuthorizedRevision != 0", "false"}}},
+		{"usage", "Concurrent|EveryKind", [][2]string{
+			{"request.ID == 0 || pendingBytes+request.Bytes <= roomBytes", "request.ID == 0 || pendingBytes >= 0"},
+			{"l.countPendingBytes()+request.Bytes > shareBytes", "shareBytes < 0"},
+		}},
+		{"control/internal/controlstate", "usage CountedOnce", [][2]string{{"last.Sequence >= batch.Sequence", "false"}}},
 		{"record", "Unknown", [][2]string{
 			{"flags&^knownFlags != 0", "false"},
 			{"byte(knownMutableFlags)", "byte(knownMutableFlags|255)"},

@@ -36,6 +36,7 @@ func listPolicyMutations() []mutation {
 		{"set ignores a newer principal", []edit{{"settings", `found.revision > revision`, "false"}}, served},
 		{"set ignores an issuer", []edit{{"settings", `\{principal, issuer\}`, "{principal}"}}, served},
 		{"gateway denies without confirmation", []edit{{"s3api", `if wasConfirmed \|\|`, "if wasConfirmed || true ||"}}, denied},
+		{"logged traffic is sent again", []edit{{"usage", `m.batch.Rows = nil`, ""}}, `the traffic is miscounted`},
 	}
 }
 
@@ -51,11 +52,12 @@ type policySubject struct {
 type policyScenario struct {
 	*settingsScenario
 	issuerCount int
+	sentCounts  map[string]int64 // by subject
 }
 
 func runPolicySeed(t *testing.T, seed uint64, logger *slog.Logger) {
 	ctx, cancel := context.WithCancel(t.Context())
-	s := &policyScenario{settingsScenario: &settingsScenario{operator: &operator{cluster: newCluster(ctx, t, seed, logger)}}}
+	s := &policyScenario{sentCounts: map[string]int64{}, settingsScenario: &settingsScenario{operator: &operator{cluster: newCluster(ctx, t, seed, logger)}}}
 	defer s.shutDown(cancel)
 	s.createCluster(seed)
 	s.executeUntilApplied(control.Request{Kind: control.KindThrottle})
@@ -72,6 +74,7 @@ func runPolicySeed(t *testing.T, seed uint64, logger *slog.Logger) {
 	s.executeUntilApplied(control.Request{Kind: control.KindThrottle})
 	s.waitForRun()
 	s.checkCommands()
+	s.checkTraffic(subjects[1])
 	s.waitUntilRedundant()
 	s.logf("passed with %d answers checked: %s", checkedCount, s.auditWithoutRedundancy())
 }
@@ -109,6 +112,7 @@ func (s *policyScenario) probeAccess(subject *policySubject, isAllowed bool) (ch
 		if request.Bucket = policyBucket; subject.token != "" {
 			request.Headers = []s3client.Field{{Name: "x-amz-security-token", Value: subject.token}}
 		}
+		s.sentCounts[subject.name]++
 		probes.Go(func() {
 			_, err := s.exchange(entry, clustermap.AccessKey{ID: subject.credentials.AccessKey, Secret: subject.credentials.SecretKey}, request, "")
 			switch status := s3client.GetStatus(err); {
@@ -125,6 +129,33 @@ func (s *policyScenario) probeAccess(subject *policySubject, isAllowed bool) (ch
 	}
 	probes.Wait()
 	return checkedCount
+}
+
+// checkTraffic requires that no fault has made a request count twice, and that those without a fault all count.
+func (s *policyScenario) checkTraffic(subject *policySubject) {
+	countRequests := func() (requestCount int64) {
+		s.waitUntil("every node has reported its traffic", func() error {
+			gateway := s.findNewestNode(0)
+			if failedNodes := gateway.GetServices().Meter.FlushCluster(s.ctx); len(failedNodes) > 0 {
+				return fmt.Errorf("%v have not", failedNodes)
+			}
+			report, err := gateway.GetAgent().GetTraffic(s.ctx, control.TrafficQuery{Bucket: policyBucket})
+			for _, row := range report.Rows {
+				if row.Principal == subject.name {
+					requestCount = row.Requests
+				}
+			}
+			return err
+		})
+		return requestCount
+	}
+	s.waitUntil("access is allowed", func() error { return subject.setAccess(s.drawServer(), true) })
+	countBefore, sentBefore := countRequests(), s.sentCounts[subject.name]
+	servedCount := s.probeAccess(subject, true)
+	addedCount := countRequests() - countBefore
+	if countBefore > sentBefore || addedCount < int64(servedCount) || addedCount > int64(len(s.servers)) {
+		s.test.Errorf("the traffic is miscounted: %d of %d requests, and then %d for %d that were served", countBefore, sentBefore, addedCount, servedCount)
+	}
 }
 
 func formatAccessPolicy(isAllowed bool, elements string) string {

@@ -10,9 +10,9 @@ import (
 // ReportClient reads the sets' usage counters, and reads and writes their properties.
 type ReportClient struct{ *router }
 
-// ListBucketUsage reads a set's usage counters linearizably.
-func (c *ReportClient) ListBucketUsage(ctx context.Context, set clustermap.SetID) (catalog.SetUsageReport, error) {
-	return callSetJSON[catalog.SetUsageReport](ctx, c.router, set, catalog.OpListBucketUsage, struct{}{})
+// ListBucketUsage reads a set's usage counters linearizably: those of buckets, or else all.
+func (c *ReportClient) ListBucketUsage(ctx context.Context, set clustermap.SetID, buckets ...clustermap.BucketID) (catalog.SetUsageReport, error) {
+	return callSetJSON[catalog.SetUsageReport](ctx, c.router, set, catalog.OpListBucketUsage, catalog.UsageRequest{Buckets: buckets})
 }
 
 // HasLostEntries reports linearizably whether a set may have lost log entries, and has not released its kept extents since.

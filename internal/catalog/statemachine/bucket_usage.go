@@ -189,6 +189,18 @@ func (s LocalReader) ListBucketUsage() (report catalog.SetUsageReport, err error
 	return report, err
 }
 
-func serveListBucketUsage(s *Store, _ struct{}) (catalog.SetUsageReport, error) {
-	return s.GetLocalReader().ListBucketUsage()
+func serveListBucketUsage(s *Store, request catalog.UsageRequest) (report catalog.SetUsageReport, err error) {
+	if len(request.Buckets) == 0 {
+		return s.GetLocalReader().ListBucketUsage()
+	}
+	err = s.readView(func(view *reader) error {
+		report.HasSources = view.state.Slots.HasSources()
+		for _, bucket := range request.Buckets {
+			if data := view.get(encodeUsageKey(bucket)); data != nil {
+				report.Buckets = append(report.Buckets, view.decodeBucketUsage(bucket, data))
+			}
+		}
+		return nil
+	})
+	return report, err
 }

@@ -51,6 +51,8 @@ type State struct {
 	Imports              map[clustermap.BucketID]clustermap.ImportProgress `json:"Imports,omitempty"`
 	// SetStatistics lets a new leader show the last known figures of a set that does not answer.
 	SetStatistics map[clustermap.SetID]SetStatistics `json:"SetFigures,omitempty"`
+
+	Traffic TrafficLedger `json:"Traffic,omitzero"`
 }
 
 // MapChange is a new map with everything that its activation records, so that a
@@ -83,6 +85,8 @@ type Command struct {
 	Positions   map[clustermap.SetID]uint64                `json:"Positions,omitempty"`
 	Generations map[clustermap.SetID]uint64                `json:"Generations,omitempty"`
 	Statistics  map[clustermap.SetID]SetStatistics         `json:"Figures,omitempty"`
+
+	Traffic *TrafficUpdate `json:"Traffic,omitempty"` // needs format version 5
 
 	// LostBodies are added to the last run. They need format version 5.
 	LostBodies []LostBody `json:"LostBodies,omitempty"`
@@ -162,6 +166,9 @@ func (s *State) ApplyCommand(c *Command) (*State, bool) {
 	if c.Commits != nil {
 		next.WitnessedCommits, next.WitnessedGenerations = maps.Clone(c.Commits), maps.Clone(c.Generations)
 		next.WitnessedHistories, next.WitnessedPositions = maps.Clone(c.Histories), maps.Clone(c.Positions)
+	}
+	if c.Traffic != nil {
+		next.Traffic = s.Traffic.applyUpdate(c.Traffic)
 	}
 	if c.Statistics != nil {
 		next.SetStatistics = maps.Clone(c.Statistics)

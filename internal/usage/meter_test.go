@@ -1,0 +1,93 @@
+package usage_test
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/node/nodetest"
+)
+
+func getTrafficRows(c *nodetest.Cluster, bucket string) (rows []clustermap.TrafficRow) {
+	c.WaitUntil("the traffic is read", func() bool {
+		report, err := c.GetAgent().GetTraffic(c.T.Context(), control.TrafficQuery{Bucket: bucket})
+		rows = report.Rows
+		return err == nil
+	})
+	return rows
+}
+
+func TestTrafficOutlastsRestartsAndTheRetirementOfItsNodes(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		createLimitedBucket(c, 0)
+		for _, s := range c.Servers {
+			require.True(t, putObject(t, s, "key"))
+			request := httptest.NewRequest(http.MethodGet, "/limited/key", nil)
+			request.Header.Set("Range", "bytes=100-199")
+			require.Equal(t, http.StatusPartialContent, sendUnsigned(s, request).Code)
+			require.Equal(t, http.StatusForbidden, sendUnsigned(s, httptest.NewRequest(http.MethodGet, "/limited", nil)).Code)
+		}
+		require.Contains(t, c.Servers[1].ScrapeMetrics(), `poolstore_bucket_sent_bytes_total{bucket="limited",principal="*"} 100`)
+		time.Sleep(time.Minute)
+		c.CrashServers(c.Servers...)
+		c.StartServers(c.Servers...)
+		c.WaitUntilHealthy()
+		c.RequireApplied(control.Request{Kind: control.KindDecommissionStart, Name: "pool-1"})
+		c.RequireRunCompletes()
+		c.CrashServers(c.Servers[:3]...)
+		require.True(t, putObject(t, c.Servers[4], "key"))
+		require.Empty(t, c.Servers[5].GetServices().Meter.FlushCluster(t.Context()))
+		require.Equal(t, []clustermap.TrafficRow{
+			{Bucket: "limited", Principal: "*", Traffic: clustermap.Traffic{Requests: 6, SentBytes: 600}},
+			{Bucket: "limited", Principal: nodetest.AccessKey, Traffic: clustermap.Traffic{Requests: 8, ReceivedBytes: int64(7*objectBytes + len(publicPolicy))}},
+		}, getTrafficRows(c, "limited"))
+	})
+}
+
+func TestTrafficIsCountedOnceWhileTheControlGroupIsUnreachable(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		meter := c.Servers[0].GetServices().Meter
+		c.CrashServers(c.Servers[1:]...)
+		for range 3 {
+			meter.CountRequest("videos", "studio", 1, 2)
+			require.Error(t, meter.Flush(t.Context()))
+		}
+		c.StartServers(c.Servers[1:]...)
+		c.WaitUntil("the traffic is logged", func() bool { return meter.Flush(t.Context()) == nil })
+		// The reply to this batch is lost twice.
+		repeated := clustermap.TrafficBatch{TrafficBatchID: clustermap.TrafficBatchID{Process: 1, Sequence: 1},
+			Rows: []clustermap.TrafficRow{{Bucket: "videos", Principal: "studio", Traffic: clustermap.Traffic{Requests: 10}}}}
+		c.WaitUntilHealthy()
+		for range 3 {
+			require.NoError(t, c.Servers[1].GetAgent().RecordTraffic(t.Context(), repeated))
+		}
+		require.NoError(t, meter.Flush(t.Context()))
+		require.Equal(t, clustermap.Traffic{Requests: 13, ReceivedBytes: 3, SentBytes: 6}, getTrafficRows(c, "videos")[0].Traffic)
+	})
+}
+
+func TestTrafficOfManyKeysHasBoundedSeriesAndRowsAndKeepsItsSum(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		const keyCount = 36000
+		meter := c.Servers[0].GetServices().Meter
+		for index := range keyCount {
+			if meter.CountRequest("videos", fmt.Sprint("key-", index), 0, 1); index%12000 == 11999 {
+				require.NoError(t, meter.Flush(t.Context()))
+			}
+		}
+		rows, sum := getTrafficRows(c, "videos"), clustermap.Traffic{}
+		for _, row := range rows {
+			sum = sum.Add(row.Traffic)
+		}
+		require.Equal(t, clustermap.Traffic{Requests: keyCount, SentBytes: keyCount}, sum)
+		require.LessOrEqual(t, len(rows), 15001)
+		require.Equal(t, 1001, strings.Count(c.Servers[0].ScrapeMetrics(), "poolstore_bucket_requests_total{"))
+	})
+}

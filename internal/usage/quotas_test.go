@@ -1,0 +1,226 @@
+package usage_test
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"mime/multipart"
+	"net/http"
+	"net/http/httptest"
+	"regexp"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/auth"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/node/nodetest"
+	"github.com/poolstore/poolstore/internal/settings"
+)
+
+const (
+	objectBytes = 10000
+	// publicPolicy lets unsigned requests do anything with the objects of the bucket limited.
+	publicPolicy = `{"Statement":{"Effect":"Allow","Principal":"*","Action":"s3:*Object","Resource":"arn:aws:s3:::limited/*"}}`
+)
+
+func applyCommand(c *nodetest.Cluster, command settings.Command) {
+	request, err := control.NewSettingsRequest(command)
+	require.NoError(c.T, err)
+	c.RequireApplied(request)
+}
+
+// createLimitedBucket creates the public bucket limited, with room for objectCount objects.
+func createLimitedBucket(c *nodetest.Cluster, objectCount int64) {
+	require.NoError(c.T, c.GetAgent().CreateBucket(c.T.Context(), clustermap.Bucket{Name: "limited"}))
+	applyCommand(c, settings.SetPublicAccess{Bucket: "limited", IsAllowed: true})
+	require.Equal(c.T, http.StatusNoContent, c.GetGateway().SendS3Request(http.MethodPut, "/limited?policy", []byte(publicPolicy)).Code)
+	applyCommand(c, settings.SetQuota{Bucket: "limited", Bytes: objectCount * objectBytes})
+}
+
+// isAdmitted fails the test unless response is a success or the refusal of a quota.
+func isAdmitted(t *testing.T, response *httptest.ResponseRecorder) bool {
+	t.Helper()
+	if response.Code >= http.StatusMultipleChoices {
+		assert.Equal(t, http.StatusForbidden, response.Code)
+		assert.Contains(t, response.Body.String(), "<Code>QuotaExceeded</Code>")
+	}
+	return response.Code < http.StatusMultipleChoices
+}
+
+func putObject(t *testing.T, s *nodetest.Server, key any) bool {
+	t.Helper()
+	return isAdmitted(t, s.SendS3Request(http.MethodPut, fmt.Sprint("/limited/", key), make([]byte, objectBytes)))
+}
+
+func sendUnsigned(s *nodetest.Server, request *http.Request) *httptest.ResponseRecorder {
+	recorder := httptest.NewRecorder()
+	s.ServeHTTP(recorder, request)
+	return recorder
+}
+
+func TestConcurrentWritersOnEveryNodeFillAQuotaExactly(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		createLimitedBucket(c, 10)
+		var admittedCount atomic.Int64
+		var writers sync.WaitGroup
+		for index := range 60 {
+			writers.Go(func() {
+				if putObject(t, c.Servers[index%len(c.Servers)], index) {
+					admittedCount.Add(1)
+				}
+			})
+		}
+		writers.Wait()
+		require.Equal(t, int64(10), admittedCount.Load())
+	})
+}
+
+func TestSharesOfTheGatewaysBoundTheExcess(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		const objectCount = 400
+		createLimitedBucket(c, objectCount)
+		var admittedCount atomic.Int64
+		var writers sync.WaitGroup
+		for index := range 48 {
+			writers.Go(func() {
+				for number := 0; putObject(t, c.Servers[index%len(c.Servers)], fmt.Sprint(index, "-", number)); number++ {
+					admittedCount.Add(1)
+				}
+			})
+		}
+		writers.Wait()
+		t.Logf("%d objects were admitted", admittedCount.Load())
+		require.GreaterOrEqual(t, admittedCount.Load(), int64(objectCount))
+		require.LessOrEqual(t, admittedCount.Load(), int64(objectCount+objectCount/8))
+	})
+}
+
+func newForm(t *testing.T) *http.Request {
+	var body bytes.Buffer
+	writer := multipart.NewWriter(&body)
+	require.NoError(t, writer.WriteField("key", "form"))
+	require.NoError(t, writer.WriteField("file", string(make([]byte, objectBytes))))
+	require.NoError(t, writer.Close())
+	request := httptest.NewRequest(http.MethodPost, "/limited", &body)
+	request.Header.Set("Content-Type", writer.FormDataContentType())
+	return request
+}
+
+func TestEveryKindOfWriteCountsAndADeleteMakesRoomAtOnce(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		createLimitedBucket(c, 2)
+		first, second := c.Servers[0], c.Servers[1]
+		require.True(t, putObject(t, first, "source"))
+		createUpload := func() string {
+			return "/limited/upload?uploadId=" + regexp.MustCompile(`<UploadId>(.*)</UploadId>`).FindStringSubmatch(
+				first.SendS3Request(http.MethodPost, "/limited/upload?uploads", nil).Body.String())[1]
+		}
+		partUpload, copyUpload := createUpload(), createUpload()
+		for target, write := range map[string]func() *httptest.ResponseRecorder{
+			"/limited/copy": func() *httptest.ResponseRecorder {
+				return second.SendS3Request(http.MethodPut, "/limited/copy", nil, "X-Amz-Copy-Source", "limited/source")
+			},
+			"/limited/form": func() *httptest.ResponseRecorder { return sendUnsigned(second, newForm(t)) },
+			"/limited/unknown-size": func() *httptest.ResponseRecorder {
+				return sendUnsigned(second, httptest.NewRequest(http.MethodPut, "/limited/unknown-size", io.MultiReader(bytes.NewReader(make([]byte, objectBytes)))))
+			},
+			partUpload: func() *httptest.ResponseRecorder {
+				return second.SendS3Request(http.MethodPut, partUpload+"&partNumber=1", make([]byte, objectBytes))
+			},
+			copyUpload: func() *httptest.ResponseRecorder {
+				return second.SendS3Request(http.MethodPut, copyUpload+"&partNumber=1", nil, "X-Amz-Copy-Source", "limited/source")
+			},
+		} {
+			require.True(t, putObject(t, first, "filler"), target)
+			require.False(t, isAdmitted(t, write()), target)
+			require.True(t, isAdmitted(t, first.SendS3Request(http.MethodDelete, "/limited/filler", nil)))
+			require.True(t, isAdmitted(t, write()), target)
+			require.False(t, putObject(t, first, "filler"), target)
+			require.True(t, isAdmitted(t, first.SendS3Request(http.MethodDelete, target, nil)))
+		}
+
+		upload := createUpload()
+		etag := first.SendS3Request(http.MethodPut, upload+"&partNumber=1", make([]byte, objectBytes)).Header()["ETag"] //nolint:staticcheck // S3's spelling
+		applyCommand(c, settings.SetQuota{Bucket: "limited", Bytes: 1})
+		require.True(t, isAdmitted(t, first.SendS3Request(http.MethodPost, upload,
+			[]byte("<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>"+etag[0]+"</ETag></Part></CompleteMultipartUpload>"))))
+		require.True(t, isAdmitted(t, first.SendS3Request(http.MethodDelete, "/limited/source", nil)))
+	})
+}
+
+// callbackReader calls callback at its first Read, and is empty.
+type callbackReader func()
+
+func (callback callbackReader) Read([]byte) (int, error) {
+	callback()
+	return 0, io.EOF
+}
+
+func TestQuotaIsCheckedBeforeTheBodyAndAgainAtTheCommit(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		createLimitedBucket(c, 0)
+		upload := func(duringBody func()) bool {
+			request := httptest.NewRequest(http.MethodPut, "/limited/key", io.MultiReader(callbackReader(duringBody), bytes.NewReader(make([]byte, objectBytes))))
+			request.ContentLength = objectBytes
+			request.Header.Set("Expect", "100-continue")
+			auth.NewSigner(nodetest.AccessKey, nodetest.SecretKey, "us-east-1").Sign(request, auth.UnsignedPayload, time.Now())
+			return isAdmitted(t, sendUnsigned(c.Servers[0], request))
+		}
+		require.False(t, upload(func() { applyCommand(c, settings.SetQuota{Bucket: "limited", Bytes: objectBytes - 1}) }))
+		require.False(t, upload(func() { t.Error("the body was read") }))
+		applyCommand(c, settings.SetQuota{Bucket: "limited", Bytes: objectBytes})
+		require.False(t, upload(func() { require.True(t, putObject(t, c.Servers[1], "other")) }))
+		applyCommand(c, settings.SetQuota{Bucket: "limited"})
+		require.True(t, upload(func() {}))
+	})
+}
+
+func TestQuotaHoldsWhicheverNodeIsDown(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		createLimitedBucket(c, 0)
+		for index, victim := range c.Servers {
+			applyCommand(c, settings.SetQuota{Bucket: "limited", Bytes: int64(2*(index+1)) * objectBytes})
+			c.CrashServers(victim)
+			survivors := slices.Delete(slices.Clone(c.Servers), index, index+1)
+			for _, s := range survivors {
+				require.True(t, putObject(t, s, fmt.Sprint(index, s.Name)))
+			}
+			for _, s := range survivors {
+				require.False(t, putObject(t, s, "excess"))
+			}
+			c.StartServers(victim)
+			c.WaitUntilHealthy()
+			require.False(t, putObject(t, victim, "excess"))
+		}
+	})
+}
+
+func TestQuotaHoldsThroughADecommission(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		const objectCount = 200
+		createLimitedBucket(c, objectCount)
+		for index := range objectCount {
+			require.True(t, putObject(t, c.Servers[index%len(c.Servers)], index))
+		}
+		c.SetThrottle(objectCount * objectBytes / 40)
+		c.RequireApplied(control.Request{Kind: control.KindDecommissionStart, Name: "pool-1"})
+		attemptCount := 0
+		for ; c.GetStatus().Run.State.IsActive(); attemptCount++ {
+			require.False(t, putObject(t, c.Servers[attemptCount%len(c.Servers)], "excess"))
+			time.Sleep(100 * time.Millisecond)
+		}
+		require.Greater(t, attemptCount, 10)
+		c.RequireRunCompletes()
+		c.CrashServers(c.Servers[:3]...)
+		require.True(t, isAdmitted(t, c.Servers[3].SendS3Request(http.MethodDelete, "/limited/0", nil)))
+		require.True(t, putObject(t, c.Servers[4], "last"))
+		require.False(t, putObject(t, c.Servers[5], "excess"))
+	})
+}
