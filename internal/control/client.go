@@ -34,9 +34,9 @@ func (a *Agent) Execute(ctx context.Context, request controlstate.Request) (cont
 	if request.Kind.IsBucketChange() {
 		return controlstate.Operation{}, fmt.Errorf("command %q is unknown", request.Kind)
 	}
-	if a.hasJoined() && request.Key.NeedsFormat5() { // A leader of the last release would name no remedy.
-		if err := settings.CheckFormat5(a.GetMap().GetFormatVersion(), "a key with a policy or the permission none"); err != nil {
-			return controlstate.Operation{}, err
+	if a.hasJoined() && (request.Arguments != nil || request.Key.NeedsFormat5()) { // A leader of the last release would name no remedy.
+		if err := settings.CheckFormat5(a.GetMap().GetFormatVersion(), fmt.Sprintf("this form of `%s`", request.Kind)); err != nil {
+			return *controlstate.Operation{ID: request.ID, Kind: request.Kind, Time: a.config.Now().UTC()}.Refuse(err), nil
 		}
 	}
 	if request.Kind == controlstate.KindClusterInit {
