@@ -20,7 +20,7 @@ const (
 	// A killed node loses the traffic of one flush interval. That is minFlushInterval, or
 	// flushIntervalPerNode for each node, which keeps the control log at about three entries a second.
 	minFlushInterval, flushIntervalPerNode = 30 * time.Second, 300 * time.Millisecond
-	flushTimeout                           = 5 * time.Second
+	flushTimeout, retiredFlushTimeout      = 5 * time.Second, time.Second
 	// Beyond maxPendingRows, new principals share one row for each bucket. A batch then has at most about 3 MB.
 	maxPendingRows = 10000
 	// maxSeries bounds the pairs of a bucket and a principal in a node's metrics. A pair that is idle for seriesLifetime is dropped.
@@ -159,19 +159,28 @@ func (m *Meter) dropIdleSeries() {
 	}
 }
 
-// FlushCluster is Flush on every member. It returns the names of those that have failed, except in retired pools.
+// FlushCluster is Flush on every gateway. It returns the names of those that have failed, except in retired pools, whose nodes may be off.
 func (m *Meter) FlushCluster(ctx context.Context) (failedNodes []string) {
 	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
 	defer cancel()
 	clusterMap := m.config.View.GetMap()
-	nodes := clusterMap.ListMemberNodes()
+	if clusterMap.GetFormatVersion() < clustermap.FormatVersion5 {
+		return nil
+	}
+	nodes := clusterMap.ListGatewayNodes()
 	failedNodes = make([]string, len(nodes))
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentFlushes)
 	for index, node := range nodes {
 		group.Go(func() error {
-			_, err := rpc.CallJSON[struct{}](ctx, m.config.Transport, node.ID, rpc.ClassInteractive, methodFlushTraffic, struct{}{})
-			if err != nil && clusterMap.GetPool(node.Pool).State != clustermap.PoolRetired {
+			timeout := flushTimeout
+			if !clusterMap.IsMember(node.ID) {
+				timeout = retiredFlushTimeout
+			}
+			callContext, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			_, err := rpc.CallJSON[struct{}](callContext, m.config.Transport, node.ID, rpc.ClassInteractive, methodFlushTraffic, struct{}{})
+			if err != nil && clusterMap.IsMember(node.ID) {
 				failedNodes[index] = node.Name
 			}
 			return nil

@@ -196,13 +196,13 @@ func (q *Quotas) grantLocally(request claimRequest) (isGranted, needsReading boo
 	return true, false
 }
 
-// chooseArbiter returns the member with the highest hash for bucket that has not failed lately, or zero. It avoids retired pools, whose nodes may be off.
+// chooseArbiter returns the member with the highest hash for bucket that has not failed lately, or zero.
 func (q *Quotas) chooseArbiter(bucket clustermap.BucketID) clustermap.NodeID {
 	m := q.config.View.GetMap()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	candidates := slices.DeleteFunc(m.ListMemberNodes(), func(node clustermap.Node) bool {
-		return time.Since(q.failureTimes[node.ID]) < arbiterPenalty || m.GetPool(node.Pool).State == clustermap.PoolRetired
+		return time.Since(q.failureTimes[node.ID]) < arbiterPenalty
 	})
 	if len(candidates) == 0 {
 		return 0
