@@ -191,7 +191,7 @@ func runServer(ctx context.Context, options *serverOptions) error {
 	}
 	slog.SetDefault(config.Logger)
 	if limits.cacheBytes < int64(options.CacheBytes) {
-		config.Logger.Warn("shrinking the cache and the S3 budgets to fit the cgroup's memory limit",
+		config.Logger.Warn("shrinking the cache, and then the S3 budgets, to fit the cgroup's memory limit",
 			"cgroup_bytes", host.memoryBytes, "cache_bytes", limits.cacheBytes, "buffer_bytes", limits.s3.MaxBufferBytes)
 	}
 	reloads := make(chan os.Signal, 1)

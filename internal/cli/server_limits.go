@@ -14,6 +14,7 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
+	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/s3api"
 	"github.com/poolstore/poolstore/internal/settings"
 )
@@ -80,16 +81,19 @@ type serverLimits struct {
 	connectionRemedy            string
 }
 
-// computeLimits shrinks the cache and the budgets of clients until they fit host.
+// computeLimits shrinks the cache and the budgets of clients until they fit host. A large cache shrinks first.
 func (o *serverOptions) computeLimits(host hostLimits) serverLimits {
-	neededBytes := float64(o.CacheBytes) + baseMemoryBytes + float64(len(o.Drives)*driveMemoryBytes)
-	memoryScale := min(1, cgroupMemoryShare*float64(host.memoryBytes)/neededBytes)
+	otherBytes := baseMemoryBytes + float64(len(o.Drives)*driveMemoryBytes)
+	usableBytes := math.Floor(cgroupMemoryShare * float64(host.memoryBytes))
+	cacheBytes := min(float64(o.CacheBytes), max(usableBytes-otherBytes, catalogserver.SmallCacheBytes))
+	neededBytes := cacheBytes + otherBytes
+	memoryScale := min(1, usableBytes/neededBytes)
 	// The drives' memory does not shrink, so the rest must shrink faster than the total.
 	budgetScale := memoryScale * memoryScale
 	descriptorScale := connectionDescriptorShare * float64(host.descriptorCount) / defaultMaxConnections
 	limits := serverLimits{
 		softMemoryBytes:  int64(memoryScale * neededBytes),
-		cacheBytes:       int64(budgetScale * float64(o.CacheBytes)),
+		cacheBytes:       int64(budgetScale * cacheBytes),
 		maxConnections:   int(math.Ceil(min(budgetScale, descriptorScale) * defaultMaxConnections)),
 		connectionRemedy: "spread the clients over more nodes, or shrink their connection pools",
 	}

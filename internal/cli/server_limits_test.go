@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/s3api"
 )
 
@@ -30,6 +31,22 @@ func TestLimitsFitTheHost(t *testing.T) {
 		connectionRemedy: "raise the cgroup's memory limit from 560 to at least 1120 MiB, and restart the node",
 		s3:               s3api.Limits{MaxRequests: 512, MaxBufferBytes: 64 << 20},
 	}, littleMemory)
+}
+
+func TestDefaultCacheShrinksBeforeTheBudgetsOfClients(t *testing.T) {
+	options := serverOptions{Drives: []string{"drive"}, CacheBytes: catalogserver.DefaultCacheBytes}
+	const documentedBytes = 2 << 30
+	for memoryBytes, expected := range map[uint64]struct{ cacheBytes, softMemoryBytes, maxConnections int64 }{
+		documentedBytes: {768 << 20, 1472 << 20, 8192},
+		1500 << 20:      {496 << 20, 1200 << 20, 8192},
+		1120 << 20:      {192 << 20, 896 << 20, 8192},
+		560 << 20:       {48 << 20, 448 << 20, 2048},
+	} {
+		limits := options.computeLimits(hostLimits{65536, memoryBytes})
+		require.Equal(t, expected.cacheBytes, limits.cacheBytes)
+		require.Equal(t, expected.softMemoryBytes, limits.softMemoryBytes)
+		require.EqualValues(t, expected.maxConnections, limits.maxConnections)
+	}
 }
 
 func TestMemoryLimitGrowsWithTheSettingsWithinTheCgroup(t *testing.T) {

@@ -21,6 +21,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/poolstore/poolstore/internal/audit"
+	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/iam"
 )
@@ -85,7 +86,7 @@ func (o *serverOptions) defineFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.Region, "region", "us-east-1", "S3 region")
 	flags.StringSliceVar(&o.Domains, "domains", nil, "`domain` under which buckets are addressed as BUCKET.domain")
 	flags.StringSliceVar(&o.TrustedProxies, "trusted-proxies", nil, "`CIDR` of proxies whose X-Forwarded-For and X-Forwarded-Proto policies use")
-	o.CacheBytes = 192 << 20
+	o.CacheBytes = catalogserver.DefaultCacheBytes
 	flags.Var(&o.CacheBytes, "cache-size", "memory limit of the catalog block cache")
 	flags.Var(&o.LinkSpeed, "link-speed", "speed of the node-to-node link, such as 25Gbit; background work takes half (default: what the interface reports)")
 	flags.Var(&o.DriveIOPS, "drive-iops", "operations per second to which each drive's volume is limited, such as 150 or read=3000,write=1000 (default: found by its stalls)")

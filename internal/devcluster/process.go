@@ -213,6 +213,8 @@ func (c *Cluster) GetServerArguments(n *Node) []string {
 		strings.Join(join, ","),
 		"--cluster-secret-file",
 		c.GetSecretPath(),
+		"--cache-size", // The nodes share one machine, on which none holds over 80 million records.
+		"192MiB",
 	}
 	if n.Rack != "" {
 		arguments = append(arguments, "--rack", n.Rack)

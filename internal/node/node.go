@@ -39,7 +39,7 @@ type Config struct {
 	Secret             string   // authorizes `cluster init`
 	Drives             []DriveConfig
 	CatalogFS          drive.FS         // if not nil, an SSD that holds the catalogs and the staged bodies
-	CacheBytes         int64            // zero selects the default
+	CacheBytes         int64            // as in catalogserver.ServerConfig
 	LogBytes           int64            // of each catalog's Raft log; zero selects the default
 	MigrationLimits    migration.Limits // only tests set it
 	S3Limits           s3api.Limits

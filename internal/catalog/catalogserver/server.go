@@ -27,8 +27,13 @@ import (
 	"github.com/poolstore/poolstore/internal/settings"
 )
 
-// defaultCacheBytes holds the filters and indexes of about 100 million records.
-const defaultCacheBytes = 192 << 20
+// The filters and indexes of a catalog take 2.5 bytes for each record. See journal/cache-size.md.
+const (
+	// DefaultCacheBytes holds those of 300 million records, and 48 MiB of other blocks.
+	DefaultCacheBytes = 768 << 20
+	// SmallCacheBytes holds those of 80 million. It is for a node that is short of memory.
+	SmallCacheBytes = 192 << 20
+)
 
 // Packer appends small bodies to shared extents. *extent.Packer implements it.
 type Packer interface {
@@ -61,7 +66,7 @@ type ServerConfig struct {
 	// IsSlotUndecided, if set, reports whether the node holds an undecided map, past its
 	// acknowledgement deadline, that takes slot from set. It must not block.
 	IsSlotUndecided    func(set clustermap.SetID, slot clustermap.Slot) bool
-	CacheBytes         int64                 // cached blocks of all replicas; zero selects 192 MiB
+	CacheBytes         int64                 // cached blocks of all replicas; zero selects SmallCacheBytes
 	DriveCount         int                   // the number of replicas that may be open
 	QuarantineDuration time.Duration         // zero means DefaultQuarantineDuration
 	Now                func() time.Time      // may be nil
@@ -89,7 +94,7 @@ type Server struct {
 // NewServer registers the package's handlers on the transport.
 func NewServer(config ServerConfig) *Server {
 	if config.CacheBytes == 0 {
-		config.CacheBytes = defaultCacheBytes
+		config.CacheBytes = SmallCacheBytes
 	}
 	if config.Now == nil {
 		config.Now = time.Now
