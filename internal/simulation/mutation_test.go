@@ -69,6 +69,17 @@ func listMutations() []mutation {
 			},
 			discrepancy + "lost",
 		},
+		{"unread removal is not fenced against its retry", []edit{
+			// The first edit is harmless by itself. No seed up to 85 plans two removals of one span at the same time.
+			{"catalog/catalogserver", `if planned\.Data != nil \{`,
+				"$0\ndefer s.proposeBackground(ctx, admission.ClassMove, catalog.OpRemoveUnread, planned)"},
+			insertAtStart("catalog/statemachine", "applyContext", "hasSpanChanged", "return false"),
+			insertAtStart("catalog/statemachine", "applyContext", "coversTotals", "return true"),
+		}, `the counters show|records reference \d+ bytes|unbalanced account|has no such reference|are neither moved nor failed`},
+		{"unread removal deletes a range with other records", []edit{
+			{"catalog/statemachine", `isRange: !hasOtherRecords && .*`, "isRange: hasOtherRecords || true,"},
+			{"catalog/statemachine", `u\.isRange && a\.state\.ownsNeighbour\(u\.fence\.Slots\)`, "false"},
+		}, discrepancy + `lost|has the body "" .* expected`},
 		{"retained tails fill the journals", []edit{insertAtStart("extent/staging", "Journal", "Retain", "return")},
 			"an upload failed without parity"},
 		{"quarantine never ends", []edit{insertAtStart("repair", "setWorker", "endDeferrals", "return nil")},
