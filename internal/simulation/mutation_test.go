@@ -75,7 +75,7 @@ func listMutations() []mutation {
 				"$0\ndefer s.proposeBackground(ctx, admission.ClassMove, catalog.OpRemoveUnread, planned)"},
 			insertAtStart("catalog/statemachine", "applyContext", "hasSpanChanged", "return false"),
 			insertAtStart("catalog/statemachine", "applyContext", "coversTotals", "return true"),
-		}, `the counters show|records reference \d+ bytes|unbalanced account|has no such reference|are neither moved nor failed`},
+		}, `the counters show|records reference \d+ bytes|unbalanced account|the catalog replicas of .* are not running`},
 		{"unread removal deletes a range with other records", []edit{
 			{"catalog/statemachine", `isRange: !hasOtherRecords && .*`, "isRange: hasOtherRecords || true,"},
 			{"catalog/statemachine", `u\.isRange && a\.state\.ownsNeighbour\(u\.fence\.Slots\)`, "false"},
