@@ -13,7 +13,6 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -45,7 +44,7 @@ func generateEntries(count int) (entries []catalog.WalkEntry) {
 // BenchmarkWalkEntries reports the CPU time that one voter spends on each record of a walk, flushes included.
 // A range of fewer slots than a partition has records of other slots between its own.
 func BenchmarkWalkEntries(b *testing.B) {
-	const entryRecords = 1024
+	const importRecords, removalRecords = 512, 2048
 	entries := generateEntries(600_000)
 	for _, slotCount := range []clustermap.Slot{record.PartitionSlots, record.PartitionSlots / 8} {
 		b.Run(fmt.Sprint(slotCount, " slots"), func(b *testing.B) {
@@ -53,33 +52,41 @@ func BenchmarkWalkEntries(b *testing.B) {
 			moved := slices.DeleteFunc(slices.Clone(entries),
 				func(e catalog.WalkEntry) bool { return e.Value.Slot() >= slotCount })
 			var imports, removals [][]byte
-			for span := range slices.Chunk(entries, entryRecords) {
-				imports = append(
-					imports,
-					catalog.EncodeWalkRequest(
-						catalog.Fence{Run: 1, Source: testSource, Slots: record.GetPartition(0).Slots()}, span,
-					),
-				)
+			for span := range slices.Chunk(entries, importRecords) {
+				imports = append(imports, catalog.CompressWalkRequest(catalog.EncodeWalkRequest(getPartitionFence(importFence), span)))
 			}
-			for span := range slices.Chunk(moved, entryRecords) {
+			for span := range slices.Chunk(moved, removalRecords) {
 				removals = append(removals, encodeRemove(fence, "", span...))
 			}
-			var importTime, removeTime time.Duration
+			var importTime, applyTime, removeTime, unreadTime time.Duration
 			for b.Loop() {
-				s := newStoreInRun(b)
-				s.applyJSON(catalog.OpOpenExtent, extent.Layout{})
-				measure := func(op catalog.Opcode, payloads [][]byte) time.Duration {
-					startTime := getProcessTime()
+				measure := func(s *testStore, op catalog.Opcode, payloads [][]byte) (cpuTime, applyTime time.Duration) {
+					startCPUTime, startTime := getProcessTime(), time.Now()
 					for _, payload := range payloads {
-						require.NoError(b, s.applyPayload(op, payload).err)
+						require.NoError(b, s.applyAll(append([]byte{byte(clustermap.FormatVersion5), byte(op)}, payload...))[0].err)
 					}
+					applyTime = time.Since(startTime)
 					require.NoError(b, s.db.Flush())
-					return getProcessTime() - startTime
+					return getProcessTime() - startCPUTime, applyTime
 				}
-				importTime += measure(catalog.OpImportRecords, imports)
-				s.applyJSON(catalog.OpSeal, catalog.SealCommand{Epoch: 3, Slots: []clustermap.SlotRange{fence.Slots}})
-				removeTime += measure(catalog.OpRemove, removals)
+				reading, unread := newStoreAtFormat5(b), newStoreAtFormat5(b)
+				for _, s := range []*testStore{reading, unread} {
+					cpuTime, duration := measure(s, catalog.OpImportCompressedRecords, imports)
+					importTime, applyTime = importTime+cpuTime/2, applyTime+duration/2
+					s.sealSlots(3, fence.Slots)
+				}
+				var plans [][]byte
+				for _, payload := range removals {
+					planned, err := unread.PlanUnreadRemoval(catalog.OpRemove, payload)
+					require.NoError(b, err)
+					plans = append(plans, planned.Data)
+				}
+				readingTime, _ := measure(reading, catalog.OpRemove, removals)
+				plannedTime, _ := measure(unread, catalog.OpRemoveUnread, plans)
+				removeTime, unreadTime = removeTime+readingTime, unreadTime+plannedTime
 			}
+			b.ReportMetric(float64(applyTime)/float64(b.N*len(entries)), "import-applier-ns/record")
+			b.ReportMetric(float64(unreadTime)/float64(b.N*len(moved)), "remove-unread-ns/record")
 			b.ReportMetric(float64(importTime)/float64(b.N*len(entries)), "import-ns/record")
 			b.ReportMetric(float64(removeTime)/float64(b.N*len(moved)), "remove-ns/record")
 		})
