@@ -1,7 +1,7 @@
 package catalog
 
 import (
-	"cmp"
+	"encoding/binary"
 	"math"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -57,21 +57,27 @@ func AppendCopiedBody(dst []byte, last record.Range, body CopiedBody) []byte {
 	return codec.AppendUint16(codec.AppendUvarint(dst, body.Offset-last.End()), body.Fingerprint)
 }
 
-// ReadCopiedBody reads what AppendCopiedBody wrote.
-func ReadCopiedBody(r *codec.Reader, last record.Range) CopiedBody {
+// DecodeCopiedBody reads what AppendCopiedBody wrote at the start of data, and returns its size, or zero if it is invalid.
+// It needs no codec.Reader, because a move decodes about 30 bodies to translate one.
+func DecodeCopiedBody(data []byte, last record.Range) (body CopiedBody, size int) {
 	const maxOffset = math.MaxInt64 / 4
-	head := r.Size()
-	span := record.Range{Extent: last.Extent, Offset: last.End(), Length: head / 2}
+	head, size := binary.Uvarint(data)
+	body.Range = record.Range{Extent: last.Extent, Offset: last.End(), Length: int64(head / 2)}
 	if head%2 == 1 {
-		if span.Extent += record.ExtentID(r.Uvarint()); span.Extent != last.Extent {
-			span.Offset = 0
+		extentDelta, deltaSize := binary.Uvarint(data[size:])
+		gap, gapSize := binary.Uvarint(data[size+max(deltaSize, 0):])
+		if deltaSize <= 0 || gapSize <= 0 {
+			return body, 0
+		} else if extentDelta > 0 {
+			body.Extent, body.Offset = last.Extent+record.ExtentID(extentDelta), 0
 		}
-		span.Offset += min(r.Size(), maxOffset)
+		body.Offset, size = body.Offset+int64(min(gap, maxOffset)), size+deltaSize+gapSize
 	}
-	if span.Extent < max(last.Extent, 1) || span.Length == 0 || max(span.Offset, span.Length) >= maxOffset {
-		r.Failf("body %+v cannot follow body %+v", span, last)
+	if body.Length == 0 || len(data) < size+2 || body.Extent < max(last.Extent, 1) || max(body.Offset, body.Length) >= maxOffset {
+		return body, 0
 	}
-	return CopiedBody{span, r.Uint16()}
+	body.Fingerprint = binary.BigEndian.Uint16(data[size:])
+	return body, size + 2
 }
 
 // AppendTo appends the encoding of c.
@@ -86,12 +92,14 @@ func ReadSavedCopy(r *codec.Reader) SavedCopy {
 	for _, span := range saved.Location {
 		isValid = isValid && span.Length > 0 && max(span.Offset, span.Length) < math.MaxInt64/(2*MaxCopyRanges)
 	}
-	bodies, remainingBytes := codec.NewReader(saved.Bodies), saved.Location.Size()
-	for span := (record.Range{}); bodies.Len() > 0 && bodies.Err() == nil && remainingBytes >= 0; remainingBytes -= span.Length {
-		span = ReadCopiedBody(bodies, span).Range
+	remainingBytes := saved.Location.Size()
+	for data, last := saved.Bodies, (record.Range{}); len(data) > 0 && isValid; {
+		body, size := DecodeCopiedBody(data, last)
+		data, last, remainingBytes = data[size:], body.Range, remainingBytes-body.Length
+		isValid = size > 0 && remainingBytes >= 0
 	}
-	if err := cmp.Or(r.Err(), bodies.Err()); err != nil || !isValid || remainingBytes != 0 {
-		r.Failf("saved copy at location %v is invalid, or differs from its bodies by %d bytes: %v", saved.Location, remainingBytes, err)
+	if !isValid || remainingBytes != 0 {
+		r.Failf("saved copy at location %v is invalid, or differs from its bodies by %d bytes", saved.Location, remainingBytes)
 	}
 	return saved
 }

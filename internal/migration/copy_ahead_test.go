@@ -371,8 +371,9 @@ func FuzzDecodeSaveCopy(f *testing.F) {
 		var index copyIndex
 		index.addCopy(saved, moveFailure{})
 		var size int64
-		for r, body := codec.NewReader(saved.Bodies), (catalog.CopiedBody{}); r.Len() > 0; size += body.Length {
-			body = catalog.ReadCopiedBody(r, body.Range)
+		for data, last := saved.Bodies, (record.Range{}); len(data) > 0; size += last.Length {
+			body, encodedSize := catalog.DecodeCopiedBody(data, last)
+			data, last = data[encodedSize:], body.Range
 			found, offset := index.findCopy(body.Range, uint64(body.Fingerprint))
 			require.True(t, found != nil && offset == size)
 		}

@@ -5,7 +5,6 @@ import (
 	"sync"
 
 	"github.com/poolstore/poolstore/internal/catalog"
-	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -36,15 +35,16 @@ type bodyCheckpoint struct {
 
 // addCopy takes a copy that catalog.ReadSavedCopy accepts.
 func (x *copyIndex) addCopy(saved catalog.SavedCopy, failure moveFailure) {
-	indexed, r := &indexedCopy{SavedCopy: saved, failure: failure}, codec.NewReader(saved.Bodies)
+	indexed := &indexedCopy{SavedCopy: saved, failure: failure}
 	var extents []record.ExtentID
-	for count, copyOffset := 0, int64(0); r.Len() > 0; count++ {
-		body := catalog.ReadCopiedBody(r, indexed.lastBody)
+	for count, copyOffset, nextByte := 0, int64(0), 0; nextByte < len(saved.Bodies); count++ {
+		body, size := catalog.DecodeCopiedBody(saved.Bodies[nextByte:], indexed.lastBody)
+		nextByte += size
 		if body.Extent != indexed.lastBody.Extent {
 			extents = append(extents, body.Extent)
 		}
 		if count%bodiesPerCheckpoint == 0 {
-			indexed.checkpoints = append(indexed.checkpoints, bodyCheckpoint{body, copyOffset, len(saved.Bodies) - r.Len()})
+			indexed.checkpoints = append(indexed.checkpoints, bodyCheckpoint{body, copyOffset, nextByte})
 		}
 		indexed.lastBody, copyOffset = body.Range, copyOffset+body.Length
 	}
@@ -81,8 +81,9 @@ func (c *indexedCopy) findOffset(expected catalog.CopiedBody) (copyOffset int64,
 		index--
 	}
 	body, copyOffset := c.checkpoints[index].body, c.checkpoints[index].copyOffset
-	for r := codec.NewReader(c.Bodies[c.checkpoints[index].nextByte:]); body.Compare(expected.Range) < 0; {
-		body, copyOffset = catalog.ReadCopiedBody(r, body.Range), copyOffset+body.Length
+	for data := c.Bodies[c.checkpoints[index].nextByte:]; body.Compare(expected.Range) < 0; {
+		next, size := catalog.DecodeCopiedBody(data, body.Range)
+		data, body, copyOffset = data[size:], next, copyOffset+body.Length
 	}
 	return copyOffset, body == expected
 }

@@ -142,10 +142,11 @@ func (w *walk) chooseBatchLimit(t *target, isStream bool) batchLimit {
 // startBatch returns when the records of b, which may be nil, and parts are in flight.
 func (w *walk) startBatch(r *slotRange, b *batch, parts []stretchPart) error {
 	t := &task{slotRange: r, batch: b}
-	var copies copiedBodies
 	if b != nil {
-		t.size, copies = b.batchSize, r.copies.translateBatch(b)
-		t.size.work.Bytes -= copies.byteCount
+		t.size = b.batchSize
+	}
+	if r.copies != nil { // Nearly all of its bodies are copied.
+		t.size.work.Bytes = t.size.encodedBytes
 	}
 	for _, part := range parts {
 		t.size.work.Bytes += sumLengths(part.spans)
@@ -160,9 +161,8 @@ func (w *walk) startBatch(r *slotRange, b *batch, parts []stretchPart) error {
 		defer w.metrics.recordsInFlight.Sub(float64(t.size.work.Records))
 		var failures []catalog.FailedSpan
 		err := w.runTask(t, func(a *attempt) (err error) {
-			if a.isRetry {
-				copies = r.copies.translateBatch(a.batch)
-			} else if copies.byteCount > 0 {
+			copies := r.copies.translateBatch(a.batch)
+			if !a.isRetry && copies.byteCount > 0 {
 				w.countSavedBytes(r, -copies.byteCount) // The attempt counts them from now on.
 			}
 			failures, err = w.sendBatch(a, parts, copies)

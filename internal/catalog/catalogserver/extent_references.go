@@ -11,15 +11,24 @@ import (
 // VisitHintedRecords visits the locally applied versions and parts of the objects that hints name.
 // The arguments of visit are valid only during the call.
 func (s *Set) VisitHintedRecords(hints []extent.RecordHint, visit func(record.Key, record.Value)) error {
-	clusterMap, prefixes := s.server.config.View.GetMap(), make([][]byte, 0, 2*len(hints))
-	for _, hint := range hints {
-		identity := record.Identity{
-			Slot: clusterMap.HashSlot(hint.Bucket, hint.Key), Bucket: hint.Bucket, Key: hint.Key,
+	clusterMap, identities := s.server.config.View.GetMap(), make([]record.Identity, len(hints))
+	for index, hint := range hints {
+		identities[index] = record.Identity{Slot: clusterMap.HashSlot(hint.Bucket, hint.Key), Bucket: hint.Bucket, Key: hint.Key}
+	}
+	var arena []byte
+	prefixes := make([][]byte, len(hints))
+	for _, kind := range []record.Kind{record.KindVersion, record.KindPart} {
+		arena = arena[:0]
+		for index := range identities {
+			start := len(arena)
+			identities[index].Kind = kind
+			arena = identities[index].AppendObjectPrefix(arena)
+			prefixes[index] = arena[start:len(arena):len(arena)]
 		}
-		for _, identity.Kind = range []record.Kind{record.KindVersion, record.KindPart} {
-			prefixes = append(prefixes, identity.AppendObjectPrefix(nil))
+		slices.SortFunc(prefixes, bytes.Compare)
+		if err := s.VisitPrefixes(slices.CompactFunc(prefixes, bytes.Equal), visit); err != nil {
+			return err
 		}
 	}
-	slices.SortFunc(prefixes, bytes.Compare)
-	return s.VisitPrefixes(slices.CompactFunc(prefixes, bytes.Equal), visit)
+	return nil
 }

@@ -1,7 +1,6 @@
 package statemachine
 
 import (
-	"bytes"
 	"encoding/binary"
 	"math"
 
@@ -176,8 +175,8 @@ func (s LocalReader) ListIndexedExtents(
 // ListOpenExtents returns the IDs of the locally applied open extents, in order.
 func (s LocalReader) ListOpenExtents() ([]record.ExtentID, error) { return s.store.ListOpenExtents() }
 
-// VisitPrefixes visits the locally applied records and tombstones under each of prefixes, which must be
-// sorted and distinct. The arguments of visit are valid only during the call.
+// VisitPrefixes visits the locally applied records and tombstones under each of prefixes, which must be sorted and
+// distinct results of record.Identity.AppendObjectPrefix. The arguments of visit are valid only during the call.
 func (s LocalReader) VisitPrefixes(prefixes [][]byte, visit func(record.Key, record.Value)) error {
 	if len(prefixes) == 0 {
 		return nil
@@ -185,16 +184,18 @@ func (s LocalReader) VisitPrefixes(prefixes [][]byte, visit func(record.Key, rec
 	return s.store.readView(func(view *reader) error {
 		iterator := view.openIterator(prefixes[0], record.GetPrefixEnd(prefixes[len(prefixes)-1]))
 		defer view.closeIterator(iterator)
-		valid := iterator.First()
+		if !iterator.First() { // as for parts, which few objects have
+			return nil
+		}
 		for _, prefix := range prefixes {
-			// One seek passes all prefixes that have no record, as those of parts usually do.
-			if valid && bytes.Compare(iterator.Key(), prefix) < 0 {
-				valid = iterator.SeekGE(prefix)
-			}
-			for ; valid && bytes.HasPrefix(iterator.Key(), prefix); valid = iterator.Next() {
+			// The Bloom filters then spare all levels that lack the object.
+			for valid := iterator.SeekPrefixGE(prefix); valid && view.err == nil; valid = iterator.Next() {
 				if value := view.parseStored(iterator.Key(), iterator.Value()); view.err == nil {
 					visit(iterator.Key(), value)
 				}
+			}
+			if iterator.Error() != nil { // the next seek would clear it
+				break
 			}
 		}
 		return nil
