@@ -44,6 +44,7 @@ func newMoveCommand() *moveCommand {
 	flags.IntVar(&m.move.PartitionCount, "partitions", 0,
 		"use only keys that fall into so many of the catalog's 64 partitions, to make those dense (default: all)")
 	flags.BoolVar(&m.move.SkipsRebalance, "no-rebalance", false, "decommission the oldest pool directly")
+	flags.BoolVar(&m.move.SkipsNewPool, "no-new-pool", false, "add no pool, and only decommission the oldest into the others")
 	flags.DurationVar(&m.move.Limit, "move-limit", 0,
 		"if a move takes longer, report the rate that it has reached, audit and end (default: no limit)")
 	flags.BoolVar(&m.move.ColdCache, "cold", false, "evict the cluster's files from the page cache before each move")

@@ -36,6 +36,7 @@ type Move struct {
 	PartitionCount   int           // if not 0, all keys fall into so many of the catalog's partitions
 	EvictionInterval time.Duration // if not 0, how often the sources' drives lose their page cache during a move
 	SkipsRebalance   bool
+	SkipsNewPool     bool          // implies SkipsRebalance
 	Limit            time.Duration // if not 0, a move that takes longer is the last, and the audit runs while it continues
 
 	document report.Document
@@ -74,9 +75,11 @@ func (m *Move) prepareCluster(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	m.Log.Print("adding a pool")
-	if err := m.Cluster.AddPool(ctx); err != nil {
-		return err
+	if !m.SkipsNewPool {
+		m.Log.Print("adding a pool")
+		if err := m.Cluster.AddPool(ctx); err != nil {
+			return err
+		}
 	}
 	if m.Disks != nil {
 		err = m.prepareDisks(ctx)
@@ -130,7 +133,7 @@ func (m *Move) moveUnderTraffic(ctx context.Context) (err error) {
 		return err
 	}
 	moves := []target.Move{{}, {Pool: oldestPool}}
-	if m.SkipsRebalance {
+	if m.SkipsRebalance || m.SkipsNewPool {
 		moves = moves[1:]
 	}
 	for _, move := range moves {
