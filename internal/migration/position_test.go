@@ -282,3 +282,19 @@ func FuzzReadBatch(f *testing.F) {
 		_, _, _ = decodeBatch(r) // It must not panic.
 	})
 }
+
+// These bodies get about 8,000 segments each, so a step must not read all that are saved.
+func TestBodiesOfTenThousandInterleavedPartsAreCopiedOnce(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.reduceLimits()
+		for _, service := range f.services {
+			service.limits.ScanBytes = maxScanBytes
+		}
+		versions := f.putInterleavedVersions(2, 10_000, 100)
+		f.HandOff(catalogtest.GetAllSlots(), 2)
+		f.startRun()
+		require.Zero(t, f.finishWalk(1).FailedVersions)
+		f.requireStoredIn(2, versions...)
+		require.EqualValues(t, 2_000_000, f.sumCopiedBytes())
+	})
+}

@@ -22,6 +22,8 @@ const (
 	// referenceOverhead is the size of a reference without its key, and typicalReferenceBytes that with a key.
 	referenceOverhead     = 64
 	typicalReferenceBytes = referenceOverhead + 48
+	// typicalPartBytes is the part size of the aws CLI. Each part of a body has a reference.
+	typicalPartBytes = 8 << 20
 	// listedExtentsAhead hides the time for which the read of a record list waits behind the copies of a hard disk.
 	listedExtentsAhead = 8
 	// referenceBytesPerListByte converts limitBytes into the size of the record lists that are resolved at a time.
@@ -87,7 +89,8 @@ type listedExtent struct {
 
 // visitReferences calls visit for all references, in sorted slices that it may keep.
 func (f *referenceFinder) visitReferences(visit func([]reference) error) error {
-	if f.set.CountRecords(f.slotRange.Slots)*typicalReferenceBytes > int64(f.limitBytes+f.limitBytes/2) {
+	estimatedCount := f.set.CountRecords(f.slotRange.Slots) + f.set.CountBytes(f.slotRange.Slots)/typicalPartBytes
+	if estimatedCount*typicalReferenceBytes > int64(f.limitBytes+f.limitBytes/2) {
 		if isComplete, err := f.visitListedReferences(visit); isComplete || err != nil {
 			return err
 		}

@@ -167,10 +167,11 @@ type segmentSource struct {
 	Remote *record.Remote `json:"Remote,omitempty"`
 }
 
-func newSegmentSource(entry catalog.WalkEntry, span byteSpan) segmentSource {
+// newSegmentSource takes the decoded location of entry.
+func newSegmentSource(entry catalog.WalkEntry, location record.Location, span byteSpan) segmentSource {
 	return segmentSource{
 		Body: catalog.GetBodyID(entry), Offset: span.offset,
-		Ranges: entry.Value.Location().Slice(span.offset, span.length), Remote: findRemote(entry.Value),
+		Ranges: location.Slice(span.offset, span.length), Remote: findRemote(entry.Value),
 	}
 }
 
@@ -191,7 +192,7 @@ func (l *largeBody) copySegment(a *attempt, span byteSpan) error {
 	if err != nil {
 		return err
 	}
-	source := newSegmentSource(entries[0], span)
+	source := newSegmentSource(entries[0], entries[0].Value.Location(), span)
 	request := segmentRequest{
 		Attempt: a.id, Fence: l.slotRange.Fence, Slots: a.batch.getSlotGroup(source.Body.Slot),
 		Body: source.Body, Offset: source.Offset, Ranges: source.Ranges, Remote: source.Remote,

@@ -280,10 +280,11 @@ func (w *walk) listMissingSegmentsOfPart(ctx context.Context, r *slotRange, part
 		return nil, nil
 	}
 	gaps, _, _ := joinSegments(saved.Segments, entries[0].Value.StoredSize())
+	location := entries[0].Value.Location()
 	for spans := part.spans; len(spans) > 0 && len(gaps) > 0; {
 		spanEnd, gapEnd := spans[0].offset+spans[0].length, gaps[0].offset+gaps[0].length
 		if start, end := max(spans[0].offset, gaps[0].offset), min(spanEnd, gapEnd); start < end {
-			missing = append(missing, newSegmentSource(entries[0], byteSpan{start, end - start}))
+			missing = append(missing, newSegmentSource(entries[0], location, byteSpan{start, end - start}))
 		}
 		if spanEnd < gapEnd {
 			spans = spans[1:]

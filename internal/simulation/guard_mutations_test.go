@@ -221,8 +221,9 @@ func listGuardGroups() []guardGroup {
 			{"w.hasFormat5 && w.set.CountRecords", "w.set.CountRecords"},
 			{" || !w.hasFormat5", ""},
 		}},
-		{"catalog/statemachine", "migration Saved", [][2]string{
+		{"catalog/statemachine", "migration Saved|Overlapping", [][2]string{
 			{"a.dropCopiesOfEndedRun()", ""},
+			{"segment.GetEnd()) > segment.Offset", "segment.GetEnd()) > segment.GetEnd()"},
 			{"state.Status != catalog.SlotOwned || !slices.Contains(state.Sources, stored.source)", "false && slices.Contains(state.Sources, stored.source)"},
 			{"a.state.checkTargetFence(fence, []catalog.WalkEntry{{Value: record.NewTombstone(saved.Slot)}})", "error(nil)"},
 			{"a.checkLocation(saved.Location)", "error(nil)"},

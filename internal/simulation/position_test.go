@@ -219,7 +219,7 @@ func listPositionMutations() []mutation {
 		{"copy is saved although it differs", []edit{{"migration", `cmp\.Or\(c\.mismatch, failure\)`, "cmp.Or(failure)"}},
 			wrongBody + `|UnrecoverableExtents:\[\d+|lack more shards than the parity covers`},
 		{"segment of a stretch has another offset", []edit{
-			{"migration", `Ranges: entry\.Value\.Location\(\)\.Slice\(span\.offset, span\.length\)`, "Ranges: entry.Value.Location().Slice(0, span.length)"},
+			{"migration", `Ranges: location\.Slice\(span\.offset, `, "Ranges: location.Slice(0, "},
 			{"migration", `m\.moveFailures\[0\] = checkBodyCRC\(value, crc\)`, "_ = crc"},
 		}, wrongBody},
 	}

@@ -23,11 +23,16 @@ func encodeSegmentPrefix(request *catalog.SegmentRequest) []byte {
 	return codec.AppendBytes(codec.AppendUint32(prefix, uint32(request.Fence.Source.Set)), request.Body.Key)
 }
 
+func (r *reader) decodeSegment(value []byte) catalog.Segment {
+	fields := codec.NewReader(value)
+	segment := catalog.Segment{Offset: fields.Size(), CRC: fields.Uint64(), Location: record.ReadLocation(fields)}
+	r.check(fields.Finish())
+	return segment
+}
+
 func (r *reader) scanSegments(prefix []byte, visit func(key []byte, segment catalog.Segment)) {
 	r.scan(prefix, record.GetPrefixEnd(prefix), func(key, value []byte) bool {
-		fields := codec.NewReader(value)
-		segment := catalog.Segment{Offset: fields.Size(), CRC: fields.Uint64(), Location: record.ReadLocation(fields)}
-		r.check(fields.Finish())
+		segment := r.decodeSegment(value)
 		if r.err == nil {
 			visit(key, segment)
 		}
@@ -49,10 +54,7 @@ func applySaveSegment(a *applyContext, request catalog.SegmentRequest) (struct{}
 	if len(segment.Location) == 0 {
 		return struct{}{}, fmt.Errorf("%w: segment has no location", catalog.ErrInvalidRequest)
 	}
-	overlaps := false
-	a.scanSegments(prefix, func(_ []byte, stored catalog.Segment) {
-		overlaps = overlaps || stored.Offset < segment.GetEnd() && segment.Offset < stored.GetEnd()
-	})
+	overlaps := a.findEndOfLastSegment(prefix, segment.GetEnd()) > segment.Offset
 	if err := a.checkLocation(segment.Location); err != nil || overlaps {
 		return struct{}{}, err
 	}
@@ -60,6 +62,17 @@ func applySaveSegment(a *applyContext, request catalog.SegmentRequest) (struct{}
 	a.countReferences(key, segment.Location, 1)
 	a.set(key, record.AppendLocation(codec.AppendUint64(value, segment.CRC), segment.Location))
 	return struct{}{}, nil
+}
+
+// findEndOfLastSegment returns the end of the last segment under prefix that starts below offset, or zero.
+func (r *reader) findEndOfLastSegment(prefix []byte, offset int64) int64 {
+	iterator := r.openIterator(prefix, codec.AppendUint64(slices.Clip(prefix), uint64(offset)))
+	defer r.closeIterator(iterator)
+	if !iterator.Last() {
+		return 0
+	}
+	segment := r.decodeSegment(iterator.Value())
+	return segment.GetEnd()
 }
 
 func serveListSegments(s *Store, request catalog.SegmentRequest) (list catalog.SegmentList, err error) {
