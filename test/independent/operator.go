@@ -68,16 +68,28 @@ type commandOutput struct {
 		Node, Pool string
 		Set        int
 	}
-	Pools []struct {
-		Name         string
-		ParityShards int `json:"parity_shards"`
-	}
+	Pools    []poolOutput
 	Versions []struct{ Pool string }
 	Drain    struct {
 		runAccount
 		Changed versionCounts `json:"changed_between_runs"`
 		Runs    []runStatus
 	}
+}
+
+// poolOutput is an object in the cluster's status, and only a name in that of a run.
+type poolOutput struct {
+	Name         string
+	ParityShards int `json:"parity_shards"`
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (p *poolOutput) UnmarshalJSON(data []byte) error {
+	if json.Unmarshal(data, &p.Name) == nil {
+		return nil
+	}
+	type fields poolOutput
+	return json.Unmarshal(data, (*fields)(p))
 }
 
 // parseOutput returns the zero value if the output is not a JSON object.
