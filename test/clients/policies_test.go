@@ -3,6 +3,7 @@
 package clients
 
 import (
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -99,4 +100,26 @@ func TestAWSCLIIsConfinedByAKeysPolicy(t *testing.T) {
 	require.Contains(t, studio.requireFailure("ls", "s3://deliveries/"), "AccessDenied")
 	cluster.MustRunCLI("key", "policy", "clear", "studio-a")
 	require.Contains(t, studio.requireFailure("ls", "s3://deliveries/studio-a/"), "AccessDenied")
+}
+
+func TestPolicySeesTheClientBehindTheProxyAndNotItsClaims(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, 1, harness.SmallShape, "POOLSTORE_TRUSTED_PROXIES=127.0.0.1")
+	proxy := startProxy(t, cluster)
+	admin := newCommandRunner(t, proxy, "aws", "s3api")
+	admin.runCommand("create-bucket", "--bucket", "office")
+	admin.runCommand("put-bucket-policy", "--bucket", "office", "--policy", `{"Statement": {"Effect": "Allow", "Principal": "*", "Action": "s3:ListBucket",
+		"Resource": "arn:aws:s3:::office", "Condition": {"IpAddress": {"aws:SourceIp": "127.0.0.2"}, "Bool": {"aws:SecureTransport": false}}}}`)
+	for _, url := range []string{proxy.url, cluster.Nodes[0].GetURL()} {
+		for address, expectedStatus := range map[string]int{"127.0.0.2": http.StatusOK, "127.0.0.3": http.StatusForbidden} {
+			dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(address)}}
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url+"/office", nil)
+			require.NoError(t, err)
+			request.Header = http.Header{"X-Forwarded-For": {"127.0.0.2"}, "X-Forwarded-Proto": {"https"}}
+			response, err := (&http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true}).RoundTrip(request)
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
+			require.Equal(t, expectedStatus, response.StatusCode, "from %s to %s", address, url)
+		}
+	}
 }

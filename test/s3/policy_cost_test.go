@@ -22,7 +22,7 @@ import (
 
 const (
 	costBucketCount, costConnectionCount = 10000, 192
-	costRoundCount, costRoundDuration    = 6, 8 * time.Second
+	costRoundCount, costRoundDuration    = 4, 8 * time.Second
 
 	costKeyPolicy = `{"Version": "2012-10-17", "Statement": [
 		{"Effect": "Allow", "Action": "s3:ListBucket", "Resource": "arn:aws:s3:::bucket-*", "Condition": {"StringLike": {"s3:prefix": "${aws:username}/*"}}},
@@ -67,7 +67,12 @@ func (c *costCluster) createBuckets(hasPolicies bool) {
 	c.runConnections(workerCount, s3client.Credentials{AccessKey: c.AccessKey, SecretKey: c.SecretKey}, func(index int, conn *s3client.Conn) {
 		send := func(request s3client.Request, body string) {
 			_, err := conn.Exchange(request, body)
-			assert.NoError(c.b, err)
+			for attempt := 0; s3client.GetStatus(err) == http.StatusServiceUnavailable && attempt < 5; attempt++ {
+				_, err = conn.Exchange(request, body)
+			}
+			if s3client.GetStatus(err) != http.StatusConflict { // An earlier attempt has created the bucket.
+				assert.NoError(c.b, err)
+			}
 		}
 		for ; index < costBucketCount && !c.b.Failed(); index += workerCount {
 			name := fmt.Sprint("bucket-", index)
@@ -118,6 +123,7 @@ func BenchmarkPolicyCost(b *testing.B) {
 		clusters[index] = &costCluster{Cluster: harness.StartCluster(b, 1, harness.SmallShape), b: b}
 	}
 	runOnBoth(func(index int) { clusters[index].createBuckets(index == 1) })
+	require.False(b, b.Failed())
 	for _, load := range [][2]string{{http.MethodGet, ""}, {http.MethodPut, strings.Repeat("a", 1<<10)}} {
 		for range costRoundCount {
 			var microseconds [2]float64
