@@ -1,6 +1,7 @@
 package catalogserver_test
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,6 +11,13 @@ import (
 	"github.com/poolstore/poolstore/internal/settings"
 	"github.com/poolstore/poolstore/internal/settings/settingstest"
 )
+
+// revisionAuthorizer allows every request, at its value as the settings revision.
+type revisionAuthorizer uint64
+
+func (a revisionAuthorizer) Authorize(context.Context, bool) (catalog.Grant, uint64, error) {
+	return catalog.Grant{}, uint64(a), nil
+}
 
 func TestSetWhoseLeaderMissedTheUpgradeTakesDeltas(t *testing.T) {
 	runAtFormat(t, 1, clustermap.FormatVersion4, func(t *testing.T, f *fixture) {
@@ -21,6 +29,7 @@ func TestSetWhoseLeaderMissedTheUpgradeTakesDeltas(t *testing.T) {
 		}
 		putWithSettings := func() error {
 			require.NoError(t, f.client.ApplySettings(t.Context(), 1, current))
+			request.Authorizer = revisionAuthorizer(current.Revision)
 			_, err := f.client.PutVersion(t.Context(), request)
 			return err
 		}
