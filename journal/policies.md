@@ -26,7 +26,10 @@ mc cannot remove a public access block, so `mc anonymous set download` fails on 
 
 ## Cost
 
-COST
+The target is at most 5% more CPU time for a request, with 10,000 buckets that each have a policy. In both benchmarks the key has a policy too, each bucket's has four statements, and each request picks a random bucket.
+
+- `BenchmarkAuthorization` in `internal/s3api`, one run on a busy machine: a GET's authorization takes 2.2 µs without policies and 8.8 µs with them, and a PUT's 2.7 and 12.1 µs.
+- `BenchmarkPolicyCost` in `test/s3` loads two clusters at once with 1 KiB objects. One run on a busy machine, six rounds: a GET costs 156 to 178 µs and 3.7% more with policies (-9 to +19%); a PUT 397 to 626 µs and 6.5% more (+3.5 to +9%).
 
 ## What failed
 
