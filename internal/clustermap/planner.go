@@ -28,6 +28,8 @@ type Measurements struct {
 	Unavailable  map[SetID]bool // the sets that do not answer
 	// RefusingSet, if not zero, has just refused a body, which may be larger than any margin.
 	RefusingSet SetID
+	// Speeds only serves to estimate a run's duration.
+	Speeds map[NodeID]NodeSpeeds
 }
 
 // planner computes new slot owners. A slot's weight is its stored bytes over all

@@ -25,6 +25,7 @@ type (
 	DrainAccount       = controlstate.DrainAccount
 	DrainRun           = controlstate.DrainRun
 	RunStatus          = controlstate.RunStatus
+	RunLimit           = controlstate.RunLimit
 	FlowStatus         = controlstate.FlowStatus
 )
 

@@ -128,6 +128,8 @@ type Config struct {
 	Transport *rpc.Transport
 	// GetDrives returns the node's drives. It must not block.
 	GetDrives func() []LocalDrive
+	// DriveLimit is that of each drive.
+	DriveLimit drive.VolumeLimit
 	// OnDuplicate must stop the node without blocking. It runs at most once, with an ErrDuplicateNode or ErrAddressChanged that was found after Start.
 	OnDuplicate func(error)
 	// OnJoin runs once, when the node has an identity: in Start if the drives hold

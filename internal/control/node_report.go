@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
 	"github.com/poolstore/poolstore/internal/drive"
@@ -55,6 +57,9 @@ func (r *nodeReporter) buildReport() clusterhealth.NodeReport {
 		return report
 	}
 	report.LinkDelay = r.config.Transport.GetLink().GetLongTermDelay()
+	if r.agent.GetMap().GetFormatVersion() >= clustermap.FormatVersion5 {
+		report.Load = r.measureLoad()
+	}
 	current := r.agent.voterHost.voter.Load()
 	report.IsVoterStopped = (current == nil || current.group.Err() != nil) &&
 		slices.Contains(clusterhealth.ListVoterNodes(r.agent.GetMap()), r.agent.GetNodeID())
@@ -68,6 +73,20 @@ func (r *nodeReporter) buildReport() clusterhealth.NodeReport {
 			return described, nil
 		})
 	return report
+}
+
+func (r *nodeReporter) measureLoad() clusterhealth.NodeLoad {
+	link, limit := r.config.Transport.GetLink(), r.config.DriveLimit
+	load := clusterhealth.NodeLoad{Usage: link.ListUsage(), Speeds: clustermap.NodeSpeeds{
+		HasClients: link.IsLimited(admission.ClassMove), LinkBytesPerSecond: math.Round(link.GetBudget()),
+		DriveReadsPerSecond: limit.ReadsPerSecond, DriveWritesPerSecond: limit.WritesPerSecond, IsDriveLimitShared: limit.IsShared,
+	}}
+	for _, usage := range load.Usage {
+		if usage.Resource == admission.ResourceHardDisk {
+			load.Speeds.HardDiskShare += usage.Share / float64(len(r.config.GetDrives()))
+		}
+	}
+	return load
 }
 
 func (r *nodeReporter) measureDrives() []clusterhealth.DriveReport {

@@ -13,7 +13,7 @@ import (
 	"github.com/poolstore/poolstore/internal/control/internal/policy"
 )
 
-// The model of a run's duration, for hard disks under a moderate load.
+// The parts of a run's estimate that policy.ModelRun lacks.
 const (
 	// modelFixedSeconds covers the handoffs at the start, and the last verification and release.
 	modelFixedSeconds = 2
@@ -80,7 +80,7 @@ func (r *runSupervisor) handlePlan(ctx context.Context, request controlstate.Req
 		result.Pools = append(result.Pools, PlannedFill{s.Map.GetPool(fill.Pool).Name, fill.CapacityBytes,
 			fill.BeforeBytes, fill.AfterBytes})
 	}
-	result.EstimatedSeconds, result.EstimateBasis = estimateDuration(s, next.Run.Kind, plan)
+	result.EstimatedSeconds, result.EstimateBasis = estimateDuration(s, next.Run.Kind, plan, input.Measured.Speeds)
 	if next.Run.Kind == clustermap.RunRebalance {
 		result.Replacements = listDirectReplacements(s, input.Measured, plan, result.EstimatedSeconds)
 	}
@@ -105,8 +105,8 @@ func listDirectReplacements(
 			continue
 		}
 		later := rebalance.EstimateLaterDrain(s.Map, s.Map.GetPoolByName(source).ID, direct.SumFlows())
-		directSeconds, _ := estimateDuration(s, clustermap.RunDecommission, direct)
-		laterSeconds, _ := estimateDuration(s, clustermap.RunDecommission, later)
+		directSeconds, _ := estimateDuration(s, clustermap.RunDecommission, direct, measured.Speeds)
+		laterSeconds, _ := estimateDuration(s, clustermap.RunDecommission, later, measured.Speeds)
 		replacement := DirectReplacement{source, targets, direct.SumFlows().Bytes, directSeconds,
 			rebalance.SumFlows().Bytes + later.SumFlows().Bytes, rebalanceSeconds + laterSeconds}
 		if directSeconds < replacement.IndirectSeconds && float64(replacement.TotalBytes) <= maxReplacementByteShare*float64(replacement.IndirectBytes) {
@@ -131,13 +131,16 @@ func findReferenceRun(runs []controlstate.RunRecord, kind clustermap.RunKind) (r
 }
 
 // estimateDuration scales the model by its error in the reference run.
-func estimateDuration(s *controlstate.State, kind clustermap.RunKind, plan clustermap.Plan) (seconds float64, basis string) {
-	scale, basis := 1.0, "the speed of hard disks"
+func estimateDuration(
+	s *controlstate.State, kind clustermap.RunKind, plan clustermap.Plan, speeds map[clustermap.NodeID]clustermap.NodeSpeeds,
+) (seconds float64, basis string) {
+	model := policy.ModelRun(s.Map, plan, speeds)
+	scale, basis := 1.0, "the speed of "+model.Resource
 	if run := findReferenceRun(s.Runs, kind); run != nil {
 		scale = (run.GetRunningSeconds() - modelFixedSeconds) / run.ModelSeconds
 		basis = fmt.Sprintf("the rate of run %d", run.ID)
 	}
-	seconds = modelFixedSeconds + scale*policy.ComputeModelSeconds(s.Map, plan)
+	seconds = modelFixedSeconds + scale*model.Seconds
 	total := plan.SumFlows()
 	if limit := float64(s.Settings.GetMigration().Throttle.BytesPerSecond); limit > 0 &&
 		float64(total.GetStoredBytes())/limit > seconds {

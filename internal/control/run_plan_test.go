@@ -24,20 +24,20 @@ func TestEstimateFollowsTheNarrowSideAndTheLastRun(t *testing.T) {
 	}
 	requireRate := func(expected float64, plan clustermap.Plan) {
 		t.Helper()
-		seconds, _ := estimateDuration(s, clustermap.RunDecommission, plan)
+		seconds, _ := estimateDuration(s, clustermap.RunDecommission, plan, nil)
 		require.InEpsilon(t, expected, 1e12/seconds, 0.01)
 	}
 	rebalance, decommission := newPlan(64, 16), newPlan(16, 64)
 	requireRate(675e6, rebalance)
 	requireRate(617e6, decommission)
 
-	run := controlstate.RunRecord{State: controlstate.RunCompleted, ModelSeconds: policy.ComputeModelSeconds(s.Map, rebalance)}
+	run := controlstate.RunRecord{State: controlstate.RunCompleted, ModelSeconds: policy.ModelRun(s.Map, rebalance, nil).Seconds}
 	run.EndTime = run.StartTime.Add(1e12 / 400e6 * time.Second)
 	s.Runs = []controlstate.RunRecord{run}
 	requireRate(400e6*617/675, decommission)
 
 	// An older run of the same kind is preferred, and its day of pauses does not count.
-	run = controlstate.RunRecord{State: controlstate.RunCompleted, ModelSeconds: policy.ComputeModelSeconds(s.Map, decommission), RunningSeconds: 1000}
+	run = controlstate.RunRecord{State: controlstate.RunCompleted, ModelSeconds: policy.ModelRun(s.Map, decommission, nil).Seconds, RunningSeconds: 1000}
 	run.Kind, run.EndTime = clustermap.RunDecommission, run.StartTime.Add(24*time.Hour)
 	s.Runs = []controlstate.RunRecord{run, s.Runs[0]}
 	requireRate(1e9, decommission)
@@ -64,7 +64,7 @@ func TestEstimateMatchesMeasuredRuns(t *testing.T) {
 	} {
 		seconds, _ := estimateDuration(s, run.kind, clustermap.Plan{
 			Flows: []clustermap.Flow{{To: 1, Tally: run.moved}}, SourceDriveCount: run.sourceDrives, TargetDriveCount: run.targetDrives,
-		})
+		}, nil)
 		assert.InEpsilon(t, run.seconds, seconds, 0.2, "%+v: estimated %v s", run, seconds)
 	}
 }

@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+	"math"
 	"strings"
 	"time"
 
@@ -68,6 +69,7 @@ type runObservation struct {
 	hasUnavailableSet bool
 	isOverdue         bool
 	waitingVersions   int64
+	throttleShare     float64 // of a fixed rate; zero unless the run keeps up with one
 }
 
 // observeRun adds the sets' last summaries to the history of the active run.
@@ -103,7 +105,10 @@ func (r *runSupervisor) observeRun(s *controlstate.State, run *controlstate.RunR
 	tracker.meter.AddObservation(now, observed.done, observed.stallReason != "")
 	tracker.total = getAmount(observed.sealed)
 	tracker.addFlows(observed)
-	observed.Forecast = tracker.getForecast(now)
+	if observed.Forecast = tracker.getForecast(now); tracker.meter.IsLimited() {
+		rate := observed.BytesPerSecond + observed.VersionsPerSecond*float64(clustermap.Tally{Versions: 1}.GetStoredBytes())
+		observed.throttleShare = min(math.Round(100*rate/float64(tracker.throttle.BytesPerSecond))/100, 1)
+	}
 	// A source cannot report its own deadline while it is down, and a new leader's starts again.
 	observed.isOverdue = observed.isOverdue ||
 		isWalkStalled && tracker.meter.GetIdleTime(now) >= clustermap.ProgressDeadline

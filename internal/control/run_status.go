@@ -133,11 +133,23 @@ func (r *runSupervisor) describeRun(m *clustermap.Map, run *controlstate.RunReco
 		return status
 	}
 	status.ElapsedSeconds = max(r.getTime().Sub(run.StartTime).Seconds(), 0)
-	applyObservation(&status, r.observeRun(r.getState(), run))
+	observed := r.observeRun(r.getState(), run)
+	if applyObservation(&status, observed); status.State == controlstate.RunRunning {
+		status.Limit = r.findLimit(m, observed)
+	}
 	if status.ETASeconds != nil && run.Kind == clustermap.RunDecommission {
 		status.ETASeconds = new(*status.ETASeconds + retirementSeconds)
 	}
 	return status
+}
+
+func (r *runSupervisor) findLimit(m *clustermap.Map, observed runObservation) *controlstate.RunLimit {
+	if observed.throttleShare > 0 {
+		return &controlstate.RunLimit{Resource: controlstate.ThrottleResource, UsedShare: observed.throttleShare}
+	}
+	r.monitor.mutex.Lock()
+	defer r.monitor.mutex.Unlock()
+	return clusterhealth.FindRunLimit(m, r.monitor.nodes)
 }
 
 func (h *healthMonitor) isPoolRead(m *clustermap.Map, pool string) bool {

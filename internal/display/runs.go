@@ -65,7 +65,28 @@ func ListRunStatistics(run control.RunStatus) []Statistic {
 	if run.IsActive() {
 		statistics = append(statistics, Statistic{"ETA", FormatETA(run)})
 	}
+	if run.Limit != nil {
+		statistics = append(statistics, Statistic{"Limit", formatLimit(*run.Limit)})
+	}
 	return statistics
+}
+
+// minFullShare is the use from which a resource counts as the limit. Stripes that wait for each other idle it for the rest.
+const minFullShare = 0.7
+
+func formatLimit(limit control.RunLimit) string {
+	if limit.Node == "" {
+		return fmt.Sprintf("the %s, %.0f%% used", limit.Resource, 100*limit.UsedShare)
+	}
+	text := fmt.Sprintf("the %s of %s", limit.Resource, limit.Node)
+	if limit.Set != 0 {
+		text += fmt.Sprintf(" in set %d", limit.Set)
+	}
+	text += fmt.Sprintf(", %.0f%% used (%.0f%% on average in %s)", 100*limit.UsedShare, 100*limit.PoolUsedShare, limit.Pool)
+	if limit.UsedShare < minFullShare {
+		return "no measured resource is full; the fullest is " + text
+	}
+	return text
 }
 
 // RunReport is the account of a run, with the earlier decommission runs of its pool.

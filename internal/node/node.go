@@ -127,7 +127,8 @@ func (n *Node) startAgent() (err error) {
 	}
 	n.agent, err = control.NewAgent(control.Config{
 		Name: config.Name, Rack: config.Rack, Endpoint: config.Endpoint, Join: config.Join, Transport: n.transport,
-		Release: config.Release, GetDrives: n.describeDrives, OnJoin: n.startServices, OnDuplicate: n.stopDuplicate,
+		DriveLimit: config.Drives[0].Limit,
+		Release:    config.Release, GetDrives: n.describeDrives, OnJoin: n.startServices, OnDuplicate: n.stopDuplicate,
 		Faults: &n.faults, Now: config.Now, Logger: config.Logger, Registerer: config.Registry,
 	})
 	if err != nil {

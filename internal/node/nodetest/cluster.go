@@ -21,9 +21,11 @@ import (
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/node"
+	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 	"github.com/poolstore/poolstore/internal/tier/tiertest"
 	"github.com/poolstore/poolstore/internal/webhook/webhooktest"
@@ -61,6 +63,8 @@ type Cluster struct {
 	Webhooks     webhooktest.Receiver
 	ImportSource http.RoundTripper // of the servers that start from now on; may be nil
 	DriveCount   int               // of each new server
+	DriveLimit   drive.VolumeLimit // of each server that starts
+	Link         rpc.LinkConfig    // likewise
 	RackCount    int               // if not zero, new servers go into this many racks in turn
 	Parity       int               // of the pools of CreateCluster, unless zero
 	HasSSDs      bool              // of the servers that are added from now on
@@ -163,9 +167,9 @@ func (c *Cluster) StartServer(s *Server) (err error) {
 	config := node.Config{Name: s.Name, Rack: s.Rack, Network: c.NewHost(s.Address), Address: s.AdvertisedAddress,
 		Join: ListAddresses(c.Servers), Secret: ClusterSecret, Region: "us-east-1", CacheBytes: 1 << 20,
 		ImportTransport: c.ImportSource, TierTransport: &c.Tier, LateUploadWindow: LateUploadWindow, Logger: slog.New(slog.NewTextHandler(io.MultiWriter(c.T.Output(), &s.Log), nil)).With("node", s.Name)}
-	config.WebhookTransport = &c.Webhooks
+	config.WebhookTransport, config.Link = &c.Webhooks, c.Link
 	for index, filesystem := range s.Drives {
-		config.Drives = append(config.Drives, node.DriveConfig{Path: fmt.Sprintf("/d%d", index+1), FS: filesystem})
+		config.Drives = append(config.Drives, node.DriveConfig{Path: fmt.Sprintf("/d%d", index+1), FS: filesystem, Limit: c.DriveLimit})
 	}
 	if c.JoinServers != nil {
 		config.Join = ListAddresses(c.JoinServers)

@@ -62,7 +62,7 @@ func CollectDriveSpace(
 
 // MeasureSpace returns the planner's input, except for the usage of the slots.
 func (s *Snapshot) MeasureSpace() clustermap.Measurements {
-	measured := clustermap.Measurements{Space: s.collectDriveSpace(),
+	measured := clustermap.Measurements{Space: s.collectDriveSpace(), Speeds: s.collectSpeeds(),
 		CatalogSpace: map[clustermap.SetID]int64{}, Unavailable: map[clustermap.SetID]bool{}}
 	for _, set := range s.AssessSets() {
 		measured.Unavailable[set.ID] = s.Sets[set.ID].Err != nil ||

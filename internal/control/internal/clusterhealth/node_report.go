@@ -26,6 +26,7 @@ type NodeReport struct {
 	Build          Build `json:"Build"`
 	// LinkDelay is the node's rpc.Link.GetLongTermDelay.
 	LinkDelay time.Duration `json:"LinkDelay,omitempty"`
+	Load      NodeLoad      `json:"Load,omitzero"`
 }
 
 // DriveReport is the measured state of one local drive.

@@ -39,7 +39,7 @@ type RunRecord struct {
 	EndTime        time.Time             `json:"EndTime"`
 	Total          clustermap.WalkReport `json:"Total"`
 	Progress       float64               `json:"Progress"` // see RunStatus
-	// ModelSeconds is computeModelSeconds of the run's plan, or zero if a fixed throttle decided its duration.
+	// ModelSeconds is policy.ModelRun's time for the run's plan, or zero if a fixed throttle decided its duration.
 	ModelSeconds float64 `json:"ModelSeconds,omitempty"`
 	// RunningSeconds is the duration without pauses and stalls. It is zero before format version 3.
 	RunningSeconds float64 `json:"RunningSeconds,omitempty"`

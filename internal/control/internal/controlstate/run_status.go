@@ -31,6 +31,8 @@ type RunStatus struct {
 	SourceSets []clustermap.SetID `json:"source_sets,omitempty"`
 	// Flows is the work that remains in the sources' running walks.
 	Flows []FlowStatus `json:"flows,omitempty"`
+	// Limit is set while the run moves, once the nodes have reported their load.
+	Limit *RunLimit `json:"limit,omitempty"`
 	// Retrying is set while the state is failed only because nothing progresses. The run is then still active.
 	Retrying bool `json:"retrying"`
 	// Progress is the fraction of the work, by versions and bytes, that is done.
@@ -123,4 +125,19 @@ func DescribeFailures(total clustermap.WalkReport) string {
 		causes = append(causes, fmt.Sprintf("%d versions could not be verified on their target", count))
 	}
 	return strings.Join(causes, ", and ")
+}
+
+// ThrottleResource is the RunLimit.Resource of a run that keeps up with a fixed throttle.
+const ThrottleResource = "throttle"
+
+// RunLimit is the resource that a run has recently used most fully, together with the clients.
+type RunLimit struct {
+	// Resource is ThrottleResource or the name of an admission.Usage. Only the latter has a Node and a Pool.
+	Resource string           `json:"resource"`
+	Node     string           `json:"node,omitempty"`
+	Pool     string           `json:"pool,omitempty"`
+	Set      clustermap.SetID `json:"set,omitempty"` // of a drive or a log
+	// UsedShare is that of Node. PoolUsedShare is the mean over the resources of that kind in Pool that are in use.
+	UsedShare     float64 `json:"used_share"`
+	PoolUsedShare float64 `json:"pool_used_share,omitempty"`
 }

@@ -118,7 +118,7 @@ func (c *mapCommand) startRun() error {
 	}
 	change.Run = new(controlstate.NewRunRecord(change.Map, c.Actor))
 	if c.settings.GetMigration().Throttle.BytesPerSecond == 0 {
-		change.Run.ModelSeconds = ComputeModelSeconds(change.Map, plan)
+		change.Run.ModelSeconds = ModelRun(change.Map, plan, c.Measured.Speeds).Seconds
 	}
 	change.Run.PoolMachines = controlstate.ListPoolMachines(change.Map, change.Run.ListPools()...)
 	change.Operation.Subject, change.Operation.RunID = change.Run.FormatPoolNames(), change.Run.ID

@@ -1,0 +1,90 @@
+package control_test
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/admission"
+	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/node/nodetest"
+	"github.com/poolstore/poolstore/internal/wait"
+)
+
+// startClients sends each server two requests a second, until the returned function is called.
+func startClients(t *testing.T, c *nodetest.Cluster) (stopClients func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var clients sync.WaitGroup
+	for _, server := range c.Servers {
+		clients.Go(func() {
+			for wait.Sleep(ctx, time.Second/2) == nil {
+				server.SendS3Request(http.MethodHead, "/bucket/missing", nil)
+			}
+		})
+	}
+	return func() {
+		cancel()
+		clients.Wait()
+	}
+}
+
+func TestStatusAndDryRunNameTheResourceThatLimitsARun(t *testing.T) {
+	for _, test := range []struct {
+		configure        func(*nodetest.Cluster)
+		resources        []string
+		estimateResource string
+	}{
+		{
+			func(c *nodetest.Cluster) { c.Link.BytesPerSecond = 4e6 },
+			[]string{admission.ResourceIncomingLink, admission.ResourceOutgoingLink}, "the links",
+		},
+		{
+			func(c *nodetest.Cluster) {
+				c.DriveLimit = drive.VolumeLimit{
+					ReadsPerSecond: 5, WritesPerSecond: 5, IsShared: true, CountRequests: func() (float64, float64) { return 0, 0 },
+				}
+			},
+			[]string{admission.ResourceDrive}, "the targets' volumes",
+		},
+	} {
+		nodetest.RunWithNetwork(t, func(t *testing.T, c *nodetest.Cluster) {
+			test.configure(c)
+			c.CreateCluster(3, 3)
+			c.PutObjects(24, 4<<20)
+			defer startClients(t, c)()
+			time.Sleep(10 * time.Second)
+			plan, err := c.GetAgent().PlanRun(t.Context(), startDecommission)
+			require.NoError(t, err)
+			require.Equal(t, "the speed of "+test.estimateResource, plan.EstimateBasis)
+
+			c.RequireApplied(startDecommission)
+			var fullest control.RunLimit
+			for run := c.GetStatus().Run; run.IsActive(); run = c.GetStatus().Run {
+				if run.Limit != nil && run.Limit.UsedShare > fullest.UsedShare {
+					fullest = *run.Limit
+				}
+				time.Sleep(time.Second)
+			}
+			require.Contains(t, test.resources, fullest.Resource)
+			require.Greater(t, fullest.UsedShare, 0.9)
+			require.Nil(t, c.RequireRunCompletes().Limit)
+		})
+	}
+}
+
+func TestStatusNamesAFixedThrottleAsTheLimit(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.PutObjects(400, 10000)
+		c.SetThrottle(100 << 10)
+		c.RequireApplied(startDecommission)
+		time.Sleep(15 * time.Second)
+		limit := c.GetStatus().Run.Limit
+		require.Equal(t, "throttle", limit.Resource)
+		require.Greater(t, limit.UsedShare, 0.8)
+	})
+}
