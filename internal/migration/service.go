@@ -85,7 +85,8 @@ type Config struct {
 	Extents   *extent.Client
 	Throttle  *throttle.Service
 	// Tiers is read only where a restored copy is damaged beyond its parity.
-	Tiers *tier.Registry
+	Tiers      *tier.Registry
+	DriveCount int // of this node
 	// CountWaitingRuns describes this node's drive of a set. It may be nil.
 	CountWaitingRuns func(clustermap.SetID, admission.Class) (count int, isHardDisk bool)
 	// IsRunEnding reports whether this node has acknowledged the stop of a run. It may be nil.
@@ -136,7 +137,7 @@ func New(config Config) *Service {
 		limits:     cmp.Or(config.Limits, Limits{maxBatchShardBytes, maxPartBytes, largeBodyBytes, maxScanBytes, minDenseRecords}),
 		gate:       pauseGate{view: config.View, now: config.Now},
 		batchSlots: semaphore.NewWeighted(maxBatchesPerNode),
-		copySlots:  semaphore.NewWeighted(maxCopiesPerNode),
+		copySlots:  semaphore.NewWeighted(int64(maxCopiesPerNode + config.DriveCount/drivesPerFurtherStream*copySlotsPerStream)),
 	}
 	config.Transport.Handle(methodMoveBatch, s.handleMoveBatch)
 	rpc.HandleJSON(config.Transport, methodRequestPermit, s.handleRequestPermit)

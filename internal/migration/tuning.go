@@ -131,6 +131,8 @@ const (
 	maxCopiesPerNode  = 4
 	// copySlotsPerStream counts a stream as two copies, because its buffers take up to 256 MiB.
 	copySlotsPerStream = 2
+	// drivesPerFurtherStream hard disks take what one stream sends, and have the memory for it beside their write queues.
+	drivesPerFurtherStream = 5
 )
 
 // The free fraction of a source, by the bytes of its records.

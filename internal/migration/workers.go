@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -58,6 +59,9 @@ func (w *walk) callWorker(a *attempt, call func(clustermap.NodeID) error) error 
 	if w.isThrottled() {
 		isAvoided = w.selectAvoidedNodes(clusterMap, set)
 	}
+	// The walks of sets on the same nodes would otherwise all choose the same workers.
+	members = slices.Clone(members)
+	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	node, startTime := w.workers.acquireWorker(members, isAvoided), time.Now()
 	pauseCount := w.pauseCount.Load()
 	err := call(node)

@@ -114,7 +114,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	walker := migration.New(migration.Config{
 		Transport: transport, View: view, Catalog: s.Catalog.WalkClient, Extents: s.Extents, Throttle: s.Throttle, IsRunEnding: view.IsRunEnding,
 		Tiers: s.Tiers, CountWaitingRuns: s.ExtentServer.CountWaitingRuns, Limits: config.MigrationLimits,
-		Now: config.Now, Logger: logger, Registerer: registry,
+		DriveCount: len(config.Drives), Now: config.Now, Logger: logger, Registerer: registry,
 	})
 	s.Importer = importer.New(importer.Config{
 		Transport: transport, Agent: view, Objects: s.Objects, Throttle: s.Throttle, IsBucketEmpty: s.Catalog.IsBucketEmpty,
