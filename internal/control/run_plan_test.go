@@ -28,13 +28,13 @@ func TestEstimateFollowsTheNarrowSideAndTheLastRun(t *testing.T) {
 		require.InEpsilon(t, expected, 1e12/seconds, 0.01)
 	}
 	rebalance, decommission := newPlan(64, 16), newPlan(16, 64)
-	requireRate(675e6, rebalance)
-	requireRate(617e6, decommission)
+	requireRate(755e6, rebalance)
+	requireRate(1500e6, decommission)
 
 	run := controlstate.RunRecord{State: controlstate.RunCompleted, ModelSeconds: policy.ModelRun(s.Map, rebalance, nil).Seconds}
 	run.EndTime = run.StartTime.Add(1e12 / 400e6 * time.Second)
 	s.Runs = []controlstate.RunRecord{run}
-	requireRate(400e6*617/675, decommission)
+	requireRate(400e6*1500/755, decommission)
 
 	// An older run of the same kind is preferred, and its day of pauses does not count.
 	run = controlstate.RunRecord{State: controlstate.RunCompleted, ModelSeconds: policy.ModelRun(s.Map, decommission, nil).Seconds, RunningSeconds: 1000}
