@@ -14,6 +14,9 @@ func (w *walk) chooseStreamsPerTarget(t *target) float64 {
 	streamRate, setRate, minCount := float64(maxStreamRate), math.Inf(1), float64(minStreamsPerTarget)
 	if _, isHardDisk := w.sourceQueue.countWaitingRuns(); isHardDisk {
 		setRate, minCount = memberCount*hardDiskWriteRate, minStreamsPerHardDiskTarget
+		if clusterMap.GetSetPool(w.set.ID()).State == clustermap.PoolDraining {
+			minCount = minDrainingStreamsPerTarget
+		}
 	}
 	if w.hasClients() {
 		budget := w.config.Transport.GetLink().GetBudget()

@@ -99,11 +99,13 @@ const (
 	maxStreamRate = 400e6
 	// hardDiskWriteRate leaves the other half of a disk's time for the read-back.
 	hardDiskWriteRate = 78e6
-	// streamCopyShare of a stream's time is spent sending. The rest is its first read, the read-back and the import.
+	// streamCopyShare of a stream's time is spent sending. The rest is its first read and the read-back.
 	streamCopyShare = 2.0 / 3
 	// A hard disk always has a stream to write and one to read back. Other drives lose nothing by more.
 	minStreamsPerHardDiskTarget = 4
 	minStreamsPerTarget         = 8
+	// The disks of a draining source are nearly as full as the targets', so its streams also wait for their reads.
+	minDrainingStreamsPerTarget = 7
 	maxStreamsPerTarget         = 24
 )
 

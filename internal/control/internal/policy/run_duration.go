@@ -11,7 +11,9 @@ import (
 const (
 	// hardDiskRate is assumed for every drive without a declared limit.
 	hardDiskRate                             = 150 << 20
-	sourceHardDiskShare, targetHardDiskShare = 0.6, 0.8
+	sourceHardDiskShare, targetHardDiskShare = 0.65, 0.88
+	// interruptedShare is what remains of those when clients interrupt the sequential runs.
+	interruptedShare = 0.88
 	// maxClientShare leaves a move its guaranteed share of a hard disk.
 	maxClientShare = 0.85
 	// A volume moves this much for each request of its declared limit, after the clients' reserve, short requests and syncs.
@@ -20,7 +22,7 @@ const (
 	// workerLinkFactor counts the workers' transfers too, which the two sides share.
 	workerLinkFactor = 1.5
 	// modelRampSeconds is what a run loses to its slow start and end. A shorter run loses up to half of its time.
-	modelRampSeconds = 4
+	modelRampSeconds = 2
 	// The small versions that the log of one set admits for import, or for removal, in a second.
 	modelTargetVersionRate = 23_000
 	modelSourceVersionRate = 23_000
@@ -59,7 +61,10 @@ func describeSide(m *clustermap.Map, pools []clustermap.PoolID, speeds map[clust
 }
 
 func (s runSide) getHardDiskRate() float64 {
-	return hardDiskRate * (1 - min(s.slowest.HardDiskShare, maxClientShare))
+	if !s.slowest.HasClients {
+		return hardDiskRate
+	}
+	return hardDiskRate * interruptedShare * (1 - min(s.slowest.HardDiskShare, maxClientShare))
 }
 
 // modelReads returns the time in which one drive reads byteCount.
@@ -93,15 +98,16 @@ func ModelRun(m *clustermap.Map, plan clustermap.Plan, speeds map[clustermap.Nod
 		sourcePools, targetPools = append(sourcePools, flow.From), append(targetPools, flow.To)
 	}
 	total, sources, targets := plan.SumFlows(), describeSide(m, sourcePools, speeds), describeSide(m, targetPools, speeds)
+	hasClients := sources.slowest.HasClients || targets.slowest.HasClients // A new pool has none until the run starts.
+	sources.slowest.HasClients, targets.slowest.HasClients = hasClients, hasClients
 	sourceDrives, targetDrives := float64(max(plan.SourceDriveCount, 1)), float64(max(plan.TargetDriveCount, 1))
 	models := []RunModel{
 		sources.modelReads(float64(total.Bytes) / sourceDrives),
 		targets.modelWrites(codedBytes / targetDrives),
 		{float64(total.Versions) * setSize / min(sourceDrives*modelSourceVersionRate, targetDrives*modelTargetVersionRate), "the catalogs"},
 	}
-	// A new pool has no clients until the run starts.
 	sourceLinks, targetLinks := sources.nodeCount*sources.slowest.LinkBytesPerSecond, targets.nodeCount*targets.slowest.LinkBytesPerSecond
-	if (sources.slowest.HasClients || targets.slowest.HasClients) && min(sourceLinks, targetLinks) > 0 {
+	if hasClients && min(sourceLinks, targetLinks) > 0 {
 		seconds := max(float64(total.Bytes)/sourceLinks, codedBytes/targetLinks,
 			workerLinkFactor*(float64(total.Bytes)+codedBytes)/(sourceLinks+targetLinks))
 		models = append(models, RunModel{seconds / linkShare, "the links"})
