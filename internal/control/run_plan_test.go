@@ -28,13 +28,13 @@ func TestEstimateFollowsTheNarrowSideAndTheLastRun(t *testing.T) {
 		require.InEpsilon(t, expected, 1e12/seconds, 0.01)
 	}
 	rebalance, decommission := newPlan(64, 16), newPlan(16, 64)
-	requireRate(755e6, rebalance)
-	requireRate(1500e6, decommission)
+	requireRate(828e6, rebalance)
+	requireRate(1625e6, decommission)
 
 	run := controlstate.RunRecord{State: controlstate.RunCompleted, ModelSeconds: policy.ModelRun(s.Map, rebalance, nil).Seconds}
 	run.EndTime = run.StartTime.Add(1e12 / 400e6 * time.Second)
 	s.Runs = []controlstate.RunRecord{run}
-	requireRate(400e6*1500/755, decommission)
+	requireRate(400e6*1625/828, decommission)
 
 	// An older run of the same kind is preferred, and its day of pauses does not count.
 	run = controlstate.RunRecord{State: controlstate.RunCompleted, ModelSeconds: policy.ModelRun(s.Map, decommission, nil).Seconds, RunningSeconds: 1000}
@@ -43,28 +43,38 @@ func TestEstimateFollowsTheNarrowSideAndTheLastRun(t *testing.T) {
 	requireRate(1e9, decommission)
 }
 
-// These runs had pools of 16 machines with 12+4, under traffic and the default throttle.
+// These runs had pools of 16 nodes with 12+4, and the default throttle.
 func TestEstimateMatchesMeasuredRuns(t *testing.T) {
-	s := &controlstate.State{
-		Map:      &clustermap.Map{Pools: []clustermap.Pool{{ID: 1, DataShards: 12, ParityShards: 4}}},
-		Settings: &settings.Settings{},
-	}
+	idle := clustermap.NodeSpeeds{LinkBytesPerSecond: 625e6}
+	loaded := clustermap.NodeSpeeds{HasClients: true, LinkBytesPerSecond: 625e6, HardDiskShare: 0.07}
+	slowLink := clustermap.NodeSpeeds{HasClients: true, LinkBytesPerSecond: 65e6}
 	for _, run := range []struct {
-		kind                       clustermap.RunKind
-		moved                      clustermap.Tally
-		sourceDrives, targetDrives int
-		seconds                    float64
+		moved                    clustermap.Tally
+		sourceNodes, targetNodes int
+		drivesPerNode            int
+		speeds                   clustermap.NodeSpeeds
+		seconds                  float64
 	}{
-		{clustermap.RunRebalance, clustermap.Tally{Versions: 416_978, Bytes: 52e9}, 64, 16, 82},
-		{clustermap.RunRebalance, clustermap.Tally{Versions: 423_506, Bytes: 55e9}, 64, 16, 95},
-		{clustermap.RunDecommission, clustermap.Tally{Versions: 593_258, Bytes: 52e9}, 16, 64, 84},
-		{clustermap.RunDecommission, clustermap.Tally{Versions: 650_859, Bytes: 55e9}, 16, 64, 105},
-		{clustermap.RunRebalance, clustermap.Tally{Versions: 7_200_808, Bytes: 6.6e9}, 256, 64, 87},
-		{clustermap.RunDecommission, clustermap.Tally{Versions: 8_008_079, Bytes: 7.3e9}, 64, 256, 94},
+		{clustermap.Tally{Versions: 32_744, Bytes: 24.8e9}, 32, 16, 1, idle, 31.8},
+		{clustermap.Tally{Versions: 34_657, Bytes: 25.3e9}, 16, 32, 1, idle, 20},
+		{clustermap.Tally{Versions: 33_418, Bytes: 24.4e9}, 32, 16, 1, loaded, 36.9},
+		{clustermap.Tally{Versions: 38_403, Bytes: 26e9}, 16, 32, 1, loaded, 26.5},
+		{clustermap.Tally{Versions: 50_000, Bytes: 34e9}, 16, 16, 1, slowLink, 80},
+		{clustermap.Tally{Versions: 7_200_808, Bytes: 6.6e9}, 64, 16, 4, slowLink, 87},
+		{clustermap.Tally{Versions: 8_008_079, Bytes: 7.3e9}, 16, 64, 4, slowLink, 94},
 	} {
-		seconds, _ := estimateDuration(s, run.kind, clustermap.Plan{
-			Flows: []clustermap.Flow{{To: 1, Tally: run.moved}}, SourceDriveCount: run.sourceDrives, TargetDriveCount: run.targetDrives,
-		}, nil)
+		m, speeds := &clustermap.Map{}, map[clustermap.NodeID]clustermap.NodeSpeeds{}
+		for index, nodeCount := range []int{run.sourceNodes, run.targetNodes} {
+			m.Pools = append(m.Pools, clustermap.Pool{ID: clustermap.PoolID(index + 1), DataShards: 12, ParityShards: 4})
+			for range nodeCount {
+				id := clustermap.NodeID(len(m.Nodes) + 1)
+				m.Nodes, speeds[id] = append(m.Nodes, clustermap.Node{ID: id, Pool: m.Pools[index].ID}), run.speeds
+			}
+		}
+		seconds, _ := estimateDuration(&controlstate.State{Map: m, Settings: &settings.Settings{}}, clustermap.RunRebalance, clustermap.Plan{
+			Flows:            []clustermap.Flow{{From: 1, To: 2, Tally: run.moved}},
+			SourceDriveCount: run.sourceNodes * run.drivesPerNode, TargetDriveCount: run.targetNodes * run.drivesPerNode,
+		}, speeds)
 		assert.InEpsilon(t, run.seconds, seconds, 0.2, "%+v: estimated %v s", run, seconds)
 	}
 }
