@@ -41,12 +41,34 @@ func (m *Map) ChooseControlVoters(isHealthy, isVoting func(Member) bool, leader 
 	return members
 }
 
+// FillControlVacancies returns chosen, a result of ChooseControlVoters, with as many present voters of draining or retired pools
+// as it lacks because their successors are down. isRunning selects among those. Format version 4 has no such voters.
+func (m *Map) FillControlVacancies(chosen []Member, isRunning func(Member) bool) []Member {
+	expectedCount, _ := m.FindControlVacancy()
+	for _, voter := range m.ControlVoters {
+		node := m.GetNode(voter.Node)
+		if len(chosen) < expectedCount && m.GetFormatVersion() >= FormatVersion5 && !node.Evicted && !m.GetPool(node.Pool).AcceptsSlots() &&
+			!slices.Contains(chosen, voter) && isRunning(voter) {
+			chosen = append(slices.Clip(chosen), voter)
+		}
+	}
+	if len(chosen) == len(m.ControlVoters) && !slices.ContainsFunc(chosen, func(voter Member) bool { return !m.isControlVoter(voter) }) {
+		return m.ControlVoters
+	}
+	return chosen
+}
+
+// CountMemberVoters counts the control voters that are not in a retired pool.
+func (m *Map) CountMemberVoters() int {
+	return m.countSurvivors(m.ControlVoters, func(Member) bool { return true })
+}
+
 // FindControlVacancy returns how many voters the control group should have and, if it has fewer, the nodes that could complete it.
 func (m *Map) FindControlVacancy() (expectedCount int, candidates []NodeID) {
 	choice := newVoterChoice(m, func(Member) bool { return true }, m.isControlVoter)
 	for _, candidate := range choice.candidates {
 		isVoter := slices.ContainsFunc(m.ControlVoters, func(voter Member) bool { return voter.Node == candidate.Node })
-		if len(m.ControlVoters) < choice.voterCount && !isVoter {
+		if m.CountMemberVoters() < choice.voterCount && !isVoter {
 			candidates = append(candidates, candidate.Node)
 		}
 	}

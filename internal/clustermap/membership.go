@@ -176,6 +176,12 @@ func (m *Map) RemovePool(name string) error {
 			"run `poolstore decommission start %[1]s --wait` first", pool.Name, pool.State)
 	}
 	id := pool.ID
+	for _, voter := range m.ControlVoters {
+		if node := m.GetNode(voter.Node); node.Pool == id {
+			return fmt.Errorf("%s of %s still holds a control vote, because no other node can take it; "+
+				"start, replace or evict the nodes that `poolstore status` shows as down", node.Name, pool.Name)
+		}
+	}
 	m.Drives = slices.DeleteFunc(m.Drives, func(drive Drive) bool { return m.GetSet(drive.Set).Pool == id })
 	m.Sets = slices.DeleteFunc(m.Sets, func(set Set) bool { return set.Pool == id })
 	m.Nodes = slices.DeleteFunc(m.Nodes, func(node Node) bool { return node.Pool == id })

@@ -11,7 +11,6 @@ import (
 
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
-	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
 
@@ -47,20 +46,48 @@ func TestNodeCheckRefusesAControlVoterWhoseSuccessorsDoNotVoteYet(t *testing.T) 
 	})
 }
 
-func TestKnownIssueRetirementLeavesTooFewControlVoters(t *testing.T) {
+// A node of the target dies before it has a vote. The group must survive two lost drives once the old pool is safe to power off, and before.
+func TestRetiredPoolKeepsAControlVoteUntilItsSuccessorVotes(t *testing.T) {
+	for name, successorVotesFirst := range map[string]bool{"before the successor votes": false, "afterwards": true} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.RunWithCluster(t, []int{5, 5}, func(t *testing.T, c *nodetest.Cluster) {
+				target := c.Servers[5:]
+				blockControlReplicas(target[4])
+				c.RequireApplied(startDecommission)
+				c.CrashServers(target[4])
+				run := c.RequireRunCompletes()
+				require.False(t, run.SafeToPowerOff)
+				require.Contains(t, run.Message, "no other node has taken its control vote")
+				require.Contains(t, c.ExecuteCommand(control.Request{Kind: control.KindPoolRemove, Name: "pool-1"}).Message, "still holds a control vote")
+				returning := c.Servers
+				if successorVotesFirst {
+					target[4].Drives[0].SetFaultHook(nil)
+					c.StartServers(target[4])
+					c.WaitUntil("the pool is safe to power off", func() bool { return c.GetStatus().Run.SafeToPowerOff })
+					returning = target
+				}
+				c.CrashServers(c.Servers...)
+				for _, emptied := range target[:2] {
+					emptied.Drives[0] = drivetest.NewFS()
+				}
+				c.StartServers(returning...)
+				time.Sleep(time.Minute)
+				require.NoError(t, target[2].GetAgent().Sync(t.Context()))
+			})
+		})
+	}
+}
+
+func TestRetiredPoolThatIsPoweredOffAnywayLosesItsControlVote(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{5, 5}, func(t *testing.T, c *nodetest.Cluster) {
-		target := c.Servers[5:]
-		blockControlReplicas(target[4])
+		blockControlReplicas(c.Servers[9])
 		c.RequireApplied(startDecommission)
-		c.CrashServers(target[4])
+		c.CrashServers(c.Servers[9])
 		c.RequireRunCompletes()
-		c.CrashServers(c.Servers...)
-		for _, emptied := range target[:2] {
-			emptied.Drives[0] = drivetest.NewFS()
-		}
-		c.StartServers(target...)
-		time.Sleep(time.Minute)
-		knownissue.ExpectFailure(t, "bug-retirement-leaves-few-control-voters.md", target[2].GetAgent().Sync(t.Context()))
+		c.CrashServers(c.Servers[:5]...)
+		c.WaitUntil("the vote is given up", func() bool { return c.GetStatus().Run.SafeToPowerOff })
+		require.Len(t, c.ListControlVoters(), 4)
+		c.RequireObjectsReadable()
 	})
 }
 

@@ -93,6 +93,11 @@ func (r *runSupervisor) describeRun(m *clustermap.Map, run *controlstate.RunReco
 			status.SafeToPowerOff, status.Message = false, message
 		}
 	}
+	if voters := r.listRetiredVoters(m, run); status.SafeToPowerOff && len(voters) > 0 {
+		status.SafeToPowerOff = false
+		status.Message = fmt.Sprintf("%s is empty and retired, but %s must keep running: no other node has taken its control vote yet. "+
+			"Start, replace or evict the nodes that `poolstore status` shows as down", run.FormatPoolNames(), phrase.FormatList(voters))
+	}
 	for _, pool := range status.Pools {
 		if status.SafeToPowerOff && r.monitor.isPoolRead(m, pool) {
 			status.SafeToPowerOff = false
@@ -150,6 +155,16 @@ func (r *runSupervisor) findLimit(m *clustermap.Map, observed runObservation) *c
 	r.monitor.mutex.Lock()
 	defer r.monitor.mutex.Unlock()
 	return clusterhealth.FindRunLimit(m, r.monitor.nodes)
+}
+
+// listRetiredVoters names the nodes of the run's pools that vote in the control group.
+func (r *runSupervisor) listRetiredVoters(m *clustermap.Map, run *controlstate.RunRecord) (names []string) {
+	for _, id := range r.group.GetStatus().Voters {
+		if node := m.GetNode(id); node != nil && slices.Contains(run.ListPools(), node.Pool) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
 }
 
 func (h *healthMonitor) isPoolRead(m *clustermap.Map, pool string) bool {

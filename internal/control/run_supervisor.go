@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -97,7 +98,7 @@ func (r *runSupervisor) endRunIfFinished() error {
 			return err
 		}
 	case policy.RunStepProveEmpty:
-		blocker := r.findRetirementBlocker(s.Map, s.Map.Run.ListPools())
+		blocker := r.findRetirementBlocker(s)
 		r.mutex.Lock()
 		r.progress.setBlocker(blocker, time.Now())
 		r.mutex.Unlock()
@@ -152,9 +153,14 @@ func (r *runSupervisor) correctRebalance(m *clustermap.Map) error {
 }
 
 // findRetirementBlocker returns why the drained pools cannot be retired yet, or "".
-func (r *runSupervisor) findRetirementBlocker(m *clustermap.Map, pools []clustermap.PoolID) string {
+func (r *runSupervisor) findRetirementBlocker(s *clusterhealth.Snapshot) string {
+	m, pools := s.Map, s.Map.Run.ListPools()
 	isInPool := func(voter clustermap.Member) bool { return slices.Contains(pools, m.GetNode(voter.Node).Pool) }
-	if slices.ContainsFunc(m.ControlVoters, isInPool) || !r.areVotersSettled(m) {
+	// A vote that stays has no successor. A new leader cannot tell that before it has called every node.
+	mayMoveVote := len(policy.MoveControlVotes(s, new(*m))) > 0 || slices.ContainsFunc(m.ListMemberNodes(), func(node clustermap.Node) bool {
+		return errors.Is(s.Nodes[node.ID].Err, clusterhealth.ErrNotContacted)
+	})
+	if slices.ContainsFunc(m.ControlVoters, isInPool) && mayMoveVote || !r.areVotersSettled(m) {
 		return "the control group's voters are moving off the pool"
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, finalScanTimeout)

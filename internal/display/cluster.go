@@ -72,6 +72,9 @@ func describeRetirement(pool string, nodes []control.NodeStatus) string {
 		if fault.IsPoolRead(node.Faults, pool) {
 			return "Keep it running: a GET through " + node.Name + " still reads from it"
 		}
+		if node.Pool == pool && (node.ControlVoter || node.IsControlVoteMoving) {
+			return "Keep it running: " + node.Name + " still holds a control vote"
+		}
 		isSuccessor := func(other control.NodeStatus) bool {
 			return other.ID > node.ID && (strings.EqualFold(other.Name, node.Name) || other.Address == node.Address)
 		}

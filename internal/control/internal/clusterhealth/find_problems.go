@@ -420,12 +420,16 @@ func (s *Snapshot) findControlProblems() (findings []finding) {
 
 func (s *Snapshot) findMissingControlVoters() (findings []finding) {
 	expectedCount, candidates := s.Map.FindControlVacancy()
+	consequence := "and survives fewer failures"
+	if s.Map.CountMemberVoters() < len(s.Map.ControlVoters) {
+		consequence = "outside a retired pool, which must keep running"
+	}
 	for _, id := range candidates {
 		if name := s.Map.GetNode(id).Name; s.GetNodeState(id) == HealthDown {
 			findings = append(findings, finding{subject: name, node: name, findingClass: findingClass{
 				kind: ProblemControlAtRisk,
-				title: fmt.Sprintf("the control group has only %d of %d voters and survives fewer failures; nodes down that could vote",
-					len(s.Map.ControlVoters), expectedCount),
+				title: fmt.Sprintf("the control group has only %d of %d voters %s; nodes down that could vote",
+					s.Map.CountMemberVoters(), expectedCount, consequence),
 				remedy: "start them, or use `poolstore node replace`, before you stop another node"}})
 		}
 	}

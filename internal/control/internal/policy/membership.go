@@ -92,6 +92,7 @@ func markFounders(s *clusterhealth.Snapshot, next *clustermap.Map) {
 
 // MoveControlVotes spreads the votes over racks and pools. It takes them off a pool whose walks
 // have finished, off failed drives, and off nodes that stay down or without a link to the leader.
+// A leaving pool keeps a vote, also once it is retired, while no other node can take it.
 func MoveControlVotes(s *clusterhealth.Snapshot, next *clustermap.Map) (names []string) {
 	// A leader change would delay a handoff that is advancing, and with it client writes.
 	if slices.ContainsFunc(s.Handoffs, func(h controlstate.Handoff) bool {
@@ -107,7 +108,7 @@ func MoveControlVotes(s *clusterhealth.Snapshot, next *clustermap.Map) (names []
 	if node := s.Map.GetNodeByName(s.LeaderName); node != nil {
 		leader = node.ID
 	}
-	next.ControlVoters = next.ChooseControlVoters(func(member clustermap.Member) bool {
+	chosen := next.ChooseControlVoters(func(member clustermap.Member) bool {
 		observation := s.Nodes[member.Node]
 		switch report := observation.FindDriveReport(s.Map.GetDrive(member.Drive)); {
 		case step == RunStepProveEmpty && slices.Contains(s.Map.Run.ListPools(), s.Map.GetNode(member.Node).Pool):
@@ -126,6 +127,14 @@ func MoveControlVotes(s *clusterhealth.Snapshot, next *clustermap.Map) (names []
 			return report != nil && !report.Failed
 		}
 	}, isVoting, leader)
+	next.ControlVoters = next.FillControlVacancies(chosen, func(member clustermap.Member) bool {
+		observation := s.Nodes[member.Node]
+		report := observation.FindDriveReport(s.Map.GetDrive(member.Drive))
+		if observation.IsDown() {
+			return isVoting(member) && s.Now.Sub(observation.DownSince) < VoterDownTimeout
+		}
+		return isVoting(member) && (report == nil || !report.Failed)
+	})
 	if slices.Equal(next.ControlVoters, s.Map.ControlVoters) {
 		return nil
 	}
