@@ -200,7 +200,7 @@ func TestDecommissionCompletesWithoutANodeThatWasToBecomeAVoter(t *testing.T) {
 			c.CrashServers(c.Servers[:5]...)
 			c.StartServers(c.Servers[7])
 			c.WaitUntil("the group has its full size", func() bool {
-				return len(listVoterNames(c)) == min(nodeCount, 5)
+				return len(listVoterNames(c)) == nodeCount && slices.Contains(listVoterNames(c), c.Servers[7].Name)
 			})
 			c.WaitUntilHealthy()
 		})
