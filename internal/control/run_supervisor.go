@@ -16,6 +16,9 @@ import (
 	"github.com/poolstore/poolstore/internal/control/internal/policy"
 )
 
+// successorTimeout is how long a drained pool waits for a node that could take its last control vote, and so outlasts the restart of a process.
+const successorTimeout = 10 * time.Second
+
 // runSupervisor logs the progress of a run, describes it, and performs the steps that ChooseRunStep names.
 type runSupervisor struct {
 	*leaderTerm
@@ -156,9 +159,10 @@ func (r *runSupervisor) correctRebalance(m *clustermap.Map) error {
 func (r *runSupervisor) findRetirementBlocker(s *clusterhealth.Snapshot) string {
 	m, pools := s.Map, s.Map.Run.ListPools()
 	isInPool := func(voter clustermap.Member) bool { return slices.Contains(pools, m.GetNode(voter.Node).Pool) }
-	// A vote that stays has no successor. A new leader cannot tell that before it has called every node.
+	// A vote that stays has no successor. That is unknown until every node has been called, and while one may only be restarting.
 	mayMoveVote := len(policy.MoveControlVotes(s, new(*m))) > 0 || slices.ContainsFunc(m.ListMemberNodes(), func(node clustermap.Node) bool {
-		return errors.Is(s.Nodes[node.ID].Err, clusterhealth.ErrNotContacted)
+		observation := s.Nodes[node.ID]
+		return errors.Is(observation.Err, clusterhealth.ErrNotContacted) || observation.IsDown() && s.Now.Sub(observation.DownSince) < successorTimeout
 	})
 	if slices.ContainsFunc(m.ControlVoters, isInPool) && mayMoveVote || !r.areVotersSettled(m) {
 		return "the control group's voters are moving off the pool"
