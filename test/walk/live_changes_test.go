@@ -18,6 +18,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/bench"
 	"github.com/poolstore/poolstore/internal/bench/s3client"
+	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/devcluster"
 	"github.com/poolstore/poolstore/test/harness"
 )
@@ -243,7 +244,12 @@ func TestMoveToADegradedTargetSurvivesFurtherDriveLosses(t *testing.T) {
 	targets := f.GetPoolNodes("pool-2")
 	require.NoError(t, targets[4].Kill())
 	f.clearBreakpoint("copy")
-	f.finishAndKillSource()
+	// If the killed node had no control vote yet, pool-1 keeps one. The data must not depend on the pool either way.
+	var run control.RunStatus
+	f.DecodeCLI(&run, "decommission", "status", "pool-1", "--wait")
+	require.True(t, run.State == control.RunCompleted && run.Account.Balanced)
+	require.True(t, run.SafeToPowerOff || strings.Contains(run.Message, "no other node has taken its control vote"), run.Message)
+	require.NoError(t, devcluster.KillNodes(f.GetPoolNodes("pool-1")...))
 	// The set drops the extents that the kill has made the walk abandon. The pause keeps
 	// the node from creating a file that the listing lacks, but not from ending an unlink.
 	require.NoError(t, targets[0].Pause())
