@@ -38,3 +38,18 @@ The first version also took 30 s, in two waits of 15 s for the lost set to becom
 - The lost versions are counted from the set's last report, and located by slot. Their names were only in its catalog.
 - A cluster at format version 4 cannot abandon, and cannot upgrade while the pool is down.
 - The sealed sources of an ownerless slot forget their stored SDK retries, as after an override.
+
+## Two live null versions
+
+A stress run with kills found an unversioned key that a DELETE did not remove after `pool abandon`. Its first version was on
+a source, that version's tombstone was on the lost set, and a third version was on the new owner. The null index has one
+entry for a key, so the first version was listed and served, and no request could name it. `set restore` and `cluster recover`
+can lose a tombstone in the same way.
+
+Settings kind 17 now records, for good, that one of the three has happened. From then on a lookup of the null version also reads
+the key's newest 100 versions from earlier ownership epochs, and a null write or delete removes every null version among them.
+
+- Without the mark, every unversioned write during a move would need its source, also for a key that the owner has already overwritten. With it, they do.
+- A repair pass was rejected: the two versions can be in different sets, and a later move brings them together.
+- An override is marked by the control leader's next maintenance interval, and only in format 5. A DELETE before then can uncover the older version; a second DELETE removes it.
+- The test covers an abandonment. For an override it checks only the mark, and the deletion of two tiered null versions is untested.

@@ -490,3 +490,53 @@ func TestAbandonmentOverridesNoRevocationThatOnlyASetHasSeen(t *testing.T) {
 		require.ErrorContains(t, err, "cluster recover control --powered-off --fence node-1,")
 	})
 }
+
+// The tombstone of each key's first version is lost with pool-2, so that version is live again beside the third.
+func TestUnversionedKeyIsDeletedAfterATombstoneIsAbandoned(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		send := func(method, path string) int { return c.GetGateway().SendS3Request(method, path, nil).Code }
+		putAll := func(body string) {
+			for _, key := range []string{"deleted", "overwritten", "deleted-before", "moved"} {
+				putVersion(c, "/plain/"+key, []byte(body))
+			}
+		}
+		execute := func(request control.Request) {
+			operation := c.ExecuteCommand(request)
+			require.Equal(t, control.OperationApplied, operation.State, operation.Message)
+		}
+		countVersions := func(prefix string) int {
+			return strings.Count(c.GetGateway().SendS3Request(http.MethodGet, "/plain?versions&prefix="+prefix, nil).Body.String(), "<Key>")
+		}
+		require.Equal(t, http.StatusOK, send(http.MethodPut, "/plain"))
+		putAll("first")
+		execute(control.Request{Kind: control.KindPause})
+		execute(newDrainRequest("pool-1", "pool-2"))
+		putAll("second")
+		execute(control.Request{Kind: control.KindDecommissionStop, Name: "pool-1"})
+		execute(newDrainRequest("pool-2", "pool-1"))
+		putAll("third")
+		require.Equal(t, http.StatusNoContent, send(http.MethodDelete, "/plain/deleted-before"))
+		losePool(c, "pool-2")
+		abandonPool(c, "pool-2")
+		require.Equal(t, 7, countVersions(""))
+
+		putVersion(c, "/plain/overwritten", []byte("fourth"))
+		require.Equal(t, 1, countVersions("overwritten"))
+		require.Equal(t, http.StatusOK, send(http.MethodGet, "/plain/deleted-before?versionId=null"))
+		execute(newDrainRequest("pool-1", "pool-3"))
+		requireDeleted := func(key string) {
+			require.Equal(t, http.StatusNoContent, send(http.MethodDelete, "/plain/"+key))
+			require.Equal(t, http.StatusNotFound, send(http.MethodGet, "/plain/"+key), key)
+		}
+		requireDeleted("deleted")
+		requireDeleted("deleted-before")
+		resumeAtFullSpeed(c)
+		c.RequireRunCompletes()
+		requireDeleted("moved")
+		require.Equal(t, 1, countVersions(""))
+	})
+}
+
+func newDrainRequest(pool, target string) control.Request {
+	return control.Request{Kind: control.KindDecommissionStart, Drain: clustermap.Drain{Pools: []string{pool}, Targets: []string{target}}}
+}

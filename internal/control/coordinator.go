@@ -90,6 +90,7 @@ func (c *coordinator) coordinateCluster() error {
 	c.workers.Go(c.maps.resumePendingChange)
 	c.workers.Go(c.settings.unfreezeAbandonedBuckets)
 	c.workers.Go(c.settings.recordAppliedChanges)
+	c.workers.Go(c.settings.watchForOverriddenSets)
 	c.workers.Go(c.runMaintenanceLoop)
 	c.workers.Go(c.runs.runProgressLoop)
 	c.agent.voterHost.coordinator.Store(c)

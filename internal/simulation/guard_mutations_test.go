@@ -85,6 +85,10 @@ func listGuardGroups() []guardGroup {
 			{"extent.ErrUnavailable):\n\t\treturn fmt.Errorf(\"its body may be intact: %w\", err)", "extent.ErrUnavailable):\nreturn nil"},
 		}},
 		{"control", "ResealsTheSources", [][2]string{{"state.Epoch < epoch {\n\t\t\t\tresets", "false {\nresets"}}},
+		{"catalog/statemachine", "control TombstoneIsAbandoned", [][2]string{
+			{"if selector.Null {\n\t\tif err := k.deleteOrphaned", "if false {\nif err := k.deleteOrphaned"},
+			{"len(orphans) > 0 && ", "false && "},
+		}},
 		{"catalog/statemachine", "control DeletionHold", [][2]string{{"k.bucket.ObjectLock.Enabled && !version.value.IsMarker()", "false"}}},
 		{"catalog/statemachine", "lifecycle DeletionHold", [][2]string{{"held.keyWrite = &write", ""}}},
 		{"lifecycle", "Undelete|DeletedDuringAnUpload", [][2]string{

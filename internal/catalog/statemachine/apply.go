@@ -255,7 +255,8 @@ func (a *applyContext) accountRecord(key record.Key, previous, value record.Valu
 
 // updateNullIndex tracks the newest null version that this set stores for a key.
 // Each null version deletes its predecessor, so only the newest one in all sets can
-// be live, and an older one that awaits its tombstone needs no entry.
+// be live, and an older one that awaits its tombstone needs no entry. For the
+// exception, see listOrphanedNullVersions.
 func (a *applyContext) updateNullIndex(key record.Key, isStored bool) {
 	order := key.Sequence().Compare(a.getNullSequence(key.Prefix()))
 	switch {

@@ -195,8 +195,23 @@ func (k *keyContext) findLatestVersion() (*mergedRecord, error) {
 	return latest, err
 }
 
-// findNullVersion returns the live null version, or nil.
+// findNullVersion returns the newest live null version, or nil.
 func (k *keyContext) findNullVersion() (*mergedRecord, error) {
+	indexed, err := k.findIndexedNullVersion()
+	if err != nil {
+		return nil, err
+	}
+	orphans, err := k.listOrphanedNullVersions()
+	if err != nil {
+		return nil, err
+	}
+	if len(orphans) > 0 && (indexed == nil || orphans[0].key.Sequence().Compare(indexed.key.Sequence()) > 0) {
+		return orphans[0], nil
+	}
+	return indexed, nil
+}
+
+func (k *keyContext) findIndexedNullVersion() (*mergedRecord, error) {
 	sequence := k.reader.getNullSequence(k.getVersionPrefix())
 	if k.mayBeOnSource(sequence) {
 		if !k.sourceRecords.hasReadNull {

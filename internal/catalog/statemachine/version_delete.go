@@ -1,6 +1,8 @@
 package statemachine
 
 import (
+	"slices"
+
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
@@ -39,6 +41,11 @@ func (k *keyContext) deleteVersion(selector catalog.Selector, bypassGovernance b
 	if version == nil {
 		return catalog.WriteResult{Versioning: k.bucket.Versioning}, err
 	}
+	if selector.Null {
+		if err := k.deleteOrphanedNullVersions(version, bypassGovernance); err != nil {
+			return catalog.WriteResult{}, err
+		}
+	}
 	return k.deleteRecord(version, bypassGovernance)
 }
 
@@ -65,10 +72,18 @@ func (k *keyContext) deleteRecord(version *mergedRecord, bypassGovernance bool) 
 	return k.describeVersion(version), nil
 }
 
-// insertPendingDelete records that a remote object must be deleted. An operation may call it once.
+// insertPendingDelete records that a remote object must be deleted. Each call after an operation's first takes another position.
 func (k *keyContext) insertPendingDelete(remote record.Remote) {
+	sequence := k.sequence
+	isInserted := func(write stagedWrite) bool {
+		return write.key.Kind() == record.KindPendingDelete && write.value.IsLive()
+	}
+	if slices.ContainsFunc(k.writes, isInserted) {
+		k.extraPositions++
+		sequence.Position += uint64(k.extraPositions)
+	}
 	k.insert(&record.Record{
-		Identity:  k.getIdentity(record.KindPendingDelete, k.sequence),
+		Identity:  k.getIdentity(record.KindPendingDelete, sequence),
 		Immutable: record.Immutable{ModTime: k.now},
 		Mutable:   record.Mutable{Remote: remote},
 	})

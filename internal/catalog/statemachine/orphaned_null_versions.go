@@ -1,0 +1,43 @@
+package statemachine
+
+import "github.com/poolstore/poolstore/internal/record"
+
+// maxOrphanSearchVersions bounds the source records that a log entry carries for listOrphanedNullVersions.
+// An orphan behind more versions is found once those are deleted.
+const maxOrphanSearchVersions = 100
+
+// listOrphanedNullVersions returns the live null versions that the null index may lack, newest first.
+//
+// A null version deletes its predecessor, so the index has one entry for a key. If the set with the predecessor's
+// tombstone loses it, the predecessor is live again. It is from an earlier ownership epoch, or it had needed no tombstone.
+func (k *keyContext) listOrphanedNullVersions() (versions []*mergedRecord, err error) {
+	if !k.reader.state.settings.MayHaveLostTombstones() {
+		return nil, nil
+	}
+	lower, visitedCount := k.encodeKey(record.KindVersion, record.Sequence{Epoch: k.slotState.Epoch}), 0
+	err = k.scanRecords(lower, record.GetPrefixEnd(k.getVersionPrefix()), maxOrphanSearchVersions, func(version *mergedRecord) bool {
+		if version.value.IsNull() {
+			versions = append(versions, version)
+		}
+		visitedCount++
+		return visitedCount < maxOrphanSearchVersions
+	})
+	return versions, err
+}
+
+// deleteOrphanedNullVersions deletes the null versions that are older than newest, so that none takes its role.
+func (k *keyContext) deleteOrphanedNullVersions(newest *mergedRecord, bypassGovernance bool) error {
+	orphans, err := k.listOrphanedNullVersions()
+	if err != nil {
+		return err
+	}
+	for _, orphan := range orphans {
+		if orphan.key.Sequence().Compare(newest.key.Sequence()) >= 0 {
+			continue
+		}
+		if _, err := k.deleteRecord(orphan, bypassGovernance); err != nil {
+			return err
+		}
+	}
+	return nil
+}
