@@ -47,9 +47,9 @@ entry for a key, so the first version was listed and served, and no request coul
 can lose a tombstone in the same way.
 
 Settings kind 17 now records, for good, that one of the three has happened. From then on a lookup of the null version also reads
-the key's newest 100 versions from earlier ownership epochs, and a null write or delete removes every null version among them.
+the key's newest 100 versions (512 KiB at most) from earlier ownership epochs, and a null write or delete removes every null version among them.
 
-- Without the mark, every unversioned write during a move would need its source, also for a key that the owner has already overwritten. With it, they do.
+- Without the mark, every unversioned write during a move would need its source, also for a key that the owner has already overwritten. With it, they do, in every slot: they fail with 503 while a source is down. Keeping slot ranges in the mark would narrow that.
 - A repair pass was rejected: the two versions can be in different sets, and a later move brings them together.
 - An override is marked by the control leader's next maintenance interval, and only in format 5. A DELETE before then can uncover the older version; a second DELETE removes it.
 - The test covers an abandonment. For an override it checks only the mark, and the deletion of two tiered null versions is untested.

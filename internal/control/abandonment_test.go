@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -519,6 +520,11 @@ func TestUnversionedKeyIsDeletedAfterATombstoneIsAbandoned(t *testing.T) {
 		losePool(c, "pool-2")
 		abandonPool(c, "pool-2")
 		require.Equal(t, 7, countVersions(""))
+		firstPage := c.GetGateway().SendS3Request(http.MethodGet, "/plain?versions&prefix=moved&max-keys=1", nil).Body.String()
+		marker := regexp.MustCompile(`<NextVersionIdMarker>(.*?)<`).FindStringSubmatch(firstPage)[1]
+		lastPage := c.GetGateway().SendS3Request(http.MethodGet, "/plain?versions&prefix=moved&max-keys=1&key-marker=moved&version-id-marker="+marker, nil)
+		require.Contains(t, lastPage.Body.String(), "<IsTruncated>false<")
+		require.Contains(t, lastPage.Body.String(), "<IsLatest>false<")
 
 		putVersion(c, "/plain/overwritten", []byte("fourth"))
 		require.Equal(t, 1, countVersions("overwritten"))

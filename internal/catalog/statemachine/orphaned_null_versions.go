@@ -2,9 +2,12 @@ package statemachine
 
 import "github.com/poolstore/poolstore/internal/record"
 
-// maxOrphanSearchVersions bounds the source records that a log entry carries for listOrphanedNullVersions.
+// These bound the source records that a log entry carries for listOrphanedNullVersions.
 // An orphan behind more versions is found once those are deleted.
-const maxOrphanSearchVersions = 100
+const (
+	maxOrphanSearchVersions = 100
+	maxOrphanSearchBytes    = maxSourcePageBytes / 2
+)
 
 // listOrphanedNullVersions returns the live null versions that the null index may lack, newest first.
 //
@@ -14,13 +17,13 @@ func (k *keyContext) listOrphanedNullVersions() (versions []*mergedRecord, err e
 	if !k.reader.state.settings.MayHaveLostTombstones() {
 		return nil, nil
 	}
-	lower, visitedCount := k.encodeKey(record.KindVersion, record.Sequence{Epoch: k.slotState.Epoch}), 0
+	lower, visitedCount, visitedBytes := k.encodeKey(record.KindVersion, record.Sequence{Epoch: k.slotState.Epoch}), 0, 0
 	err = k.scanRecords(lower, record.GetPrefixEnd(k.getVersionPrefix()), maxOrphanSearchVersions, func(version *mergedRecord) bool {
 		if version.value.IsNull() {
 			versions = append(versions, version)
 		}
-		visitedCount++
-		return visitedCount < maxOrphanSearchVersions
+		visitedCount, visitedBytes = visitedCount+1, visitedBytes+len(version.value.Bytes())
+		return visitedCount < maxOrphanSearchVersions && visitedBytes < maxOrphanSearchBytes
 	})
 	return versions, err
 }
