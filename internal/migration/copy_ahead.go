@@ -44,12 +44,34 @@ func (w *walk) isDense(r *slotRange) bool {
 	return w.hasFormat5 && w.set.CountRecords(r.Slots) > w.limits.DenseRecords
 }
 
-// copyBodiesAhead sets r.copies, and returns when every copy is saved. It calls onDispatched when the last is in flight.
-func (w *walk) copyBodiesAhead(r *slotRange, onDispatched func()) error {
-	onDispatched = sync.OnceFunc(onDispatched)
-	defer onDispatched()
+// dispatchDense returns when all records of a dense range are in flight. They follow those of the previous range in key
+// order, which closes isNext. It calls onCopiesDispatched when the last copy is in flight.
+func (w *walk) dispatchDense(r *slotRange, isNext <-chan struct{}, onCopiesDispatched func()) error {
+	onCopiesDispatched = sync.OnceFunc(onCopiesDispatched)
+	defer onCopiesDispatched()
+	hasEarlierCopies, err := w.loadSavedCopies(r)
+	var headEnd record.Key
+	if err == nil && !hasEarlierCopies {
+		headEnd, err = w.findHeadEnd(r)
+	}
+	if err != nil {
+		return err
+	}
+	var copying sync.WaitGroup
+	w.runInGroup(&copying, func() error { return w.copyBodiesAhead(r, headEnd, onCopiesDispatched) })
+	if <-isNext; headEnd != nil {
+		if err := w.dispatchInKeyOrder(r, nil, headEnd, nil); err != nil {
+			w.cancel(err)
+		}
+	}
+	copying.Wait()
+	return w.dispatchInKeyOrder(r, headEnd, nil, r.copies)
+}
+
+// loadSavedCopies sets r.copies to those that an earlier walk of the run has saved, and reports whether there are any.
+func (w *walk) loadSavedCopies(r *slotRange) (hasCopies bool, err error) {
 	r.copies = &savedCopies{}
-	err := w.runTask(&task{slotRange: r}, func(a *attempt) error {
+	err = w.runTask(&task{slotRange: r}, func(a *attempt) error {
 		earlier, err := w.config.Catalog.ListCopies(a.ctx, r.Fence)
 		if err != nil {
 			return fmt.Errorf("list saved copies: %w", err)
@@ -57,21 +79,42 @@ func (w *walk) copyBodiesAhead(r *slotRange, onDispatched func()) error {
 		for _, saved := range earlier {
 			r.copies.addCopy(saved, moveFailure{})
 		}
+		hasCopies = len(earlier) > 0
 		return nil
 	})
-	if err != nil {
-		return err
+	return hasCopies, err
+}
+
+// findHeadEnd returns the last key of the records that do not wait for the saved copies, or nil. Their batches copy
+// their own bodies. While there are clients the logs limit a move, and no earlier range keeps them busy during a flow's first copies.
+func (w *walk) findHeadEnd(r *slotRange) (last record.Key, err error) {
+	recordCount := w.set.CountRecords(r.Slots)
+	if r != r.target.ranges[0] || !w.hasClients() || recordCount > maxRecordsWithHead {
+		return nil, nil
 	}
+	remainingCount := min(recordCount/recordsPerHeadRecord, maxHeadRecords)
+	err = w.set.ScanRecords(r.Slots, nil, func(key record.Key, _ record.Value) bool {
+		last, remainingCount = append(last[:0], key...), remainingCount-1
+		return remainingCount > 0
+	})
+	return last, err
+}
+
+// copyBodiesAhead returns when the bodies of the records after headEnd, which may be nil, are in r.copies.
+func (w *walk) copyBodiesAhead(r *slotRange, headEnd record.Key, onDispatched func()) error {
 	c := &copyCutter{walk: w, slotRange: r, uncutBytes: w.set.CountBytes(r.Slots)}
-	finder := &referenceFinder{walk: w, slotRange: r, limitBytes: w.getScanBytes(rangesPerTarget), appendReferences: appendSmallBodyReference}
-	if err = finder.visitReferences(c.addReferences); err == nil {
+	finder := &referenceFinder{
+		walk: w, slotRange: r, after: headEnd, limitBytes: w.getScanBytes(rangesPerTarget), appendReferences: appendSmallBodyReference,
+	}
+	err := finder.visitReferences(c.addReferences)
+	if err == nil {
 		err = c.startCopy()
 	}
 	if onDispatched(); err != nil {
 		w.cancel(err)
 	}
 	c.copies.Wait()
-	return context.Cause(w.ctx)
+	return err
 }
 
 // appendSmallBodyReference leaves out a body of several ranges, whose CRC no one stretch could check.

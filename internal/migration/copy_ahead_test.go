@@ -78,6 +78,7 @@ func TestDenseRangeCopiesEachLiveBodyOnceAndAheadOfItsRecord(t *testing.T) {
 				live = append(live, version)
 			}
 		}
+		time.Sleep(3 * time.Second) // With clients, the range would have a head.
 		f.HandOff(catalogtest.GetAllSlots(), 2)
 		f.startRun()
 		f.copyAheadOnly()
@@ -92,6 +93,31 @@ func TestDenseRangeCopiesEachLiveBodyOnceAndAheadOfItsRecord(t *testing.T) {
 		f.requireDeleted(live[0])
 		f.requireStoredIn(2, live[1:]...)
 		f.requireReferencedBytes(2, int64((len(live)-1)*denseBodyBytes))
+	})
+}
+
+func TestLogsDoNotWaitForTheFirstCopiesWhileThereAreClients(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		versions := f.putDenseRange()
+		f.HandOff(record.GetPartition(0).Slots(), 2)
+		defer f.startClients()()
+		isReleased := make(chan struct{})
+		for id, service := range f.services {
+			f.Nodes[id].Transport.Handle(methodCopyAhead, func(ctx context.Context, from clustermap.NodeID, request []byte) ([]byte, error) {
+				<-isReleased
+				return service.handleCopyAhead(ctx, from, request)
+			})
+		}
+		f.startRun()
+		defer f.startWalk(1)()
+		time.Sleep(10 * time.Second)
+		movedCount := f.getSummary(1).Walk.Moved.Versions
+		close(isReleased)
+		require.EqualValues(t, denseVersionCount/recordsPerHeadRecord, movedCount)
+		time.Sleep(10 * time.Second)
+		require.True(t, f.getSummary(1).Walk.Finished)
+		require.EqualValues(t, denseTotalBytes, f.sumCopiedBytes())
+		f.requireStoredIn(2, versions...)
 	})
 }
 
@@ -245,6 +271,7 @@ func TestVerdictOnABodyThatIsCopiedAhead(t *testing.T) {
 			f.reduceLimits()
 			keys := f.listRangeKeys(100)
 			versions := f.putExtent(packedExtent{keys: keys, bodyBytes: 100, damagedKey: keys[40]})
+			time.Sleep(3 * time.Second) // With clients, the range would have a head.
 			f.HandOff(catalogtest.GetAllSlots(), 2)
 			f.startRun()
 			require.EqualValues(t, 1, f.finishWalk(1).UnreadableVersions)

@@ -1,7 +1,6 @@
 package migration
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -42,13 +41,13 @@ func (w *walk) moveToTarget(t *target) {
 				_ = w.copyBudget.Acquire(context.Background(), copiedCount)
 				_ = scanSlots.Acquire(context.Background(), rangesPerTarget)
 			}
-			dispatch = func() (err error) {
+			dispatch = func() error {
 				defer close(isDispatched)
 				if isDense {
-					err = w.copyBodiesAhead(r, func() { scanSlots.Release(rangesPerTarget) })
+					return w.dispatchDense(r, previous, func() { scanSlots.Release(rangesPerTarget) })
 				}
 				<-previous
-				return cmp.Or(err, w.dispatchInKeyOrder(r))
+				return w.dispatchInKeyOrder(r, nil, nil, nil)
 			}
 		}
 		w.runInGroup(&ranges, func() error {
@@ -78,17 +77,17 @@ func (w *walk) hasLargeBodies(slots clustermap.SlotRange) bool {
 	return w.set.CountBytes(slots) > w.limits.LargeBodyBytes*w.set.CountRecords(slots)
 }
 
-func (w *walk) dispatchInKeyOrder(r *slotRange) error {
-	var after record.Key
+// dispatchInKeyOrder returns when the records in (after, through] are in flight. A nil key is no bound, and saved may be nil.
+func (w *walk) dispatchInKeyOrder(r *slotRange, after, through record.Key, saved *savedCopies) error {
 	for unreadCount := w.set.CountRecords(r.Slots); unreadCount > 0 && w.ctx.Err() == nil; {
 		limit := w.chooseBatchLimit(r.target, false)
 		// A whole batch takes a paced worker seconds. The first one is short, and writes one extent, since
 		// each costs the target's drives a sync. A later run may have to rewrite that extent.
-		isFirst := after == nil && r == r.target.ranges[0] && unreadCount > maxBatchRecords && w.hasClients() && r.copies == nil
+		isFirst := after == nil && r == r.target.ranges[0] && unreadCount > maxBatchRecords && w.hasClients() && saved == nil
 		if isFirst {
 			limit.records = firstBatchRecords
 		}
-		b, err := readBatch(w.set, r.Fence, after, nil, limit.hasSpace)
+		b, err := readBatch(w.set, r.Fence, after, through, limit.hasSpace)
 		if b == nil {
 			return err
 		}
@@ -98,7 +97,7 @@ func (w *walk) dispatchInKeyOrder(r *slotRange) error {
 		after, unreadCount = b.last, unreadCount-b.work.Records
 		if b.work.Records == 1 && limit.needsSegments(b.getBodyBytes()) {
 			w.startLargeBody(r, b)
-		} else if err := w.startBatch(r, b, nil); err != nil {
+		} else if err := w.startBatch(r, b, nil, saved); err != nil {
 			return err
 		}
 	}
@@ -140,12 +139,12 @@ func (w *walk) chooseBatchLimit(t *target, isStream bool) batchLimit {
 }
 
 // startBatch returns when the records of b, which may be nil, and parts are in flight.
-func (w *walk) startBatch(r *slotRange, b *batch, parts []stretchPart) error {
+func (w *walk) startBatch(r *slotRange, b *batch, parts []stretchPart, saved *savedCopies) error {
 	t := &task{slotRange: r, batch: b}
 	if b != nil {
 		t.size = b.batchSize
 	}
-	if r.copies != nil { // Nearly all of its bodies are copied.
+	if saved != nil { // Nearly all of its bodies are copied.
 		t.size.work.Bytes = t.size.encodedBytes
 	}
 	for _, part := range parts {
@@ -161,7 +160,7 @@ func (w *walk) startBatch(r *slotRange, b *batch, parts []stretchPart) error {
 		defer w.metrics.recordsInFlight.Sub(float64(t.size.work.Records))
 		var failures []catalog.FailedSpan
 		err := w.runTask(t, func(a *attempt) (err error) {
-			copies := r.copies.translateBatch(a.batch)
+			copies := saved.translateBatch(a.batch)
 			if !a.isRetry && copies.byteCount > 0 {
 				w.countSavedBytes(r, -copies.byteCount) // The attempt counts them from now on.
 			}

@@ -68,6 +68,7 @@ func compareReferences(a, b reference) int {
 type referenceFinder struct {
 	*walk
 	slotRange  *slotRange
+	after      record.Key // if not nil, the records up to it are left out
 	limitBytes int
 	// appendReferences appends those of a record that has a location. It sets Range, bodyCRC and isPart.
 	appendReferences func(dst []reference, value record.Value, location record.Location) []reference
@@ -113,7 +114,7 @@ func (f *referenceFinder) visitReferences(visit func([]reference) error) error {
 func (f *referenceFinder) describeRecord(
 	dst []reference, key record.Key, value record.Value, location record.Location, isSelected func(*reference) bool,
 ) []reference {
-	if len(location) == 0 || !f.slotRange.Slots.Contains(value.Slot()) {
+	if len(location) == 0 || !f.slotRange.Slots.Contains(value.Slot()) || bytes.Compare(key, f.after) <= 0 {
 		return dst
 	}
 	count, described := len(dst), f.appendReferences(dst, value, location)

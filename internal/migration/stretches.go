@@ -85,7 +85,7 @@ func (w *walk) dispatchBodiless(r *slotRange) error {
 		if keys, size = nil, (batchSize{}); b == nil {
 			return err
 		}
-		return w.startBatch(r, b, nil)
+		return w.startBatch(r, b, nil, nil)
 	}
 	err := w.scanPartition(r.Slots, func() error {
 		if len(keys) == 0 || size.encodedBytes < maxBatchEncodedBytes/2 && w.chooseBatchLimit(r.target, false).hasSpace(size, recordSize{}) {
@@ -163,7 +163,7 @@ func (c *stretchCutter) startStretch() error {
 	if err != nil || b == nil && len(parts) == 0 {
 		return err
 	}
-	if err := c.startBatch(c.slotRange, b, parts); err != nil {
+	if err := c.startBatch(c.slotRange, b, parts, nil); err != nil {
 		return err
 	}
 	for _, part := range parts {

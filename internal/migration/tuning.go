@@ -43,8 +43,14 @@ const (
 	minDenseRecords = 2 * maxBatchRecords
 	// maxCopiedAheadBodies keeps the list of a saved copy at about half a MiB of log.
 	maxCopiedAheadBodies = 128 << 10
-	// maxCopiedAheadRecords bounds the lists that a walk keeps to 360 MB: two partitions of a cluster with 2.3 billion versions.
-	maxCopiedAheadRecords = 72_000_000
+	// maxCopiedAheadRecords bounds the lists that a walk keeps to 200 MB, which holds a partition of a cluster with 2.5 billion versions.
+	maxCopiedAheadRecords = 40_000_000
+	// Under clients, a log takes about four times as long for a record as a link for its body. So a flow's first range has a head
+	// of a fifth of its records, which its batches copy. Each of those reads all extents of the range, and
+	// beyond maxRecordsWithHead that costs a seek for each body.
+	recordsPerHeadRecord = 5
+	maxHeadRecords       = firstBatchRecords + 3*maxBatchRecords
+	maxRecordsWithHead   = 2 << 20
 	// A body above maxCopiedAheadBytes outweighs its own seeks, and is left to its batch.
 	maxCopiedAheadBytes = 8 << 20
 )
