@@ -26,13 +26,17 @@ type NodeCheck struct {
 }
 
 // checkShardsComplete returns an error while a drive of the set is up but may lack shards.
-func (h *Handler) checkShardsComplete(ctx context.Context, set clustermap.SetID) error {
-	status, err := h.config.GetDataServices().Repair.GetStatus(ctx, set)
+func (h *Handler) checkShardsComplete(ctx context.Context, set *clustermap.Set, isCounted func(clustermap.Member) bool) error {
+	status, err := h.config.GetDataServices().Repair.GetStatus(ctx, set.ID)
+	// A missing shard of a drive that the check counts as lost anyway costs nothing further.
+	if !slices.ContainsFunc(status.OfflineMembers, func(index int) bool { return isCounted(set.Members[index]) }) {
+		status.PendingExtents -= status.BlockedExtents
+	}
 	// An unrecoverable extent stays pending for good, but its members are complete once they hold all that can be restored.
 	isRebuilding := status.PendingExtents > status.UnrecoverableCount || status.PendingExtents > 0 && len(status.IncompleteMembers) > 0
 	if err == nil && (status.IsChecking || isRebuilding) {
 		return fmt.Errorf("set %d is checking or rebuilding the shards of a drive; "+
-			"`poolstore scrub status` shows when that has ended", set)
+			"`poolstore scrub status` shows when that has ended", set.ID)
 	}
 	return err
 }
@@ -110,7 +114,7 @@ func (h *Handler) listStopRefusals(
 			err = fmt.Errorf("set %d of %s has not confirmed that its drives hold all their shards and votes; "+
 				"try again in a few seconds", set, m.GetSetPool(set).Name)
 		} else if err == nil {
-			err = cmp.Or(checkDivergedReplicas(m, status, set, isLost), h.checkShardsComplete(ctx, set))
+			err = cmp.Or(checkDivergedReplicas(m, status, set, isLost), h.checkShardsComplete(ctx, m.GetSet(set), survives))
 		}
 		if err != nil {
 			reasons = append(reasons, err.Error())

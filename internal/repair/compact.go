@@ -60,7 +60,7 @@ func (w *setWorker) getCompactionConditions(ctx context.Context) compactionCondi
 	writableCount, clusterMap := w.drives.CountWritableMembers(ctx), w.service.config.View.GetMap()
 	isRunActive, states := w.set.GetSummary().Run != 0, w.set.GetWalkedSlotStates()
 	groupMask := extent.GetSlotGroup(clusterMap, w.set.ID(), 0).Last
-	queued := w.queue.summarize()
+	queued := w.queue.summarize(w.getOfflineMembers())
 	return compactionConditions{
 		writableCount: writableCount,
 		isDegraded:    writableCount < w.drives.CountMembers() || w.getOfflineMembers() != 0,

@@ -80,10 +80,14 @@ func (s *repairState) getClass(offline extent.MemberSet) admission.Class {
 	return admission.GetRepairClass(s.countLostShards(offline), s.parityShards)
 }
 
-// isDue is false for an extent that a repair has completed on all members that are online.
+// lacksOnlyOfflineShards reports whether a repair has completed the extent on all members that are online.
+func (s *repairState) lacksOnlyOfflineShards(offline extent.MemberSet) bool {
+	return s.retryDelay > 0 && s.members != 0 && s.members&^offline == 0
+}
+
+// isDue is false for an extent that only the return of a member can improve.
 func (s *repairState) isDue(now time.Duration, offline extent.MemberSet) bool {
-	awaitsMembers := s.retryDelay > 0 && s.members != 0 && s.members&^offline == 0 && !s.hasTail
-	return s.retryTime <= now && !awaitsMembers
+	return s.retryTime <= now && (s.hasTail || !s.lacksOnlyOfflineShards(offline))
 }
 
 // repairAttempt is an extent that has left the queue for a repair.
@@ -297,6 +301,7 @@ func (q *repairQueue) hasPage(page format.Page) bool {
 
 type queueSummary struct {
 	pendingCount, unrecoverableCount int
+	blockedCount                     int               // as Status.BlockedExtents
 	unrecoverable                    []record.ExtentID // at most maxListedExtents
 	// stuckTails has extents that keep bytes in the journals because a member cannot take its shard,
 	// if that has lasted long or the journals lack the room.
@@ -308,7 +313,7 @@ type queueSummary struct {
 	unreferenced map[record.ExtentID]repairState
 }
 
-func (s *queueSummary) addExtents(state repairState, ids *roaring64.Bitmap) {
+func (s *queueSummary) addExtents(state repairState, ids *roaring64.Bitmap, offline extent.MemberSet) {
 	if state.isUnreferenced {
 		for id := range roaring64.Values(ids) {
 			s.unreferenced[record.ExtentID(id)] = state
@@ -316,6 +321,9 @@ func (s *queueSummary) addExtents(state repairState, ids *roaring64.Bitmap) {
 		return
 	}
 	s.pendingCount += int(ids.GetCardinality())
+	if state.lacksOnlyOfflineShards(offline) && !state.isUnrecoverable && !state.isRestagingRefused {
+		s.blockedCount += int(ids.GetCardinality())
+	}
 	// Without a delay, a drive has returned, perhaps empty, since the last attempt.
 	if !state.isUnrecoverable || state.retryDelay == 0 {
 		s.incomplete |= state.members
@@ -335,15 +343,15 @@ func appendFirstIDs(dst []record.ExtentID, ids *roaring64.Bitmap) []record.Exten
 	return dst
 }
 
-func (q *repairQueue) summarize() queueSummary {
+func (q *repairQueue) summarize(offline extent.MemberSet) queueSummary {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	summary := queueSummary{unreferenced: map[record.ExtentID]repairState{}}
 	for state, ids := range q.waiting {
-		summary.addExtents(state, ids)
+		summary.addExtents(state, ids, offline)
 	}
 	for id, running := range q.running {
-		summary.addExtents(running.repairState, roaring64.BitmapOf(uint64(id)))
+		summary.addExtents(running.repairState, roaring64.BitmapOf(uint64(id)), offline)
 	}
 	slices.Sort(summary.unrecoverable)
 	summary.unrecoverable = summary.unrecoverable[:min(len(summary.unrecoverable), maxListedExtents)]

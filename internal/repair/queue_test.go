@@ -28,7 +28,7 @@ func TestMostEndangeredOfAllExtentsIsRepairedFirst(t *testing.T) {
 	}
 	queue.addDamage(newTestDescriptor(extentCount+1, 0, 1, 2, 3, 4, 5, 6), damage{members: emptied})
 	queue.addDamage(newTestDescriptor(400_000, 0, 1, 2, 3, 4, 5), damage{members: extent.NewMemberSet([]int{1, 2})})
-	require.Equal(t, extentCount+1, queue.summarize().pendingCount)
+	require.Equal(t, extentCount+1, queue.summarize(0).pendingCount)
 	for index, id := range []record.ExtentID{400_000, extentCount + 1, 1, 2} {
 		attempt, isFound := queue.startNext(offline, math.MaxInt)
 		require.True(t, isFound)
@@ -52,7 +52,7 @@ func TestExtentThatLacksOnlyOfflineShardsWaitsForThem(t *testing.T) {
 		queue.retryAll(offline)
 		_, isFound := queue.startNext(offline, math.MaxInt)
 		require.False(t, isFound)
-		require.Equal(t, offline, queue.summarize().incomplete)
+		require.Equal(t, offline, queue.summarize(offline).incomplete)
 		_, isFound = queue.startNext(0, math.MaxInt)
 		require.True(t, isFound)
 	})

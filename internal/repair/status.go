@@ -24,6 +24,8 @@ type Status struct {
 	UncheckedMembers []int `json:"UncheckedMembers"`
 	// PendingExtents counts the extents that are known to need repair.
 	PendingExtents int `json:"PendingExtents"`
+	// BlockedExtents counts those of them that are complete on every member except OfflineMembers.
+	BlockedExtents int `json:"BlockedExtents,omitempty"`
 	// UnrecoverableExtents lists the first of the UnrecoverableCount extents
 	// with a stripe that has lost more than its parity.
 	UnrecoverableCount   int               `json:"UnrecoverableCount"`

@@ -105,10 +105,10 @@ func (w *setWorker) getStatus() Status {
 		}
 	}
 	w.mutex.Unlock()
-	queued := w.queue.summarize()
+	queued := w.queue.summarize(extent.NewMemberSet(status.OfflineMembers))
 	incomplete |= queued.incomplete
 	status.PendingExtents, status.UnrecoverableExtents = queued.pendingCount, queued.unrecoverable
-	status.UnrecoverableCount = queued.unrecoverableCount
+	status.UnrecoverableCount, status.BlockedExtents = queued.unrecoverableCount, queued.blockedCount
 	for id, state := range queued.unreferenced {
 		descriptor, exists, err := findExtent(w.set, id)
 		mayGetRecords := exists && (!descriptor.Closed || descriptor.Length > 0) && !state.isUnrecoverable

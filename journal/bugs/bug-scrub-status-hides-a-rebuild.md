@@ -12,5 +12,6 @@
 
 **Test.** `TestScrubStatusShowsARebuildBesideOtherConditions` in `internal/cli`.
 
-**Open: the delay.** `node check` refuses while any extent is queued for repair, even one that may lack only the offline member's shard. The repair status does not tell that from an extent whose tail has too few copies in the journals,
-so relaxing the check could approve a stop that makes versions unreadable. That was not attempted. `TestKnownIssueNodeCheckRefusesForMinutesAfterAMemberFails` in `internal/control` shows the delay.
+**The delay.** `node check` refused while any extent was queued for repair. Those that were open when the member died stay queued until compaction replaces them, four minutes later.
+But once a repair has completed such an extent on every other member, its shards suffice, whatever the journals hold. The repair status now counts these extents, and the check
+leaves them out if it counts each of the leader's offline members as lost itself. `TestNodeCheckApprovesASecondStopSoonAfterAMemberFails` stops the second node at the first approval and reads every object.
