@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -91,15 +92,30 @@ func TestScanContinuesAfterAKeyWhoseHistoryTimesOut(t *testing.T) {
 	})
 }
 
-func TestKnownIssueHistoryOfAMovingKeyWithManyDeletedVersionsTimesOut(t *testing.T) {
-	runAtEachFormat(t, func(t *testing.T, c *testCluster) {
-		c.handOffWithSlowHistory("key")
-		_, err := c.gateway.GetVersion(t.Context(), &catalog.GetRequest{Target: c.getTarget("key")})
-		require.NoError(t, err)
-		if _, err = c.gateway.ListHistory(t.Context(), c.getTarget("key"), record.Sequence{}, chunkRecords); err != nil {
-			require.ErrorIs(t, err, catalog.ErrUnavailable)
+func TestHistoryOfAMovingKeySkipsDeletedVersionsAtTheSource(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, clustermap.NewestFormatVersion)
+		var live, deleted []record.Sequence
+		for index := range 48 {
+			if index%8 == 0 {
+				live = append(live, c.putObject("key"))
+			} else {
+				deleted = append(deleted, c.putLargeRecord("key"))
+			}
 		}
-		knownissue.ExpectFailure(t, "bug-deleted-versions-stall-lifecycle-in-a-move.md", err)
+		c.HandOff(catalog.GetAllSlots(), 2)
+		for _, sequence := range deleted {
+			c.deleteVersion("key", sequence)
+		}
+		// The owner's revision has no body, so the source must still send its record.
+		tags := []clustermap.Pair{{Name: "a", Value: "b"}}
+		_, err := c.Gateway.Client.UpdateVersion(t.Context(),
+			&catalog.UpdateRequest{Target: c.getTarget("key"), Version: catalog.Selector{Sequence: live[0]}, Tags: &tags})
+		require.NoError(t, err)
+		c.delayRequestsToSource(500 * time.Millisecond) // It stands in for hundreds of pages.
+		history := c.listHistory("key")
+		require.Len(t, history, len(live))
+		require.Equal(t, clustermap.SetID(1), history[len(live)-1].BodySet)
 	})
 }
 

@@ -187,6 +187,10 @@ func listGuardGroups() []guardGroup {
 				{"descriptor.Closed && descriptor.LiveBytes == 0", "descriptor.LiveBytes == 0"},
 			},
 		},
+		{"catalog/statemachine", "lifecycle SkipsDeletedVersions", [][2]string{
+			{"record.KindVersion && value.IsTombstone() && value.IsIntact()", "record.KindVersion && value.IsIntact()"},
+			{"return b.Compare(a) }); isDeleted", "return a.Compare(b) }); isDeleted"},
+		}},
 		{"catalog/statemachine", "UnreadRemoval", [][2]string{
 			{"a.state.checkRun(u.fence.Run), ", ""},
 			{"a.recordSpanChange(bound.Slots, lower, upper)", ""},

@@ -1,6 +1,6 @@
 # Many deleted versions of a moving key stalled lifecycle rules
 
-**Found by** a model testing long histories during moves. **Partly open.**
+**Found by** a model testing long histories during moves.
 
 **How it showed.** On real processes, versions of one key were deleted in a paused decommission, and a rule then expired noncurrent versions of that key and of 50 others.
 
@@ -23,9 +23,9 @@ Neither changes which actions are selected, or their conditions.
 **Cost.** During a move, one key's actions under `NewerNoncurrentVersions` are serial, transitions included, and those that wait occupy the scan's 64 slots.
 With a set down, a scan fails one timeout later.
 
-**Still open.** Above about 256 MiB of adjacent deleted records, that key's own actions wait and `object inspect` fails until the move has passed them.
-The owner cannot skip them by its tombstones, which do not show whether the source has a live version between two. A source could send keys without values, or the read could
-remember gaps between live versions. The first changes the protocol, and a mistake in the second hides live versions. Neither was built, because only a delay is left.
+**The rest.** Above about 256 MiB of adjacent deleted records, that key's own actions still waited, and `object inspect` failed. The owner cannot skip a range by its tombstones,
+which do not show whether the source has a live version between two. So from its third page on it sends up to 8,192 of their sequences, and the source leaves exactly those out.
+That needs no new argument: a source may remove such a version at any time. It starts at format 5, because an older source rejects the longer request. It was tested in simulated time only.
 
 **Tests.** `TestActionsThatCountTheVersionsOfAMovingKeyRunSerially`, `TestScanContinuesAfterAKeyWhoseHistoryTimesOut`.
-`TestKnownIssueHistoryOfAMovingKeyWithManyDeletedVersionsTimesOut` is expected to fail.
+`TestHistoryOfAMovingKeySkipsDeletedVersionsAtTheSource` has two mutations.

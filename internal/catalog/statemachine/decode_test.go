@@ -56,6 +56,7 @@ func FuzzDecodeMessages(f *testing.F) {
 		catalog.ReadSlotCounters(codec.NewReader(data))
 		_, _ = catalog.DecodeWriteResult(data, nil)
 		_, _ = catalog.DecodeRecord(data)
+		_, _ = decodeSourceRequest(data)
 		_, _ = decodeCompressedImport(data)
 		catalog.ReadAbbreviatedReceipts(codec.NewReader(data), []catalog.WalkEntry{{Key: key, Value: value}})
 	})

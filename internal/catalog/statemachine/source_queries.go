@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -12,11 +13,17 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 )
 
+// An operation that has read minPagesBeforeSkipping pages is probably passing versions that the owner has deleted.
+const minPagesBeforeSkipping = 2
+
 // sourceRequest is the payload of OpReadSource.
 type sourceRequest struct {
 	SourceQuery
 	slot      clustermap.Slot
 	sealEpoch clustermap.Epoch
+	// deleted has versions in the range, in key order, for which the owner holds a tombstone. The source leaves them out,
+	// as if it had removed them already, which it may do at any time.
+	deleted []record.Sequence
 }
 
 // sourceReply is the outcome of a sourceRequest.
@@ -29,13 +36,20 @@ type sourceReply struct {
 func (q *sourceRequest) encode() []byte {
 	dst := codec.AppendUvarint(codec.AppendUint16(make([]byte, 0, 128), uint16(q.slot)), q.sealEpoch)
 	dst = codec.AppendUvarint(codec.AppendBytes(codec.AppendBytes(dst, q.lower), q.upper), q.limit)
-	return codec.AppendBool(dst, q.isNullLookup)
+	dst = codec.AppendBool(dst, q.isNullLookup)
+	for _, sequence := range q.deleted {
+		dst = record.AppendSequence(dst, sequence)
+	}
+	return dst
 }
 
 func decodeSourceRequest(payload []byte) (sourceRequest, error) {
 	r := codec.NewReader(payload)
 	q := sourceRequest{slot: clustermap.Slot(r.Uint16()), sealEpoch: clustermap.Epoch(r.Uvarint())}
 	q.SourceQuery = SourceQuery{r.Bytes(), r.Bytes(), int(r.Size()), r.Bool()}
+	for r.Len() > 0 && r.Err() == nil {
+		q.deleted = append(q.deleted, record.ReadSequence(r))
+	}
 	return q, r.Finish()
 }
 
@@ -71,10 +85,16 @@ func (s *Store) FetchSourceRecords(
 	query := *missing
 	// Pages grow geometrically, so a long scan takes few round trips.
 	query.limit = min(max(1, query.limit)<<min(2*len(e.pages), 16), maxSourcePageRecords)
+	var deleted []record.Sequence
+	if len(e.pages) >= minPagesBeforeSkipping && !query.isNullLookup && s.GetFormatVersion() >= clustermap.FormatVersion5 {
+		if err := s.readView(func(view *reader) error { deleted = view.listDeletedVersions(query.lower, query.upper); return nil }); err != nil {
+			return err
+		}
+	}
 	replies := make([]sourceReply, len(state.Sources))
 	fetchReply := func(index int) {
 		source := state.Sources[index]
-		request := sourceRequest{query, q.Header.Slot, source.SealEpoch}
+		request := sourceRequest{query, q.Header.Slot, source.SealEpoch, deleted}
 		data, err := read(source.Set, request.encode())
 		replies[index] = decodeSourceReply(data, source.Set)
 		replies[index].err = cmp.Or(err, replies[index].err)
@@ -104,6 +124,19 @@ func (s *Store) FetchSourceRecords(
 	return nil
 }
 
+// listDeletedVersions returns the version tombstones among the first maxSourcePageRecords records in [lower, upper).
+func (r *reader) listDeletedVersions(lower, upper []byte) (deleted []record.Sequence) {
+	iterator := r.openIterator(lower, upper)
+	defer r.closeIterator(iterator)
+	for valid, count := iterator.SeekPrefixGE(lower), 0; valid && count < maxSourcePageRecords; valid, count = iterator.Next(), count+1 {
+		key := record.Key(iterator.Key())
+		if value := r.parseStored(key, iterator.Value()); key.Kind() == record.KindVersion && value.IsTombstone() && value.IsIntact() {
+			deleted = append(deleted, key.Sequence())
+		}
+	}
+	return deleted
+}
+
 // HasReachedReceipts reports whether every later view holds the records that the sources had removed
 // when the operation read them.
 func (s *Store) HasReachedReceipts(q *KeyOperation) bool {
@@ -131,17 +164,23 @@ func serveReadSource(s *Store, payload []byte) (reply []byte, err error) {
 			lower = record.AppendKeySequence(lower, view.getNullSequence(lower))
 			upper = record.GetSuccessor(lower)
 		}
-		reply = encodeSourceReply(view.encodeSourcePage(lower, upper, request.limit), highestReceipt)
+		reply = encodeSourceReply(view.encodeSourcePage(lower, upper, request.limit, request.deleted), highestReceipt)
 		return nil
 	})
 	return reply, err
 }
 
-func (r *reader) encodeSourcePage(lower, upper []byte, limit int) []byte {
+func (r *reader) encodeSourcePage(lower, upper []byte, limit int, deleted []record.Sequence) []byte {
 	iterator := r.openIterator(lower, upper)
 	defer r.closeIterator(iterator)
 	var entries []byte
 	for valid := iterator.SeekPrefixGE(lower); valid; valid = iterator.Next() {
+		if key := record.Key(iterator.Key()); len(deleted) > 0 && key.Kind() == record.KindVersion {
+			// Keys sort by descending sequence.
+			if _, isDeleted := slices.BinarySearchFunc(deleted, key.Sequence(), func(a, b record.Sequence) int { return b.Compare(a) }); isDeleted {
+				continue
+			}
+		}
 		entries = codec.AppendBytes(codec.AppendBytes(entries, iterator.Key()),
 			r.parseStored(iterator.Key(), iterator.Value()).Bytes())
 		limit--
