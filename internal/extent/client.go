@@ -54,7 +54,6 @@ type Client struct {
 	backgroundBuffers *semaphore.Weighted
 	repairBuffers     *semaphore.Weighted
 	replayBuffers     *semaphore.Weighted
-	unspooledBuffers  *semaphore.Weighted
 	spool             spool
 	leaders           clustermap.LeaderCache
 	sets              sync.Map // clustermap.SetID to *setClient
@@ -79,7 +78,6 @@ func NewClient(config ClientConfig) *Client {
 		backgroundBuffers: semaphore.NewWeighted(maxBackgroundBufferBytes),
 		repairBuffers:     semaphore.NewWeighted(maxRepairBufferBytes),
 		replayBuffers:     semaphore.NewWeighted(maxReplayBytes),
-		unspooledBuffers:  semaphore.NewWeighted(maxUnspooledBytes),
 		spool:             spool{fs: config.SSD},
 		closing:           make(chan struct{}),
 	}

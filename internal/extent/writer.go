@@ -48,7 +48,9 @@ type Writer struct {
 	// spooled replaces filling while memory is short. It takes spoolCapacity bytes.
 	spooled       *SpoolFile
 	spoolCapacity int64
-	failovers     int
+	// needsSmallCells is set once a large stripe has got neither memory nor a temporary file.
+	needsSmallCells bool
+	failovers       int
 	// acceptedBytes counts what Write has taken from its caller, and failoverOffset is its value at the last failover.
 	acceptedBytes, failoverOffset int64
 	failoverDepth                 int // positive while Write takes the bytes of a failed extent
@@ -315,7 +317,7 @@ func (w *Writer) openSegment() error {
 			stragglers:    longWritePolicy,
 		}
 		segment.syncInterval *= dataShards
-	case w.sizeHint > MinOwnedBytes && w.client.canSpool(dataShards):
+	case w.sizeHint > MinOwnedBytes && !w.needsSmallCells && w.client.canSpool(dataShards):
 		options = extentOptions{maxCellFrames: format.LargeCellFrames, streamBytes: w.sizeHint, stragglers: longWritePolicy}
 		segment.syncInterval, segment.flags = largeUploadSyncBytes*dataShards, w.flags|protocol.WriteQueued
 	}
@@ -355,10 +357,8 @@ func (w *Writer) startChunk() error {
 	case w.startSpooling(capacity):
 		return nil
 	default:
-		budget, reservedBytes = w.client.unspooledBuffers, min(reservedBytes, maxUnspooledBytes)
-		if !w.acquireUnspooled(reservedBytes) {
-			return w.ctx.Err()
-		}
+		w.needsSmallCells = true
+		return w.leaveSegment(w.current.submitted)
 	}
 	w.filling = &writerChunk{chunk: newChunk(extent, w.current.submitted, capacity), budget: budget, reservedBytes: reservedBytes}
 	if w.current.submitted == 0 && w.sizeHint > w.filling.capacity && w.isBackground() {
@@ -426,8 +426,7 @@ func (w *Writer) closeEmptySegment(segment *writerSegment) {
 	}
 }
 
-// failOver ends the current segment at its synced length, the last point at which
-// it had full parity, and writes everything after that point to a new extent.
+// failOver continues in a new extent, and writes the failed chunk and the one after it there.
 func (w *Writer) failOver(failed *writerChunk, cause error) error {
 	if w.acceptedBytes > w.failoverOffset {
 		w.failovers, w.failoverOffset = 0, w.acceptedBytes
@@ -441,25 +440,38 @@ func (w *Writer) failOver(failed *writerChunk, cause error) error {
 	}
 	w.client.metrics.failovers.Inc()
 	awaitFailoverDelay(w.ctx, w.failovers)
-	segment, filling := w.current, w.filling
-	w.current, w.filling = nil, nil
-	w.sizeHint -= segment.synced
-	defer w.closeEmptySegment(segment)
+	filling := w.filling
+	w.filling = nil
 	defer w.releaseChunk(filling)
-	if segment.flags&protocol.WriteQueued != 0 && failed.start > segment.synced {
-		segment.extent.awaitQueuedWrites(w.ctx)
-	}
-	unsynced := record.Range{Extent: segment.extent.id, Offset: segment.synced, Length: failed.start - segment.synced}
-	reader := w.client.NewReader(w.ctx, w.setID, record.Location{unsynced})
-	_, err := reader.WriteTo(w)
-	if err = errors.Join(err, reader.Close()); err != nil {
+	if err := w.leaveSegment(failed.start); err != nil {
 		if w.err != nil {
 			return w.err
 		}
-		return fmt.Errorf("%w; reading the unsynced bytes back also failed: %v", cause, err)
+		return fmt.Errorf("%w; %v", cause, err)
 	}
 	if err := failed.copyData(w); err != nil || filling == nil {
 		return err
 	}
 	return filling.copyData(w)
+}
+
+// leaveSegment ends the current segment at its synced length, the last point at which it had full
+// parity, and copies the bytes from there to writtenLength into a new extent. No chunk may be filling or in flight.
+func (w *Writer) leaveSegment(writtenLength int64) error {
+	w.failoverDepth++
+	defer func() { w.failoverDepth-- }()
+	segment := w.current
+	w.current = nil
+	w.sizeHint -= segment.synced
+	defer w.closeEmptySegment(segment)
+	if segment.flags&protocol.WriteQueued != 0 && writtenLength > segment.synced {
+		segment.extent.awaitQueuedWrites(w.ctx)
+	}
+	unsynced := record.Range{Extent: segment.extent.id, Offset: segment.synced, Length: writtenLength - segment.synced}
+	reader := w.client.NewReader(w.ctx, w.setID, record.Location{unsynced})
+	_, err := reader.WriteTo(w)
+	if err = errors.Join(err, reader.Close()); err != nil {
+		return fmt.Errorf("copy the unsynced bytes of %v: %w", segment.extent, err)
+	}
+	return nil
 }

@@ -2,7 +2,6 @@ package extent
 
 import (
 	"context"
-	"time"
 
 	"github.com/poolstore/poolstore/internal/extent/format"
 	"github.com/poolstore/poolstore/internal/extent/protocol"
@@ -24,11 +23,6 @@ const (
 	largeUploadSyncBytes = 32 << 20
 	// maxReplayBytes bounds the stripes that are being written from temporary files. No client can hold them.
 	maxReplayBytes = 2 * rpc.MaxPayloadBytes
-	// maxUnspooledBytes bounds the stripes of uploads that get neither stream buffers nor a temporary file.
-	// No Reader can hold them: that of a copy would wait for its Writer.
-	maxUnspooledBytes = 64 << 20
-	// unspooledWaitTimeout is the interval at which such an upload tries the other two again.
-	unspooledWaitTimeout = time.Second
 )
 
 // ClaimSpace has the drives allocate the whole stream, so that it does not run out of space after its
@@ -72,20 +66,13 @@ func (e *extentHandle) claimShards(ctx context.Context, length int64) error {
 	})
 }
 
-// canSpool reports whether an upload would now get a temporary file. Without one, a large stripe must wait for memory.
+// canSpool reports whether an upload would now get a temporary file. Without one, it takes small cells.
 func (c *Client) canSpool(dataShards int64) bool {
 	file := c.NewSpoolFile(dataShards * format.LargeCellFrames * format.FrameBytes)
 	if file != nil {
 		file.Close()
 	}
 	return file != nil
-}
-
-// acquireUnspooled reports whether it has taken byteCount from Client.unspooledBuffers within unspooledWaitTimeout.
-func (w *Writer) acquireUnspooled(byteCount int64) bool {
-	ctx, cancel := context.WithTimeout(w.ctx, unspooledWaitTimeout)
-	defer cancel()
-	return w.client.unspooledBuffers.Acquire(ctx, byteCount) == nil
 }
 
 // startSpooling collects the next capacity bytes in a temporary file, and reports whether it could.

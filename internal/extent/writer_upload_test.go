@@ -10,7 +10,6 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/extent/format"
-	"github.com/poolstore/poolstore/internal/knownissue"
 )
 
 // Slow clients can hold all buffers, and so can the Readers of copies, which wait for their Writers.
@@ -80,12 +79,32 @@ func TestSlowUploadsProceedIfTheSpoolHasNoRoomForAStripe(t *testing.T) {
 	})
 }
 
-func TestKnownIssueSlowUploadsWaitForEachOtherAfterTheSSDFills(t *testing.T) {
+func TestSlowUploadsProceedAfterTheSSDFills(t *testing.T) {
 	runStagedCluster(t, 12, 4, func(t *testing.T, c *testCluster) {
-		err := c.startLargeUploads(4, func() { c.writer.spool.fs.(*drivetest.FS).SetCapacity(1) })
-		if err != nil {
-			require.ErrorIs(t, err, context.DeadlineExceeded)
-		}
-		knownissue.ExpectFailure(t, "bug-slow-uploads-on-a-nearly-full-ssd.md", err)
+		require.NoError(t, c.startLargeUploads(4, func() { c.writer.spool.fs.(*drivetest.FS).SetCapacity(1) }))
+	})
+}
+
+func TestUploadKeepsItsSyncedAndUnsyncedBytesWhenItChangesToSmallCells(t *testing.T) {
+	skipIfShort(t)
+	runStagedCluster(t, 2, 1, func(t *testing.T, c *testCluster) {
+		require.True(t, c.writer.streamBuffers.TryAcquire(maxStreamBufferBytes))
+		const syncedBytes, firstBytes = 2 * largeUploadSyncBytes, 2*largeUploadSyncBytes + 9<<20
+		data := c.generateData(firstBytes + 9<<20)
+		writer := c.writer.NewWriter(t.Context(), testSet, clustermap.SlotRange{}, int64(len(data)))
+		defer writer.Close()
+		require.NoError(t, writer.ClaimSpace())
+		_, err := writer.Write(data[:firstBytes])
+		require.NoError(t, err)
+		c.writer.spool.retryTime = time.Now().Add(time.Hour) // It gives no further file.
+		_, err = writer.Write(data[firstBytes:])
+		require.NoError(t, err)
+		location, err := writer.Finish()
+		require.NoError(t, err)
+		require.Len(t, location, 2)
+		require.InDelta(t, syncedBytes, location[0].Length, 4<<20)
+		require.NoError(t, writer.Verify())
+		c.commitBody(data, location)
+		c.requireBodies(c.reader)
 	})
 }

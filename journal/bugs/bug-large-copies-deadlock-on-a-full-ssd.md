@@ -6,8 +6,8 @@
 
 **Cause.** An upload with large cells needs a whole stripe in memory or in a temporary file. Without a file it waited for the stream buffers. Readers hold those too, and the Reader of a copy waits for its Writer.
 
-**Fix.** An upload that can get no temporary file at its start uses small cells, as on a node without an SSD. One that loses that ability later waits for a budget that only such Writers hold.
+**Fix.** An upload that can get no temporary file at its start uses small cells, as on a node without an SSD. One that loses that ability later waited for a budget that only such Writers held, and [now changes to small cells](bug-slow-uploads-on-a-nearly-full-ssd.md).
 
-**Cost.** Up to 64 MiB more memory while the SSD is full. Bodies with small cells take more seeks to read.
+**Cost.** Bodies with small cells take more seeks to read.
 
 **Test.** `TestLargeUploadProceedsWithoutBuffersAndWithAFullSSD`.

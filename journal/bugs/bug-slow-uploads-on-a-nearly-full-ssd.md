@@ -1,4 +1,4 @@
-# Slow uploads block others on a nearly full SSD (partly open)
+# Slow uploads block others on a nearly full SSD
 
 **Found by** a model testing the fix of [a deadlock of large copies](bug-large-copies-deadlock-on-a-full-ssd.md), on real processes with 12+4.
 
@@ -8,6 +8,7 @@
 
 **Fix.** It asks for a whole stripe.
 
-**Open.** An upload that has begun keeps its large cells. It could end its extent and continue in one with small cells; that was not attempted.
+**An upload that has begun** kept its large cells. It now leaves its extent as after a drive failure: it copies its unsynced bytes, at most 32 MiB a shard, into one with small cells.
+That replaces the pool of eight stripes. The new extent claims no space in advance, so drives that fill at the same time can still fail the upload with 503, as can another program that fills the SSD under a stripe that is being spooled.
 
-**Test.** `TestSlowUploadsProceedIfTheSpoolHasNoRoomForAStripe`. `TestKnownIssueSlowUploadsWaitForEachOtherAfterTheSSDFills` is expected to fail.
+**Tests.** `TestSlowUploadsProceedIfTheSpoolHasNoRoomForAStripe`, `TestSlowUploadsProceedAfterTheSSDFills`, `TestUploadKeepsItsSyncedAndUnsyncedBytesWhenItChangesToSmallCells`.
