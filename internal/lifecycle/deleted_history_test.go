@@ -72,8 +72,10 @@ func (c *testCluster) handOffWithSlowHistory(key string) {
 	c.delayRequestsToSource(500 * time.Millisecond)
 }
 
+// Before format version 5, a source sends the versions that the owner has deleted.
 func TestScanContinuesAfterAKeyWhoseHistoryTimesOut(t *testing.T) {
-	runAtEachFormat(t, func(t *testing.T, c *testCluster) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, clustermap.OldestActiveFormatVersion)
 		getPartition := func(key string) record.Partition {
 			return record.GetPartition(c.View.GetMap().HashSlot(c.bucket.ID, key))
 		}
@@ -84,6 +86,8 @@ func TestScanContinuesAfterAKeyWhoseHistoryTimesOut(t *testing.T) {
 		c.putObject(laterKey)
 		c.putObject(laterKey)
 		c.handOffWithSlowHistory("key")
+		_, err := c.gateway.ListHistory(t.Context(), c.getTarget("key"), record.Sequence{}, chunkRecords)
+		require.ErrorIs(t, err, catalog.ErrUnavailable)
 		time.Sleep(2 * testDayLength)
 		c.putRules(clustermap.LifecycleRule{Enabled: true, NoncurrentExpiration: &clustermap.LifecycleAction{Days: 1}})
 		c.startLifecycle()
