@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -23,6 +24,7 @@ type setDrives struct {
 	service                  *Service
 	set                      clustermap.SetID
 	dataShards, parityShards int
+	replicaCount             atomic.Uint64 // of all calls of writeReplicas
 
 	mutex        sync.Mutex
 	failureTimes [clustermap.MaxSetSize]time.Time // by member
@@ -174,29 +176,52 @@ func (d *setDrives) selectWritableMembers() extent.MemberSet {
 // With at most m drives left, each gets a copy, which survives as many further failures as the set's bodies do.
 func (d *setDrives) writeBlock(ctx context.Context, b block, payload []byte) error {
 	b.set, b.size, b.checksum = uint64(d.set), uint64(len(payload)), xxh3.Hash(payload)
+	if b.isLog() && len(payload) <= maxReplicatedBytes && d.writeReplicas(ctx, b, payload) == nil {
+		return nil
+	}
 	for members := d.selectWritableMembers(); ; {
 		b.members, b.dataShards = uint64(members), uint64(max(members.CountMembers()-d.parityShards, 1))
-		failed, err := d.writePieces(ctx, b, payload, members)
+		failed, err := d.writePieces(ctx, b, payload, members, d.dataShards)
 		if err == nil || ctx.Err() != nil || failed == 0 {
 			return cmp.Or(ctx.Err(), err)
 		}
-		d.mutex.Lock()
-		for _, member := range failed.ListMembers() {
-			d.failureTimes[member] = time.Now()
-		}
-		d.mutex.Unlock()
+		d.recordFailures(failed)
 		if members &^= failed; members.CountMembers() < d.dataShards {
 			return fmt.Errorf("only %d drives of set %d take a block, and its archive needs %d: %w", members.CountMembers(), d.set, d.dataShards, err)
 		}
 	}
 }
 
-func (d *setDrives) writePieces(ctx context.Context, b block, payload []byte, members extent.MemberSet) (failed extent.MemberSet, err error) {
+// writeReplicas copies a small block to the next m+1 drives in turn, which spares the others its seeks.
+func (d *setDrives) writeReplicas(ctx context.Context, b block, payload []byte) error {
+	writable, copyCount := d.selectWritableMembers().ListMembers(), d.parityShards+1
+	first := int(d.replicaCount.Add(uint64(copyCount)) % uint64(len(writable)))
+	members := extent.NewMemberSet(slices.Concat(writable[first:], writable[:first])[:copyCount])
+	b.members, b.dataShards = uint64(members), 1
+	failed, err := d.writePieces(ctx, b, payload, members, 1)
+	if ctx.Err() == nil {
+		d.recordFailures(failed)
+	}
+	return err
+}
+
+func (d *setDrives) recordFailures(members extent.MemberSet) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, member := range members.ListMembers() {
+		d.failureTimes[member] = time.Now()
+	}
+}
+
+// writePieces gives up on slow members once requiredCount others have their pieces.
+func (d *setDrives) writePieces(
+	ctx context.Context, b block, payload []byte, members extent.MemberSet, requiredCount int,
+) (failed extent.MemberSet, err error) {
 	pieces, err := b.encodePieces(payload)
 	if err != nil {
 		return 0, err
 	}
-	return runWithoutStragglers(ctx, members, d.dataShards, func(ctx context.Context, member int) error {
+	return runWithoutStragglers(ctx, members, requiredCount, func(ctx context.Context, member int) error {
 		piece := pieces[slices.Index(b.getMembers().ListMembers(), member)]
 		_, err := d.callMember(ctx, member, transferTimeout, methodWrite, codec.AppendString(nil, b.getPieceName(member)), piece)
 		if err == nil {

@@ -102,8 +102,9 @@ func (l *leader) runUntilSuspended(ctx context.Context) {
 
 func (l *leader) runLogBlocks(ctx context.Context) {
 	var fullTime time.Time
+	var pace logPace
 	for backoff := (wait.Backoff{Min: fastLogInterval, Max: maxRetryDelay}); ctx.Err() == nil && l.set.HasArchive(); {
-		startTime := time.Now()
+		startTime, startBytes := time.Now(), l.getTail().logBytes
 		if err := l.extendArchive(ctx); err != nil {
 			if l.lastError.Swap(&err) == nil && ctx.Err() == nil {
 				l.logger.Warn("cannot archive the catalog, and will retry", "error", err)
@@ -121,12 +122,31 @@ func (l *leader) runLogBlocks(ctx context.Context) {
 		backoff.Reset()
 		minInterval := fastLogInterval
 		if l.hasHardDisks.Load() {
-			minInterval = hardDiskLogInterval
+			minInterval = pace.recordWrite(startTime, l.getTail().logBytes-startBytes)
 		}
 		if wait.Sleep(ctx, minInterval-time.Since(startTime)) == nil {
 			l.set.WaitForArchiveDemand(ctx, logInterval-time.Since(startTime))
 		}
 	}
+}
+
+// logPace spaces the log blocks on hard disks. It is a token bucket of burstBlockCount intervals.
+type logPace struct {
+	writeTime, dueTime time.Time
+}
+
+// recordWrite returns the minimum time from startTime, when a write of byteCount has begun, to the next write.
+func (p *logPace) recordWrite(startTime time.Time, byteCount int64) time.Duration {
+	interval := hardDiskLogInterval
+	if byteCount > 0 {
+		fillSeconds := startTime.Sub(p.writeTime).Seconds() * largeLogBytes / float64(byteCount)
+		interval = max(time.Duration(min(fillSeconds, interval.Seconds())*float64(time.Second)), minHardDiskLogInterval)
+	}
+	if earliest := startTime.Add(-(burstBlockCount - 1) * hardDiskLogInterval); p.dueTime.Before(earliest) {
+		p.dueTime = earliest
+	}
+	p.writeTime, p.dueTime = startTime, p.dueTime.Add(interval)
+	return max(p.dueTime.Sub(startTime), minHardDiskLogInterval)
 }
 
 // beginWrite returns the request that archives everything that was committed before this call, and its effect.

@@ -1,6 +1,7 @@
 package archive_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -172,5 +173,28 @@ func TestArchiveFollowsAnOverrideThatHasLostEntries(t *testing.T) {
 		restoreSet(c, 1)
 		requireBody(c, kept, nil)
 		sendRequest(c, 404, "GET", lost, nil)
+	})
+}
+
+func TestSmallBlocksTakeTurnsOnTheDrivesAndSurviveTheirParity(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{6}, func(t *testing.T, c *nodetest.Cluster) {
+		const blockCount = 12
+		drainStaging(c)
+		var before []int
+		for _, s := range c.Servers {
+			before = append(before, len(listPieces(s)))
+		}
+		for index := range blockCount {
+			putVersion(c, fmt.Sprint("/archive/empty", index), nil)
+			time.Sleep(archiveDelay)
+		}
+		for index, s := range c.Servers {
+			require.InDelta(t, blockCount/2, len(listPieces(s))-before[index], 2, "three of six drives take each block")
+		}
+		loseSSDsAndArchives(c, c.Servers[3:5])
+		restoreSet(c, 1)
+		for index := range blockCount {
+			sendRequest(c, 200, "GET", fmt.Sprint("/archive/empty", index), nil)
+		}
 	})
 }

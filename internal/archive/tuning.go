@@ -5,8 +5,14 @@ import "time"
 const (
 	// logInterval is the time between two log blocks while nothing waits for the archive.
 	logInterval = 15 * time.Second
-	// hardDiskLogInterval replaces it while something waits. A small block takes a hard disk about 30 ms, or 1%.
+	// hardDiskLogInterval replaces it while something waits. A piece takes a hard disk some 50 ms.
 	hardDiskLogInterval = 3 * time.Second
+	// The first burstBlockCount blocks after a quiet period do not wait for it, so a run starts and ends promptly.
+	burstBlockCount = 4
+	// A log that grows by more than largeLogBytes in that interval shortens it, down to minHardDiskLogInterval.
+	// Such a move is limited by its records in flight, and not by the disks.
+	largeLogBytes          = 2 << 20
+	minHardDiskLogInterval = 500 * time.Millisecond
 	// fastLogInterval replaces that on drives that do not seek.
 	fastLogInterval = 100 * time.Millisecond
 	// idleLogInterval is the time between the empty blocks of an idle set, which keep the reported interval short.
@@ -14,6 +20,8 @@ const (
 
 	// pieceBytes makes a full block transfer for about as long as it seeks.
 	pieceBytes = 4 << 20
+	// A log block of up to maxReplicatedBytes transfers in a fraction of a seek, so m+1 copies cost less than k+m pieces.
+	maxReplicatedBytes = 512 << 10
 	// maxBlockPieces bounds the memory of one block with its parity to about 112 MiB.
 	maxBlockPieces = 12
 

@@ -170,7 +170,7 @@ func (s *Service) handleRebuild(ctx context.Context, _ clustermap.NodeID, reques
 	if err != nil {
 		return 0, err
 	}
-	failed, _ := drives.writePieces(ctx, b, payload, request.Missing&members)
+	failed, _ := drives.writePieces(ctx, b, payload, request.Missing&members, drives.dataShards)
 	return failed, ctx.Err()
 }
 

@@ -36,7 +36,8 @@ func (m *mover) cutSpans(whole entrySpan, entryCount int) iter.Seq[entrySpan] {
 }
 
 // commitRecords takes the entries through steps 3 to 5, in log entries of limited size.
-func (m *mover) commitRecords(ctx context.Context) error {
+// It calls onImported when only removals remain, which wait for the target's archive.
+func (m *mover) commitRecords(ctx context.Context, onImported func()) error {
 	group, ctx := errgroup.WithContext(ctx)
 	importSlots := make(chan struct{}, entryConcurrency) // A removal holds none, because it may wait for seconds.
 	importCount := 1                                     // under a fixed rate, a longer span would make the progress uneven
@@ -58,6 +59,10 @@ func (m *mover) commitRecords(ctx context.Context) error {
 			return nil
 		})
 	}
+	for range entryConcurrency {
+		importSlots <- struct{}{}
+	}
+	onImported()
 	return group.Wait()
 }
 

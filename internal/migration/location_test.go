@@ -38,7 +38,7 @@ func TestVersionWhoseNewLocationIsWrongStaysOnItsSource(t *testing.T) {
 				m.checkBodies(g)
 
 				test.corrupt(m)
-				require.NoError(t, m.commitRecords(t.Context()))
+				require.NoError(t, m.commitRecords(t.Context(), func() {}))
 				require.EqualValues(t, test.failedCount, f.getSummary(1).Stored.Versions)
 				for index, failure := range m.moveFailures { // newest first
 					expectedSet := clustermap.SetID(2)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -74,7 +75,8 @@ func (s *Service) handleMoveBatch(ctx context.Context, from clustermap.NodeID, r
 	if err := waiter.acquireSlots(ctx, s.batchSlots, 1); err != nil {
 		return nil, cmp.Or(r.Err(), err)
 	}
-	defer s.batchSlots.Release(1)
+	releaseSlot := sync.OnceFunc(func() { s.batchSlots.Release(1) })
+	defer releaseSlot()
 	header, entries, err := decodeBatch(r)
 	if err != nil {
 		return nil, err
@@ -106,7 +108,7 @@ func (s *Service) handleMoveBatch(ctx context.Context, from clustermap.NodeID, r
 	if err != nil {
 		return nil, err
 	}
-	if err := m.commitRecords(ctx); err != nil {
+	if err := m.commitRecords(ctx, releaseSlot); err != nil {
 		return nil, err
 	}
 	return extension.encodeResult(batchResult{m.listFailedSpans(), segmentFailures})

@@ -116,7 +116,7 @@ func (l *largeBody) commitIfComplete(a *attempt) (gaps []byteSpan, failures []ca
 		}
 		m.moveFailures[0] = checkBodyCRC(value, crc)
 	}
-	if err := m.commitRecords(a.ctx); err != nil {
+	if err := m.commitRecords(a.ctx, func() {}); err != nil {
 		return nil, nil, err
 	}
 	l.setSavedBytes(0)
