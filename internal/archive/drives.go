@@ -114,9 +114,18 @@ func runWithoutStragglers(
 
 // listPieces fails unless all but m drives answer. Every block that counts is then readable.
 func (d *setDrives) listPieces(ctx context.Context) (listing, error) {
+	return d.listPiecesOf(ctx, d.dataShards)
+}
+
+// listAllPieces also waits for slow drives. If others were emptied, they may hold the only copies of a block.
+func (d *setDrives) listAllPieces(ctx context.Context) (listing, error) {
+	return d.listPiecesOf(ctx, d.dataShards+d.parityShards)
+}
+
+func (d *setDrives) listPiecesOf(ctx context.Context, awaitedCount int) (listing, error) {
 	var mutex sync.Mutex
 	found := listing{holders: map[block]extent.MemberSet{}}
-	_, err := runWithoutStragglers(ctx, d.getAllMembers(), d.dataShards, func(ctx context.Context, member int) error {
+	_, err := runWithoutStragglers(ctx, d.getAllMembers(), awaitedCount, func(ctx context.Context, member int) error {
 		reply, err := d.callMember(ctx, member, listTimeout, methodList)
 		if err != nil {
 			return err

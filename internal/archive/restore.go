@@ -106,7 +106,7 @@ func (s *Service) planRestore(ctx context.Context, set clustermap.SetID) (plan r
 	if plan.survey = s.config.Replicas.SurveyGroup(ctx, replica.GroupID(set), nodes); plan.survey.Leader != 0 {
 		return plan, fmt.Errorf("set %d has a leader, so there is nothing to restore", set)
 	}
-	if plan.stored, err = drives.listPieces(ctx); err != nil {
+	if plan.stored, err = drives.listAllPieces(ctx); err != nil {
 		return plan, fmt.Errorf("%w; start the set's nodes, each with a working catalog-dir, which may be empty", err)
 	}
 	var exists bool

@@ -279,3 +279,35 @@ func TestRestoredSetRepeatsTheHandoffThatItHasLost(t *testing.T) {
 		})
 	}
 }
+
+func TestRestoreWaitsForASlowDriveThatHasTheOnlyCopyOfABlock(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		drainStaging(c)
+		var before []int
+		for _, s := range c.Servers {
+			before = append(before, len(listPieces(s)))
+		}
+		version := putVersion(c, "/archive/last", nil)
+		time.Sleep(archiveDelay)
+		var holders []*nodetest.Server
+		for index, s := range c.Servers {
+			if len(listPieces(s)) > before[index] {
+				holders = append(holders, s)
+			}
+		}
+		require.Len(t, holders, 2)
+		loseSSDsAndArchives(c, holders[:1])
+		time.Sleep(archiveDelay)
+		holders[1].Drives[0].SetFaultHook(func(_ drivetest.Operation, name string) error {
+			if name == archive.Directory {
+				time.Sleep(4 * time.Second)
+			}
+			return nil
+		})
+		status := startRestore(c, 1)
+		time.Sleep(archiveDelay)
+		holders[1].Drives[0].SetFaultHook(nil)
+		followRestore(c, status)
+		requireBody(c, version, nil)
+	})
+}
