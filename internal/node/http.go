@@ -34,6 +34,10 @@ const (
 // ServeHTTP does not pass S3 requests through a ServeMux, which would rewrite keys such as "a//b".
 func (n *Node) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	services := n.services.Load()
+	// A load balancer sends such a node no new connections, but a client would keep its own until the node is switched off.
+	if n.transport.IsEvicted() || services != nil && !n.agent.GetMap().IsMember(n.agent.GetNodeID()) {
+		writer.Header().Set("Connection", "close")
+	}
 	switch {
 	case isManagementPath(request) && !isS3Request(request, services):
 		n.management.ServeHTTP(writer, request)
