@@ -30,7 +30,7 @@ import (
 var (
 	firstSeedFlag    = flag.Uint64("first-seed", 1, "first seed of each scenario")
 	seedCountFlag    = flag.Uint64("seeds", 4, "number of seeds of each scenario")
-	logDirectoryFlag = flag.String("log-dir", os.TempDir(), "directory for the logs of failed seeds")
+	logDirectoryFlag = flag.String("log-dir", "", "directory for the logs of failed seeds; the default is a temporary file for each")
 	keepLogsFlag     = flag.Bool("keep-logs", false, "write the logs of passing seeds too")
 	faultsFlag       = flag.String("faults", "", "comma-separated names of the only faults to draw from")
 )
@@ -46,6 +46,14 @@ const (
 
 func TestSeeds(t *testing.T) { runSeeds(t, "simulation", runSeed) }
 
+// createLog gives concurrent runs of one seed different files, unless they name the same -log-dir.
+func createLog(name string) (*os.File, error) {
+	if *logDirectoryFlag == "" {
+		return os.CreateTemp("", name+"-*.log")
+	}
+	return os.Create(filepath.Join(*logDirectoryFlag, name+".log"))
+}
+
 // runSeeds runs one seed at a time. Pebble's row writer keeps channels in a global sync.Pool,
 // which synctest bubbles cannot share; two garbage collections empty it.
 func runSeeds(t *testing.T, logName string, run func(*testing.T, uint64, *slog.Logger)) {
@@ -54,7 +62,7 @@ func runSeeds(t *testing.T, logName string, run func(*testing.T, uint64, *slog.L
 			cryptotest.SetGlobalRandom(t, seed)
 			runtime.GC()
 			runtime.GC()
-			log, err := os.Create(filepath.Join(*logDirectoryFlag, fmt.Sprintf("%s-%d.log", logName, seed)))
+			log, err := createLog(fmt.Sprintf("%s-%d", logName, seed))
 			require.NoError(t, err)
 			defer func() {
 				require.NoError(t, log.Close())
