@@ -92,7 +92,7 @@ func (o *serverOptions) newLogger() *slog.Logger {
 func (o *serverOptions) buildNodeConfig(limits serverLimits) (config node.Config, err error) {
 	config = node.Config{
 		Name: o.Name, Rack: o.Rack, Join: o.Join, Region: o.Region, Domains: o.Domains, DayLength: o.DayLength,
-		CacheBytes: limits.cacheBytes, S3Limits: limits.s3,
+		CacheBytes: limits.cacheBytes, S3Limits: limits.s3, ProcessorCount: runtime.GOMAXPROCS(0), // the governor has not started
 		AuditLog:      audit.Config{Path: o.AuditLog, MaxBytes: int64(o.AuditLogBytes), IncludesReads: o.AuditReads},
 		ListenAddress: o.PeerListen, Release: getVersion(),
 		Address:  o.getPeerAddress(),

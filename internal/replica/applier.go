@@ -104,10 +104,12 @@ func (a *applier) runTask(task applyTask) error {
 	}
 	a.recordClientDelay(task.batches)
 	last := task.entries[len(task.entries)-1]
-	defer a.group.logIfSlow("apply", time.Now())
+	startTime := time.Now()
+	defer a.group.logIfSlow("apply", startTime)
 	if err := a.group.config.StateMachine.Apply(a.commands, last.GetIndex()); err != nil {
 		return fmt.Errorf("apply entries up to index %d: %w", last.GetIndex(), err)
 	}
+	a.group.costs.recordTask(&task, time.Since(startTime))
 	a.applied, a.membership = position{Term: last.GetTerm(), Index: last.GetIndex()}, task.membership
 	a.group.appliedIndex.Store(a.applied.Index)
 	a.group.events.push(task.onApplied)

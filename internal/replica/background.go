@@ -15,7 +15,8 @@ import (
 // Background commands have entries of their own. While clients write, such an entry directly follows one of theirs,
 // in the same append and fsync. It so adds no round, and is applied after their replies, while their next entry commits.
 //
-// The unit of cost is the time to apply one record of a sorted run: 2 to 4 µs. See journal/leaders-only-order.md.
+// The unit of cost is the time to apply one record of a sorted run. See journal/leaders-only-order.md.
+// The costs and rates below are those of the reference machine, and background_cost.go scales them.
 const (
 	// MaxBackgroundCost is the cost that may follow one entry of the clients. It is applied in less than a commit.
 	MaxBackgroundCost = 512
@@ -54,7 +55,7 @@ func (g *Group) ProposeBackground(ctx context.Context, command BackgroundCommand
 	if len(command.Data) > MaxProposalBytes {
 		return nil, ErrTooLarge
 	}
-	if err := g.gate.Wait(ctx, float64(command.Cost)/cmp.Or(command.Urgency, 1)); err != nil {
+	if err := g.gate.Wait(ctx, float64(command.Cost)*g.getGateCostFactor()/cmp.Or(command.Urgency, 1)); err != nil {
 		return nil, err
 	}
 	return awaitOutcome(ctx, func(done func(any, error)) {
@@ -77,9 +78,9 @@ func (l *raftLoop) popBackgroundBatches() []*proposalBatch {
 		return nil
 	}
 	if l.group.gate.HasClients() {
-		return l.group.proposals.popBackground(MaxBackgroundCost)
+		return l.group.proposals.popBackground(l.group.scaleRoundCost(MaxBackgroundCost))
 	}
-	return l.group.proposals.popBackground(maxIdleBackgroundCost)
+	return l.group.proposals.popBackground(l.group.scaleRoundCost(maxIdleBackgroundCost))
 }
 
 // advanceBackground proposes the background commands that have no entry of the clients to follow.
@@ -112,7 +113,8 @@ func (h *Host) registerGateMetrics(registerer prometheus.Registerer) {
 		h.mutex.RLock()
 		defer h.mutex.RUnlock()
 		for id, g := range h.groups {
-			if s := g.gate.GetStatistics(); id != ControlGroup && g.IsLeader() && (lowest.Rate == 0 || s.Rate < lowest.Rate) {
+			s := g.gate.GetStatistics()
+			if s.Rate /= g.getGateCostFactor(); id != ControlGroup && g.IsLeader() && (lowest.Rate == 0 || s.Rate < lowest.Rate) {
 				lowest = s
 			}
 		}

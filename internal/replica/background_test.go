@@ -113,3 +113,31 @@ func TestBackgroundCommandsYieldToClients(t *testing.T) {
 		require.Less(t, admittedCount, backgroundCount/4, "the gate starts near its floor")
 	})
 }
+
+func TestAdmissionFollowsTheMeasuredCostAndTheProcessors(t *testing.T) {
+	const proposerCount = 16
+	countAdmitted := func(unitTime time.Duration, processorCount int) (admittedCount int64) {
+		runCluster(t, 3, 3, func(_ *testing.T, c *testCluster) {
+			c.getReplica(1).host.processorCount = processorCount
+			c.getApplyDuration.Store(new(func(commands []Command) (duration time.Duration) {
+				for _, command := range commands {
+					if string(command.Data) == "background" {
+						duration += MaxBackgroundCost * unitTime
+					}
+				}
+				return duration
+			}))
+			for range 8 {
+				_, admittedCount = runMixedLoad(c, admission.ClassMove, proposerCount)
+			}
+		})
+		return admittedCount - proposerCount // each has finished one command after the second
+	}
+	referenceCount := countAdmitted(referenceUnitTime, referenceProcessors)
+	assert.InEpsilon(t, 23_750, referenceCount*MaxBackgroundCost, 0.25)
+	assert.InEpsilon(t, 3*referenceCount, countAdmitted(referenceUnitTime/3, referenceProcessors), 0.25)
+	assert.InEpsilon(t, referenceCount/2, countAdmitted(2*referenceUnitTime, referenceProcessors), 0.3)
+	assert.InEpsilon(t, 4*referenceCount, countAdmitted(referenceUnitTime, 4*referenceProcessors), 0.25)
+	require.Greater(t, countAdmitted(referenceUnitTime/3, 8*referenceProcessors)*MaxBackgroundCost, int64(200_000),
+		"a round takes several cheap entries")
+}

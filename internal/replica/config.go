@@ -48,6 +48,8 @@ type HostConfig struct {
 	// IsDriveLost, if set, reports whether the drive of the group's local replica has failed or
 	// is missing. A cold start does not wait for such a replica. It must not block.
 	IsDriveLost func(GroupID) bool
+	// ProcessorCount is the number of processors that the node may use, or zero. It scales the rate of background commands.
+	ProcessorCount int
 }
 
 // GroupConfig configures the local replica of one group. Callbacks run on the

@@ -45,6 +45,7 @@ type Group struct {
 	queuedMessageBytes atomic.Int64
 	proposals          proposalQueue
 	gate               *admission.Gate
+	costs              costMeter
 	payloads           payloadCache
 	readers            readerQueue
 	callbacks          callbackMonitor

@@ -54,6 +54,9 @@ func (m *chainMachine) getState() chainState {
 }
 
 func (m *chainMachine) Apply(commands []Command, lastIndex uint64) error {
+	if getDuration := m.cluster.getApplyDuration.Load(); getDuration != nil {
+		time.Sleep((*getDuration)(commands)) // without the mutex, for which simulated time does not wait
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if observe := m.cluster.observeApply.Load(); observe != nil {
@@ -161,6 +164,7 @@ type testCluster struct {
 	witnessedHistoryID   atomic.Uint64
 	isWitnessDown        atomic.Bool
 	observeApply         atomic.Pointer[func([]Command)]
+	getApplyDuration     atomic.Pointer[func([]Command) time.Duration]
 	onWitnessQuery       atomic.Pointer[func(nodeID)]
 	wrapNextSnapshot     atomic.Pointer[func(io.Reader) io.Reader]
 	mayDiverge           atomic.Bool

@@ -37,6 +37,8 @@ type Host struct {
 	metrics    metrics
 	starvation starvationMonitor
 
+	processorCount int
+
 	mutex  sync.RWMutex
 	groups map[GroupID]*Group
 	forks  map[GroupID]recovery.Fork
@@ -72,12 +74,12 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 // NewHost registers the package's handlers on the transport.
 func NewHost(config HostConfig) *Host {
 	h := &Host{
-		transport:   config.Transport,
-		logger:      config.Logger,
-		metrics:     newMetrics(config.Registerer),
-		groups:      make(map[GroupID]*Group),
-		forks:       make(map[GroupID]recovery.Fork),
-		isDriveLost: config.IsDriveLost,
+		transport:      config.Transport,
+		logger:         config.Logger,
+		metrics:        newMetrics(config.Registerer),
+		groups:         make(map[GroupID]*Group),
+		forks:          make(map[GroupID]recovery.Fork),
+		processorCount: config.ProcessorCount, isDriveLost: config.IsDriveLost,
 	}
 	if h.logger == nil {
 		h.logger = slog.New(slog.DiscardHandler)
