@@ -46,16 +46,12 @@ type BackgroundCommand struct {
 	Distribution Distribution
 }
 
-var logResource = admission.Resource{
-	Name: admission.ResourceLog, QueuedCost: queuedBackgroundCost, UnseenDelay: unseenDelay, MinRate: minBackgroundRate,
-}
-
 // ProposeBackground is Propose for a command that yields to all others. It first passes the gate, in the class of ctx.
 func (g *Group) ProposeBackground(ctx context.Context, command BackgroundCommand) (any, error) {
 	if len(command.Data) > MaxProposalBytes {
 		return nil, ErrTooLarge
 	}
-	if err := g.gate.Wait(ctx, float64(command.Cost)*g.getGateCostFactor()/cmp.Or(command.Urgency, 1)); err != nil {
+	if err := g.gate.Wait(ctx, float64(command.Cost)*g.costs.getRelativeTime()/cmp.Or(command.Urgency, 1)); err != nil {
 		return nil, err
 	}
 	return awaitOutcome(ctx, func(done func(any, error)) {
@@ -114,7 +110,7 @@ func (h *Host) registerGateMetrics(registerer prometheus.Registerer) {
 		defer h.mutex.RUnlock()
 		for id, g := range h.groups {
 			s := g.gate.GetStatistics()
-			if s.Rate /= g.getGateCostFactor(); id != ControlGroup && g.IsLeader() && (lowest.Rate == 0 || s.Rate < lowest.Rate) {
+			if s.Rate /= g.costs.getRelativeTime(); id != ControlGroup && g.IsLeader() && (lowest.Rate == 0 || s.Rate < lowest.Rate) {
 				lowest = s
 			}
 		}

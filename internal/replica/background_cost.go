@@ -3,12 +3,13 @@ package replica
 import (
 	"sync"
 	"time"
+
+	"github.com/poolstore/poolstore/internal/admission"
 )
 
 // The constants of background.go were measured on machines with referenceProcessors, whose leaders applied one unit
 // of cost in referenceUnitTime. Every voter spends about as long on flushes and compactions, so the applier's time
-// stands for the work of the whole set. A set therefore admits more where it measures less, and where its nodes
-// have more processors beside the applier's. See journal/log-admission.md.
+// stands for the work of the whole set, and a set admits more where it measures less. See journal/log-admission.md.
 const (
 	referenceUnitTime   = 3 * time.Microsecond
 	referenceProcessors = 4
@@ -48,12 +49,16 @@ func (m *costMeter) getRelativeTime() float64 {
 	return 1 + m.excess
 }
 
-// getGateCostFactor converts BackgroundCommand.Cost to the unit of the gate.
-func (g *Group) getGateCostFactor() float64 {
-	return g.costs.getRelativeTime() * referenceProcessors / float64(max(g.host.processorCount, referenceProcessors))
-}
-
 // scaleRoundCost returns the cost that this leader applies in the time that the reference takes for referenceCost.
 func (g *Group) scaleRoundCost(referenceCost int) int {
 	return int(float64(referenceCost) / g.costs.getRelativeTime())
+}
+
+// newLogResource shortens unseenDelay on a node with more processors, from whose clients the same work takes a smaller
+// share. The delay that is measured keeps its weight, because a set has one applier on any machine.
+func newLogResource(processorCount int) admission.Resource {
+	return admission.Resource{
+		Name: admission.ResourceLog, QueuedCost: queuedBackgroundCost, MinRate: minBackgroundRate,
+		UnseenDelay: unseenDelay * referenceProcessors / time.Duration(max(processorCount, referenceProcessors)),
+	}
 }

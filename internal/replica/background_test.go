@@ -118,7 +118,10 @@ func TestAdmissionFollowsTheMeasuredCostAndTheProcessors(t *testing.T) {
 	const proposerCount = 16
 	countAdmitted := func(unitTime time.Duration, processorCount int) (admittedCount int64) {
 		runCluster(t, 3, 3, func(_ *testing.T, c *testCluster) {
-			c.getReplica(1).host.processorCount = processorCount
+			c.processorCount = processorCount
+			c.crash(c.getNodes()...)
+			c.start(c.getNodes()...)
+			c.waitUntilSettled()
 			c.getApplyDuration.Store(new(func(commands []Command) (duration time.Duration) {
 				for _, command := range commands {
 					if string(command.Data) == "background" {

@@ -164,6 +164,7 @@ type testCluster struct {
 	witnessedHistoryID   atomic.Uint64
 	isWitnessDown        atomic.Bool
 	observeApply         atomic.Pointer[func([]Command)]
+	processorCount       int // of the nodes that start later
 	getApplyDuration     atomic.Pointer[func([]Command) time.Duration]
 	onWitnessQuery       atomic.Pointer[func(nodeID)]
 	wrapNextSnapshot     atomic.Pointer[func(io.Reader) io.Reader]
@@ -213,7 +214,7 @@ func (c *testCluster) start(nodes ...nodeID) {
 		c.network.RestartNode(node)
 	}
 	for _, node := range nodes {
-		config := HostConfig{Transport: c.network.GetTransport(node)}
+		config := HostConfig{ProcessorCount: c.processorCount, Transport: c.network.GetTransport(node)}
 		if *logFlag {
 			config.Logger = slog.New(slog.NewTextHandler(c.test.Output(),
 				&slog.HandlerOptions{Level: slog.LevelDebug})).With("node", node)

@@ -1,0 +1,29 @@
+# Admitting a set's background entries by their cost
+
+A set's gate admitted 190 records for each (delay + 8 ms), so at most 23,750 a second on any machine, whatever a record cost.
+The 8 ms stand for CPU time that the records take from clients on other machines, and were calibrated with four cores.
+
+| Option | Result |
+|---|---|
+| A higher constant | On one machine under 50,000 requests a second, a fixed 40,000 records a second raised the PUTs' p99 from 17 to 60 ms, in the one run on a quiet host. At 13,000 the ratio had been 1.8 to 2.5. |
+| Count the leader's measured apply time, and multiply the whole rate by the processors | Built first, and dropped before it had a usable run. It gives the same weight to a delay on 32 cores as to an eighth of it on four, although a set has one applier on both. The 18 processes of one machine each believe that they have seven processors. |
+| **Count the measured time, and divide only the 8 ms by the processors** | With four cores and 3 µs for a record, nothing changes. Clients that wait still hold the move back, on any machine. |
+| Steer by the machine's idle CPU time | Not built. Several sets would each claim the same idle time, and a container does not see its host's. |
+
+The cost of one round with clients is scaled too. At 512 records for each round, 330 rounds a second would have been the next limit.
+
+`TestAdmissionFollowsTheMeasuredCostAndTheProcessors`, in simulated time with 64 clients:
+
+| Time for a record | Processors | Before | Records a second |
+|---|---|---|---|
+| 3 µs | 4 | at most 23,750 | 23,552 |
+| 6 µs | 4 | the same | 11,776 |
+| 1 µs | 4 | the same | 70,656 |
+| 3 µs | 16 | the same | 94,208 |
+| 1 µs | 32 | the same | 205,312 |
+
+**The reference of 3 µs is the middle of an earlier range, 2 to 4, and no cluster has run this gate.** If four-core leaders take 2 µs, their sets admit half as much again as before,
+which once raised p99 by a third. `poolstore_raft_admitted_records_per_second` shows it, and `referenceUnitTime` is the constant to correct.
+
+A walk with clients also keeps at most 131,072 records between their scan and their removal. That limits a set only where this takes over a second,
+as on hard disks, whose removals wait for the archive.
