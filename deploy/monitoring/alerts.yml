@@ -109,7 +109,7 @@ groups:
         annotations:
           summary: "The audit log of {{ $labels.instance }} drops entries. `poolstore status` names the cause."
       - alert: PoolstoreEventBacklogOld
-        expr: max by (target) (poolstore_outbox_backlog_age_seconds) > 300
+        expr: max by (target) (poolstore_outbox_backlog_age_seconds{target!~".*/.*"}) > 300
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -119,7 +119,13 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "A bucket refuses writes, because its backlog for {{ $labels.target }} is full. See `poolstore target list`."
+          summary: "A bucket refuses writes, because its backlog for {{ $labels.target }} is full. See `poolstore target list` or `poolstore replication status`."
+      - alert: PoolstoreReplicationLag
+        expr: max by (target) (poolstore_outbox_backlog_age_seconds{target=~"replication/.*"}) > 300
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Changes in {{ $labels.target }} have waited for the other site for over 5 minutes. See `poolstore replication status`."
       - alert: PoolstoreSlowCatalogDisk
         expr: histogram_quantile(0.99, sum by (instance, le) (rate(poolstore_raft_log_write_seconds_bucket[5m]))) > 0.25
         for: 15m

@@ -24,6 +24,7 @@ type auditedArguments struct {
 	Keep             string   `json:"keep,omitempty"`
 	IsPoweredOff     bool     `json:"powered_off,omitempty"`
 	IsDryRun         bool     `json:"dry_run,omitempty"`
+	Step             string   `json:"step,omitempty"`
 	Force            bool     `json:"force,omitempty"`
 	AcceptsUnchecked bool     `json:"accept_unchecked,omitempty"`
 	Pool             struct {

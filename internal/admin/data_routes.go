@@ -19,6 +19,7 @@ import (
 	"github.com/poolstore/poolstore/internal/objects"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/repair"
+	"github.com/poolstore/poolstore/internal/replication"
 	"github.com/poolstore/poolstore/internal/usage"
 )
 
@@ -40,6 +41,8 @@ type DataServices struct {
 	Repair   *repair.Service
 	Importer *importer.Service
 	Meter    *usage.Meter
+
+	Replication *replication.Service
 }
 
 // Failure names a version that the last run left on its source.

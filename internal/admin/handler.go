@@ -101,6 +101,7 @@ func NewHandler(config Config) *Handler {
 	}
 	h.addImportRoutes()
 	h.addRestoreRoutes()
+	h.addReplicationRoutes()
 	return h
 }
 

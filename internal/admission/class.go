@@ -16,6 +16,7 @@ const (
 	ClassMove
 	ClassCompaction
 	ClassScrub
+	ClassReplication // to another site; from format version 5
 	// ClassCount is not a class.
 	ClassCount
 )
@@ -30,10 +31,11 @@ var guaranteedShares = [ClassCount]float64{
 	ClassMove:           0.15, // Empties a pool of 8 TB drives in 4 days.
 	ClassCompaction:     0.05, // Reads or writes 600 GB a day on each drive.
 	ClassScrub:          0.02, // Reads 8 TB in a month.
+	ClassReplication:    0.15, // As much as a move: a backlog that grows ends by refusing writes.
 }
 
 var classNames = [ClassCount]string{
-	"client", "critical_repair", "urgent_repair", "staging", "repair", "move", "compaction", "scrub",
+	"client", "critical_repair", "urgent_repair", "staging", "repair", "move", "compaction", "scrub", "replication",
 }
 
 func (c Class) String() string { return classNames[c] }

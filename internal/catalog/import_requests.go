@@ -89,13 +89,13 @@ func DecodeForeignChange(payload []byte) (ForeignChange, error) {
 	return change, cmp.Or(r.Err(), err)
 }
 
-// ParseBucketSelector is ParseSelector for a version ID in bucket. In an imported bucket,
+// ParseBucketSelector is ParseSelector for a version ID in bucket. In an imported or mirrored bucket,
 // every ID that the bucket cannot have assigned itself is a foreign one.
 func ParseBucketSelector(bucket *clustermap.Bucket, versionID string) (selector Selector, ok bool) {
 	selector, ok = ParseSelector(versionID)
-	isNative := ok && (selector.Sequence.IsZero() || bucket.Import == nil ||
-		selector.Sequence.Position-bucket.Import.SequenceBase < clustermap.ImportSequenceSpan)
-	if isNative || bucket.Import == nil {
+	base, hasForeignIDs := bucket.GetSequenceBase()
+	isNative := ok && (selector.Sequence.IsZero() || selector.Sequence.Position-base < clustermap.ImportSequenceSpan)
+	if isNative || !hasForeignIDs {
 		return selector, ok
 	}
 	return Selector{ForeignID: versionID}, len(versionID) <= record.MaxForeignIDBytes

@@ -34,6 +34,17 @@ type OutboxQueue struct {
 	Target string              `json:"target"`
 }
 
+// GetLabel names the queue's destination in metrics and logs. No target of events has a slash in its name.
+func (q OutboxQueue) GetLabel() string {
+	switch q.Kind {
+	case record.KindChange:
+		return "replication/" + q.Target
+	case record.KindResync:
+		return "resync/" + q.Target
+	}
+	return q.Target
+}
+
 // Backlog describes the undelivered records of one queue in one set.
 type Backlog struct {
 	OutboxQueue
@@ -68,12 +79,13 @@ func (r OutboxReference) AppendTo(dst []byte) []byte {
 	return codec.AppendBytes(codec.AppendUint16(dst, uint16(r.Slot)), r.Key)
 }
 
-// DecodeOutboxReferences decodes the payload of OpFinishOutbox or OpCheckOutbox. It refuses a key of any other kind of record.
+// DecodeOutboxReferences decodes the payload of OpFinishOutbox or OpCheckOutbox. It refuses the key of any record but an outbox record or a fence.
 func DecodeOutboxReferences(payload []byte) (references []OutboxReference, err error) {
 	r := codec.NewReader(payload)
 	for r.Len() > 0 && r.Err() == nil {
 		reference := OutboxReference{clustermap.Slot(r.Uint16()), r.Bytes()}
-		if key := reference.Key; key.Validate() != nil || !key.Kind().IsOutbox() || key.Partition() != record.GetPartition(reference.Slot) {
+		if key := reference.Key; key.Validate() != nil || !key.Kind().IsOutbox() && key.Kind() != record.KindFence ||
+			key.Partition() != record.GetPartition(reference.Slot) {
 			r.Failf("%x is not the key of an outbox record in slot %d", []byte(key), reference.Slot)
 		}
 		if references = append(references, reference); len(references) > MaxOutboxReferences {

@@ -130,6 +130,8 @@ type GetRequest struct {
 	AllowsPlaceholder bool
 	// AvoidedBodySet, unless zero, asks for the body of another set, if the owner or a source has one.
 	AvoidedBodySet clustermap.SetID
+	// WithReplicationStatus asks for Version.ReplicationStatus. It needs format version 5.
+	WithReplicationStatus bool
 }
 
 // Version is a record merged over the owner and its sources. It may be a marker.
@@ -137,6 +139,8 @@ type Version struct {
 	record.Record
 	BodySet clustermap.SetID // the set whose extents Location points into
 	Body    []byte           // the whole body, or nil if the caller must read Location
+
+	ReplicationStatus string // the value of x-amz-replication-status, or empty
 }
 
 // Handoff is the output of Seal for one slot range, and the input of Acquire.

@@ -34,7 +34,7 @@ func newOperatorCommands() []*cobra.Command {
 		newDriveCommand(),
 		newSetCommand(),
 		newKeyCommand(), newRoleCommand(), newOIDCCommand(),
-		newBucketCommand(), newTierCommand(), newTargetCommand(),
+		newBucketCommand(), newTierCommand(), newTargetCommand(), newSiteCommand(), newReplicationCommand(),
 		newScrubCommand(),
 		newStagingCommand(),
 		newLifecycleCommand(),

@@ -44,6 +44,8 @@ type Bucket struct {
 	HasMFADeleteSetting bool `json:"HasMFADeleteSetting,omitempty"`
 
 	Notifications []NotificationRule `json:"Notifications,omitempty"` // from format version 5
+	Replication   *Replication       `json:"Replication,omitempty"`   // likewise
+	Mirror        *Mirror            `json:"Mirror,omitempty"`        // likewise
 	Access        BucketAccess       `json:"Access,omitzero"`
 }
 

@@ -55,7 +55,7 @@ func (a *Agent) Execute(ctx context.Context, request controlstate.Request) (cont
 func (a *Agent) changeBucket(
 	ctx context.Context, kind controlstate.OperationKind, name string, request controlstate.LeaderRequest,
 ) error {
-	request.Request = controlstate.Request{ID: controlstate.NewOperationID(), Kind: kind, Actor: getActor(ctx), Name: name}
+	request.Request = controlstate.Request{ID: controlstate.NewOperationID(), Kind: kind, Actor: GetActor(ctx), Name: name}
 	if a.hasFormatVersion5() {
 		request.Attempt = sdkattempt.GetAttempt(ctx)
 	}

@@ -46,7 +46,8 @@ func (a *Agent) authorizeBucketChange(ctx context.Context, request *controlstate
 	return err
 }
 
-func getActor(ctx context.Context) string {
+// GetActor returns the access key that WithActor has stored in ctx.
+func GetActor(ctx context.Context) string {
 	keyID, _ := ctx.Value(actorContextKey{}).(string)
 	return keyID
 }

@@ -311,5 +311,6 @@ func isObsolete(err error) bool {
 	return slices.ContainsFunc([]error{
 		catalog.ErrPreconditionFailed, catalog.ErrObjectLocked, catalog.ErrNoSuchBucket,
 		catalog.ErrNoSuchKey, catalog.ErrNoSuchVersion, catalog.ErrNoSuchUpload, objects.ErrBodyLost,
+		catalog.ErrBucketReadOnly,
 	}, func(sentinel error) bool { return errors.Is(err, sentinel) })
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/poolstore/poolstore/internal/console"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/queuewait"
+	"github.com/poolstore/poolstore/internal/replication"
 	"github.com/poolstore/poolstore/internal/throttle"
 )
 
@@ -81,6 +82,7 @@ func (n *Node) newManagementHandler() http.Handler {
 	sampler := throttle.NewSampler(throttle.Config{Transport: n.transport, View: n.agent})
 	mux := http.NewServeMux()
 	mux.Handle(admin.PathPrefix, adminHandler)
+	mux.HandleFunc(replication.PathPrefix, n.serveSite)
 	mux.Handle(console.PathPrefix, console.NewHandler(console.Config{
 		Sync: n.agent.Sync, ConfirmKey: n.agent.ConfirmKey,
 		GetSettings: n.agent.GetSettings, GetStatus: n.agent.GetStatus, ListRuns: n.agent.ListRuns,
@@ -96,6 +98,15 @@ func (n *Node) newManagementHandler() http.Handler {
 	mux.Handle("GET "+TargetsPath, n.requirePermission(auth.ReadMetrics, http.HandlerFunc(n.serveTargets)))
 	mux.Handle("GET "+ProfilePath, n.requirePermission(auth.Administer, http.StripPrefix(managementPrefix, profiles)))
 	return mux
+}
+
+// serveSite serves a request of another site.
+func (n *Node) serveSite(writer http.ResponseWriter, request *http.Request) {
+	if services := n.services.Load(); services != nil {
+		services.Replication.ServeHTTP(writer, request)
+	} else {
+		http.Error(writer, control.ErrNotJoined.Error(), http.StatusServiceUnavailable)
+	}
 }
 
 func serveLiveness(writer http.ResponseWriter, _ *http.Request) {

@@ -52,6 +52,7 @@ type Config struct {
 	DayLength          time.Duration        // if not zero, replaces the day of lifecycle rules and restores, for tests
 	LateUploadWindow   time.Duration        // as in lifecycle.Config
 	WebhookTransport   http.RoundTripper    // may be nil
+	SiteTransport      http.RoundTripper    // may be nil
 	TierTransport      http.RoundTripper    // may be nil
 	ImportTransport    http.RoundTripper    // may be nil
 	Now                func() time.Time     // may be nil

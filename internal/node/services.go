@@ -21,6 +21,7 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/repair"
 	"github.com/poolstore/poolstore/internal/replica"
+	"github.com/poolstore/poolstore/internal/replication"
 	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/s3api"
 	"github.com/poolstore/poolstore/internal/throttle"
@@ -43,6 +44,7 @@ type Services struct {
 	Repair        *repair.Service
 	Throttle      *throttle.Service
 	Importer      *importer.Service
+	Replication   *replication.Service
 
 	Meter *usage.Meter
 
@@ -91,9 +93,13 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	registry.MustRegister(s.Meter)
 	n.workers.Go(func() { s.Meter.RunFlushes(n.ctx) })
 	quotas := usage.NewQuotas(usage.QuotaConfig{Transport: transport, View: view, ListBucketUsage: s.Catalog.ListBucketUsage})
+	s.Replication = replication.New(replication.Config{
+		Agent: view, Objects: s.Objects, Catalog: s.Catalog.GetReplicationClient(), Outbox: s.Catalog.GetOutboxClient(), Reports: s.Catalog.ReportClient,
+		Transport: config.SiteTransport, AuditLog: n.auditLog, Faults: &n.faults, Now: config.Now, Logger: logger,
+	})
 	s.s3 = s3api.NewHandler(s3api.Config{
 		Cluster: view, Objects: s.Objects, Region: config.Region, Domains: config.Domains, Limits: config.S3Limits,
-		TrustedProxies: config.TrustedProxies, Quotas: quotas, Meter: s.Meter,
+		TrustedProxies: config.TrustedProxies, Quotas: quotas, Meter: s.Meter, Replicator: s.Replication,
 		AuditLog: n.auditLog, Faults: &n.faults,
 		ObserveLatency: s.Throttle.ObserveLatency, Now: config.Now, Logger: logger, Registerer: registry,
 	})
@@ -125,11 +131,13 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	s.webhooks = webhook.NewSender(webhook.Config{
 		View: view, Region: config.Region, Transport: config.WebhookTransport, Logger: logger, Registerer: registry,
 	})
+	senders := s.Replication.ListSenders()
+	senders[record.KindEvent] = s.webhooks
 	deliverer := outbox.New(outbox.Config{
-		View: view, Catalog: s.Catalog.GetOutboxClient(), Senders: map[record.Kind]outbox.Sender{record.KindEvent: s.webhooks},
+		View: view, Catalog: s.Catalog.GetOutboxClient(), Senders: senders,
 		Faults: &n.faults, Now: config.Now, Logger: logger, Registerer: registry,
 	})
-	s.leaderTasks = append(s.leaderTasks, deliverer.RunSet)
+	s.leaderTasks = append(s.leaderTasks, deliverer.RunSet, s.Replication.RunSet)
 	findRetirementBlocker := func(ctx context.Context, set clustermap.SetID) (string, error) {
 		if blocker, err := scanner.FindRetirementBlocker(ctx, set); blocker != "" || err != nil {
 			return blocker, err
@@ -153,7 +161,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 func (n *Node) getDataServices() admin.DataServices {
 	s := n.services.Load()
 	return admin.DataServices{Catalog: s.Catalog.ControlClient, Reports: s.Catalog.ReportClient, Objects: s.Objects, Repair: s.Repair,
-		Archive: s.Archive, Importer: s.Importer, Meter: s.Meter}
+		Archive: s.Archive, Importer: s.Importer, Meter: s.Meter, Replication: s.Replication}
 }
 
 func (s *Services) leadSet(ctx context.Context, set *catalogserver.Set) {
@@ -167,6 +175,7 @@ func (s *Services) leadSet(ctx context.Context, set *catalogserver.Set) {
 // closeAll runs after every drive has been detached.
 func (s *Services) closeAll() error {
 	s.Importer.Close()
+	s.Replication.Close()
 	s.Throttle.Close()
 	s.Packer.Close()
 	s.Extents.Close()

@@ -3,6 +3,7 @@ package outbox
 import (
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/settings"
 )
 
@@ -98,13 +100,17 @@ func (m *metrics) Collect(collected chan<- prometheus.Metric) {
 
 func addByTarget(sums map[string]catalog.Backlog, backlogs []catalog.Backlog) {
 	for _, backlog := range backlogs {
-		sum := sums[backlog.Target]
+		sum := sums[backlog.GetLabel()]
+		sum.OutboxQueue = backlog.OutboxQueue
 		sum.Add(backlog)
-		sums[backlog.Target] = sum
+		sums[backlog.GetLabel()] = sum
 	}
 }
 
-func isReportable(backlog catalog.Backlog) bool { return backlog.IsFull || backlog.Age >= reportedAge }
+// isReportable is false for the copying of existing versions while it works, however long it takes.
+func isReportable(backlog catalog.Backlog) bool {
+	return backlog.IsFull || backlog.Age >= reportedAge && (backlog.Kind != record.KindResync || backlog.LastError != "")
+}
 
 // reportFaults reports each target's old or full backlogs, over all sets that the node leads.
 func (s *Service) reportFaults() {
@@ -121,6 +127,11 @@ func (s *Service) reportFaults() {
 			Cause: fmt.Sprintf("%d events wait in the sets that this node leads, the oldest for %v", sum.Count, sum.Age.Round(time.Second)),
 			Remedy: fmt.Sprintf("repair the receiver, or correct the target with `poolstore target add %[1]s`; `poolstore target list` "+
 				"shows each backlog, and `poolstore target drop-backlog %[1]s` discards it", target),
+		}
+		if sum.Kind != record.KindEvent {
+			report.Kind, report.Subject = fault.ReplicationBacklog, "bucket "+sum.Target
+			report.Cause = strings.Replace(report.Cause, "events", "changes", 1)
+			report.Remedy = fmt.Sprintf("see `poolstore replication status %s`; deleting the bucket's replication configuration discards the backlog", sum.Target)
 		}
 		if sum.IsFull {
 			report.Cause += ", and writes that would add one get SlowDown"

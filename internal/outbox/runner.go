@@ -50,6 +50,8 @@ type runner struct {
 	failedOwners    map[clustermap.SetID]time.Time
 
 	requestCount int
+	// detachedCount is the number of records in the batches that have called FreeSlot.
+	detachedCount int
 	// window limits both the batch size and the concurrency. It is 1 after a failure and doubles with each success,
 	// so a target that is down gets one request at a time, and a record that it refuses holds up no other.
 	window       int
@@ -64,8 +66,8 @@ type claim struct {
 	commitTime int64
 }
 
-// batch is the work of one request.
-type batch struct {
+// plannedBatch is the work of one request.
+type plannedBatch struct {
 	records      []catalog.OutboxRecord // nil if a scan has to read them
 	size         int
 	failureCount int
@@ -73,7 +75,7 @@ type batch struct {
 
 func newRunner(o *setOutbox, id destination) *runner {
 	return &runner{
-		setOutbox: o, destination: id, sender: o.config.Senders[id.kind], metrics: o.metrics.getTargetMetrics(id.target),
+		setOutbox: o, destination: id, sender: o.config.Senders[id.kind], metrics: o.metrics.getTargetMetrics(id.getLabel()),
 		viewLock: make(chan struct{}, 1), dispatchSignal: make(chan struct{}, 1), finishSignal: make(chan struct{}, 1),
 		claims: map[uint64]claim{}, failedOwners: map[clustermap.SetID]time.Time{},
 		oldestUnclaimed: map[clustermap.BucketID]int64{}, oldestReleased: map[clustermap.BucketID]int64{},
@@ -173,7 +175,7 @@ func (r *runner) dispatchBatches() {
 }
 
 // takeBatch returns a batch, or else the time at which one is due, or else zero values. New and old records take turns.
-func (r *runner) takeBatch(limits Limits) (_ *batch, dueTime time.Time) {
+func (r *runner) takeBatch(limits Limits) (_ *plannedBatch, dueTime time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now := time.Now()
@@ -183,7 +185,7 @@ func (r *runner) takeBatch(limits Limits) (_ *batch, dueTime time.Time) {
 	if now.Before(r.retryTime) {
 		return nil, r.retryTime
 	}
-	next := &batch{size: min(limits.BatchSize, r.window), failureCount: r.failureCount}
+	next := &plannedBatch{size: min(limits.BatchSize, r.window), failureCount: r.failureCount}
 	if len(r.buffer) > 0 {
 		dueTime = r.bufferTime.Add(batchDelay)
 	}
@@ -206,7 +208,7 @@ func (r *runner) takeBatch(limits Limits) (_ *batch, dueTime time.Time) {
 	return next, time.Time{}
 }
 
-func (r *runner) deliverBatch(b *batch) {
+func (r *runner) deliverBatch(b *plannedBatch) {
 	isScanned := b.records == nil
 	if isScanned {
 		b.records = r.readScanBatch(b.size)
@@ -218,42 +220,46 @@ func (r *runner) deliverBatch(b *batch) {
 	}
 	r.queueFinish(sorted.dropped)
 	r.metrics.dropped.Add(float64(len(sorted.dropped)))
-	var err error
-	if len(sorted.pending) > 0 {
-		if err = r.sender.Send(r.ctx, r.target, sorted.pending); err == nil {
-			r.metrics.recordDelivery(sorted.pending, r.config.Now())
-			r.queueFinish(sorted.pending)
-		}
-		r.recordResult(b, isScanned, err)
+	sent := &Batch{Target: r.target, Records: sorted.pending, runner: r, isAcknowledged: make([]bool, len(sorted.pending))}
+	defer sent.endBatch()
+	if len(sent.Records) == 0 {
+		return
 	}
-	if err != nil {
-		r.releaseClaims(sorted.pending)
+	err := r.sender.Send(r.ctx, sent)
+	remaining := sent.listRemaining()
+	r.recordResult(b, isScanned, len(remaining) < len(sent.Records), err)
+	if err == nil {
+		r.finishAcknowledged(remaining)
+	} else {
+		r.releaseClaims(remaining)
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.requestCount--
-	sendSignal(r.dispatchSignal)
 }
 
-func (r *runner) recordResult(b *batch, isScanned bool, err error) {
+func (r *runner) finishAcknowledged(records []catalog.OutboxRecord) {
+	r.metrics.recordDelivery(records, r.config.Now())
+	r.queueFinish(records)
+}
+
+// recordResult starts no retry delay if the target has acknowledged a part of the batch.
+func (r *runner) recordResult(b *plannedBatch, isScanned, hasProgress bool, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	switch {
-	case err == nil:
-		r.window, r.lastError = min(2*r.window, maxWindow), nil
+	case r.ctx.Err() != nil:
+		return
+	case err == nil || hasProgress:
+		r.window = min(2*r.window, maxWindow)
 		if r.backoff.Reset(); isScanned {
 			r.scan.backoff.Reset()
 		}
-		return
-	case r.ctx.Err() != nil:
-		return
 	case b.failureCount == r.failureCount: // requests that fail together count once
 		r.failureCount++
 		r.window, r.retryTime = 1, time.Now().Add(r.backoff.NextDelay())
 	}
-	if r.lastError == nil && r.warningLimiter.Allow() {
-		r.config.Logger.Warn("delivery failed, and will be retried", "set", r.set.ID(), "target", r.target, "error", err)
+	if err != nil && r.lastError == nil && r.warningLimiter.Allow() {
+		r.config.Logger.Warn("delivery failed, and will be retried", "set", r.set.ID(), "target", r.getLabel(), "error", err)
 	}
-	r.lastError = err
-	r.metrics.failedRequests.Inc()
+	if r.lastError = err; err != nil {
+		r.metrics.failedRequests.Inc()
+	}
 }

@@ -45,8 +45,8 @@ type Sender interface {
 	GetLimits(target string) Limits
 	// IsDropped reports whether an operator has discarded the record.
 	IsDropped(stored *catalog.OutboxRecord) bool
-	// Send returns nil only if target has acknowledged all of records.
-	Send(ctx context.Context, target string, records []catalog.OutboxRecord) error
+	// Send returns nil only if the target has acknowledged all records of the batch.
+	Send(ctx context.Context, batch *Batch) error
 }
 
 // Config configures a Service.
@@ -73,6 +73,10 @@ type Service struct {
 type destination struct {
 	kind   record.Kind
 	target string
+}
+
+func (d destination) getLabel() string {
+	return catalog.OutboxQueue{Kind: d.kind, Target: d.target}.GetLabel()
 }
 
 // setOutbox holds the runners of one set for one term.

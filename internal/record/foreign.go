@@ -1,6 +1,8 @@
 package record
 
 import (
+	"math"
+
 	"github.com/zeebo/xxh3"
 
 	"github.com/poolstore/poolstore/internal/codec"
@@ -19,6 +21,12 @@ type Foreign struct {
 	// IsUnchecked is set if the source gave no ETag or checksum that could be recomputed from the body.
 	IsUnchecked bool
 }
+
+// NativePass is the Pass of a replica's copy of a version that the other site has not imported.
+const NativePass = math.MaxUint32
+
+// HasForeignTime reports whether the version's time is that of another store, whose listings had milliseconds.
+func (f *Foreign) HasForeignTime() bool { return f.Pass != 0 && f.Pass != NativePass }
 
 // IsImported reports whether v has a Foreign.
 func (v Value) IsImported() bool { return v.hasFlag(flagImported) }

@@ -15,7 +15,7 @@ import (
 const targetSeparator = "/"
 
 // IsOutbox reports whether records of the kind await a delivery.
-func (k Kind) IsOutbox() bool { return k == KindEvent }
+func (k Kind) IsOutbox() bool { return k >= KindEvent && k <= KindResync }
 
 // AppendOutboxPrefix appends the prefix of a partition's records for target in a bucket.
 func AppendOutboxPrefix(dst []byte, partition Partition, kind Kind, bucket clustermap.BucketID, target string) []byte {

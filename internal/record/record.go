@@ -22,6 +22,9 @@ const (
 	KindRestore                       // a local copy of a tiered body that must be made or freed
 	KindAlias                         // leads from the foreign ID of an imported version to its sequence
 	KindEvent                         // a notification that awaits its delivery, from format version 5
+	KindChange                        // a change that the other site lacks, likewise
+	KindResync                        // a key whose versions the other site may lack, likewise
+	KindFence                         // the highest position among the messages that a replica has applied to a key, likewise
 	lastKind          = Kind(iota)
 )
 

@@ -50,10 +50,10 @@ var headerRules = func() []headerRule {
 	withAttributes := []string{put, form, copyObject, create, part, copyPart, complete, abort, deleteObject, deleteObjects, "DeleteBucket"}
 	bucketPuts := []string{operationCreateBucket, "PutBucketVersioning", "PutBucketTagging", "PutBucketCors",
 		"PutBucketLifecycleConfiguration", "PutObjectLockConfiguration", "PutBucketAcl", "PutBucketNotificationConfiguration",
-		"PutBucketPolicy", "PutPublicAccessBlock", "PutBucketOwnershipControls"}
+		"PutBucketPolicy", "PutPublicAccessBlock", "PutBucketOwnershipControls", "PutBucketReplication"}
 	// A bucket has tags and a lock configuration, but no metadata.
 	withMetadata := slices.Concat(withAttributes, bucketPuts, []string{"DeleteBucketTagging", "DeleteBucketCors", "DeleteBucketLifecycle",
-		"DeleteBucketPolicy", "DeletePublicAccessBlock", "DeleteBucketOwnershipControls"})
+		"DeleteBucketPolicy", "DeletePublicAccessBlock", "DeleteBucketOwnershipControls", "DeleteBucketReplication"})
 	withVerifiedBody := slices.Concat(bucketPuts, []string{put, part, deleteObjects, "PutObjectTagging", "PutObjectRetention",
 		"PutObjectLegalHold", "PutObjectAcl", "RestoreObject"})
 	withBody := slices.Concat(withVerifiedBody, []string{form, complete})

@@ -219,7 +219,10 @@ func (a *authorization) lookUpVersion(ctx context.Context, selector catalog.Sele
 		a.version, a.isVersionKnown, a.settings = nil, false, nil
 	}
 	a.isLookup = true
-	version, err := a.handler.objects.GetVersion(ctx, &catalog.GetRequest{Target: a.getTarget(), Version: selector, WithBody: withBody})
+	version, err := a.handler.objects.GetVersion(ctx, &catalog.GetRequest{
+		Target: a.getTarget(), Version: selector, WithBody: withBody,
+		WithReplicationStatus: a.request.bucket != nil && a.request.bucket.Replication != nil,
+	})
 	a.isLookup = false
 	isMissing := errors.Is(err, catalog.ErrNoSuchKey) || errors.Is(err, catalog.ErrNoSuchVersion) || err == nil && version.Marker && selector.IsLatest()
 	if err != nil && !isMissing {

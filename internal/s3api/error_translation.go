@@ -37,6 +37,8 @@ var translations = []struct {
 	{extent.ErrStagingFull, errSlowDown},
 	{catalog.ErrNoSuchBucket, errNoSuchBucket},
 	{catalog.ErrBucketFrozen, errServiceUnavailable.withMessage("A DeleteBucket request is in progress; retry the request.")},
+	{catalog.ErrBucketReadOnly, errInvalidBucketState},
+	{settings.ErrReplicated, errInvalidBucketState},
 	{catalog.ErrBucketImporting, apiError{status: http.StatusConflict, code: "InvalidBucketState"}},
 	{catalog.ErrAccessKeyRevoked, apiError{status: http.StatusForbidden, code: "InvalidAccessKeyId"}},
 	{catalog.ErrDeleteMarker, errMethodNotAllowed},

@@ -53,6 +53,8 @@ type Config struct {
 	Quotas  *usage.Quotas // needed once a bucket has a quota
 	Meter   *usage.Meter
 	Region  string
+	// Replicator is needed for PutBucketReplication.
+	Replicator Replicator
 	// Domains are the host names under which BUCKET.DOMAIN addresses a bucket, in addition to localhost.
 	Domains []string
 	// TrustedProxies are the networks whose X-Forwarded-For and X-Forwarded-Proto headers policies see.
@@ -70,6 +72,7 @@ type Config struct {
 // Handler is the S3 endpoint of one node. It must not be placed behind an
 // http.ServeMux, which redirects paths that are legal object keys.
 type Handler struct {
+	replicator     Replicator
 	faults         *fault.Registry
 	cluster        Cluster
 	objects        *objects.Service
@@ -105,6 +108,7 @@ func NewHandler(config Config) *Handler {
 		objects:        config.Objects,
 		quotas:         config.Quotas,
 		meter:          config.Meter,
+		replicator:     config.Replicator,
 		region:         cmp.Or(config.Region, defaultRegion),
 		hostSuffixes:   buildHostSuffixes(config.Domains),
 		trustedProxies: config.TrustedProxies,

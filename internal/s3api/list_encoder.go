@@ -99,7 +99,7 @@ func (e *listEncoder) appendTime(name string, nanoseconds int64) {
 
 // appendLastModified gives an imported version the milliseconds that its source's listing had.
 func (e *listEncoder) appendLastModified(entry *catalog.ListEntry) {
-	if entry.Foreign.Pass == 0 {
+	if !entry.Foreign.HasForeignTime() {
 		e.appendTime("LastModified", entry.ModTime)
 		return
 	}

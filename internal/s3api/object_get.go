@@ -32,6 +32,9 @@ func (h *Handler) getObject(r *request) error {
 	if err != nil {
 		return err
 	}
+	if version.ReplicationStatus != "" {
+		r.setHeader("X-Amz-Replication-Status", version.ReplicationStatus)
+	}
 	etag := version.ETag()
 	r.setHeader("ETag", quoteETag(etag))
 	r.setHeader("Last-Modified", formatHTTPTime(time.Unix(0, version.ModTime)))

@@ -25,7 +25,7 @@ var documentedAccess = []struct{ permission, insidePrefix, anyPrefix, noPrefix s
 		"ListParts ListObjects ListObjectsV2 ListObjectVersions ListMultipartUploads",
 		"ListBuckets HeadBucket GetBucketLocation GetBucketVersioning GetObjectLockConfiguration",
 		"GetBucketTagging GetBucketCors GetBucketLifecycleConfiguration GetBucketAcl GetBucketPolicy GetBucketEncryption " +
-			"GetBucketNotificationConfiguration " +
+			"GetBucketNotificationConfiguration GetBucketReplication " +
 			"GetBucketPolicyStatus GetPublicAccessBlock GetBucketOwnershipControls"},
 	{"append",
 		"PutObject PostObject CopyObject DeleteObject DeleteObjects CreateMultipartUpload UploadPart UploadPartCopy " +
@@ -35,7 +35,7 @@ var documentedAccess = []struct{ permission, insidePrefix, anyPrefix, noPrefix s
 	{"admin", "", "",
 		"CreateBucket DeleteBucket PutBucketVersioning PutBucketTagging DeleteBucketTagging PutBucketCors " +
 			"DeleteBucketCors PutBucketLifecycleConfiguration DeleteBucketLifecycle PutObjectLockConfiguration PutBucketAcl " +
-			"PutBucketNotificationConfiguration " +
+			"PutBucketNotificationConfiguration PutBucketReplication DeleteBucketReplication " +
 			"PutBucketPolicy DeleteBucketPolicy PutPublicAccessBlock DeletePublicAccessBlock PutBucketOwnershipControls DeleteBucketOwnershipControls"},
 }
 
@@ -106,7 +106,7 @@ func checkRouteAccess(t *testing.T, gateway *testGateway, target targetKind, sel
 			check(rank >= slices.Index(permissionsByRank, row.permission), clustermap.AccessKey{Permission: permission})
 		}
 		const admin = clustermap.PermissionAdmin
-		check(true, clustermap.AccessKey{Permission: admin, Buckets: []string{"videos", "new-bucket"}})
+		check(!isListed("PutBucketReplication DeleteBucketReplication"), clustermap.AccessKey{Permission: admin, Buckets: []string{"videos", "new-bucket"}})
 		check(target == targetService, clustermap.AccessKey{Permission: admin, Buckets: []string{"other"}})
 		check(!isListed(row.noPrefix), clustermap.AccessKey{Permission: admin, Prefixes: []string{"first/", "studio/"}})
 		check(isListed(row.anyPrefix), clustermap.AccessKey{Permission: admin, Prefixes: []string{"studio/key/"}})

@@ -218,7 +218,8 @@ func TestEveryRouteAgainstEveryKindOfPrincipal(t *testing.T) {
 					needsAdmin: slices.Contains(strings.Fields(documentedAccess[len(documentedAccess)-1].noPrefix), operation)}
 				facts.isOnExistingBucket = !facts.isListBuckets && operation != operationCreateBucket
 				for _, test := range listPrincipalCases() {
-					require.Equal(t, test.isAllowed(facts), gateway.sendAsPrincipal(t, targetKind(target), &selected, test, actions),
+					isOpenToPolicies := operation != "PutBucketReplication" && operation != "DeleteBucketReplication"
+					require.Equal(t, test.isAllowed(facts) && isOpenToPolicies, gateway.sendAsPrincipal(t, targetKind(target), &selected, test, actions),
 						"%s by %s", operation, test.name)
 				}
 				checkEachActionIsNeeded(t, gateway, targetKind(target), &selected, actions)

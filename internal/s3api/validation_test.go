@@ -53,7 +53,7 @@ func TestInvalidRequestsAreRefusedBeforeStorage(t *testing.T) {
 		{"PUT", "/10.0.0.1", "", "InvalidBucketName"},
 		{"PUT", "/videos?encryption", "", "NotImplemented"},
 		{"PUT", "/videos?website", "{}", "NotImplemented"},
-		{"GET", "/videos?replication", "", "NotImplemented"},
+		{"GET", "/videos?website", "", "NotImplemented"},
 		{"GET", "/videos?max-keys=-1", "", "InvalidArgument"},
 		{"PATCH", "/videos/key", "", "MethodNotAllowed"},
 		{"DELETE", "/videos/key?versionId=", "", "InvalidArgument"},

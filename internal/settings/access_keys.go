@@ -60,6 +60,14 @@ func (s *Settings) ListAdminKeyIDs() (ids []string) {
 	return ids
 }
 
+// ListRevokedKeyIDs returns the sorted IDs that are remembered as revoked, which those of admin keys always are.
+func (s *Settings) ListRevokedKeyIDs() (ids []string) {
+	for id := range revokedKeys.List(s) {
+		ids = append(ids, id)
+	}
+	return ids
+}
+
 // HasKey also works on a set's copy of the settings.
 func (s *Settings) HasKey(id string) bool { return keySummaries.Get(s, id) != nil }
 

@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"reflect"
@@ -38,7 +39,9 @@ type BucketSummary struct {
 	ImportPass   uint32 `json:"ImportPass,omitempty"`
 	SequenceBase uint64 `json:"SequenceBase,omitempty"`
 
-	Events *EventRules `json:"Events,omitempty"` // from format version 5
+	Events      *EventRules         `json:"Events,omitempty"`      // from format version 5
+	Replication *ReplicationSummary `json:"Replication,omitempty"` // likewise
+	IsMirror    bool                `json:"IsMirror,omitempty"`    // likewise; the bucket has a clustermap.Mirror
 	// AccessRevision is the revision that last changed which requests the bucket's policy and quota allow, or zero.
 	AccessRevision uint64 `json:"AccessRevision,omitempty"`
 }
@@ -58,9 +61,8 @@ func deriveFromBucket(c *Change, previous, next *clustermap.Bucket) {
 		IsImporting: next.IsImporting(), ImportPass: next.GetActivePass()}
 	derived.Events = deriveEventRules(next)
 	derived.AccessRevision = accessRevision
-	if next.Import != nil {
-		derived.SequenceBase = next.Import.SequenceBase
-	}
+	derived.Replication, derived.IsMirror = deriveReplication(next), next.Mirror != nil
+	derived.SequenceBase, _ = next.GetSequenceBase()
 	bucketSummaries.Put(c, formatBucketID(next.ID), derived)
 	c.countTierUsers(next, 1)
 }
@@ -153,7 +155,7 @@ func (command UpdateBucket) Apply(c *Change) error {
 			return fmt.Errorf("%w: %s", ErrNoSuchTier, name)
 		}
 	}
-	if err := c.checkNotificationTargets(&updated); err != nil {
+	if err := cmp.Or(c.checkNotificationTargets(&updated), c.checkReplication(&updated)); err != nil {
 		return err
 	}
 	c.PutBucket(updated)

@@ -46,6 +46,7 @@ type cluster struct {
 	tierTransport      http.RoundTripper // leads to tier, and to any other store of a scenario
 	tierHang           gate
 	webhooks           webhooktest.Receiver
+	otherSite          *site // nil in a scenario with one cluster
 	servers            []*server
 	parityShards       int
 	setSizes           map[string]int // by pool
@@ -167,6 +168,7 @@ func (c *cluster) start(servers ...*server) {
 			MigrationLimits:    c.migrationLimits,
 			TierTransport:      p,
 			WebhookTransport:   webhookTransport{&c.webhooks, p.stopped},
+			SiteTransport:      siteTransport{c.otherSite, p.stopped},
 			LateUploadWindow:   10 * time.Second,
 			QuarantineDuration: c.quarantineDuration,
 			Now:                s.readClock,

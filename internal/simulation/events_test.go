@@ -227,7 +227,7 @@ func (c *cluster) checkOutboxesEmpty() error {
 func listEventMutations() []mutation {
 	const missing = `the acknowledged change .* has no event`
 	return []mutation{
-		{"event finished after a failed request", []edit{{"outbox", `r\.releaseClaims\(sorted\.pending\)`, "r.queueFinish(sorted.pending)"}}, missing},
+		{"event finished after a failed request", []edit{{"outbox", `r\.releaseClaims\(remaining\)`, "r.queueFinish(remaining)"}}, missing},
 		{"new leader ignores stored events", []edit{insertAtStart("outbox", "runner", "surveyRecords", "return")}, missing + `|counts undelivered events`},
 		{"move drops events", []edit{
 			{"catalog/statemachine", `merged, err := record.Merge\(entry.Value, stored\)`, "if entry.Key.Kind().IsOutbox() { return }\n$0"},

@@ -214,6 +214,7 @@ func TestCheckersCatchBrokenBuilds(t *testing.T) {
 	checkMutationsAreCaught(t, "TestPolicyChanges", listPolicyMutations())
 	checkMutationsAreCaught(t, "TestEvents", listEventMutations())
 	checkMutationsAreCaught(t, "TestLostSSDs", listLostSSDMutations())
+	checkMutationsAreCaught(t, "TestSecondSite", listSecondSiteMutations())
 }
 
 // checkMutationsAreCaught requires that a seed of the test named scenario catches each mutation.

@@ -86,12 +86,12 @@ func (s *Sender) IsDropped(stored *catalog.OutboxRecord) bool {
 }
 
 // Send implements outbox.Sender. Any status from 200 to 299 acknowledges the request. A redirect is a failure.
-func (s *Sender) Send(ctx context.Context, name string, records []catalog.OutboxRecord) error {
-	target := settings.Targets.Get(s.config.View.GetSettings(), name)
+func (s *Sender) Send(ctx context.Context, batch *outbox.Batch) error {
+	target := settings.Targets.Get(s.config.View.GetSettings(), batch.Target)
 	if target == nil {
-		return fmt.Errorf("target %s does not exist", name)
+		return fmt.Errorf("target %s does not exist", batch.Target)
 	}
-	document := s.encodeDocument(records)
+	document := s.encodeDocument(batch.Records)
 	if document == nil {
 		return nil
 	}

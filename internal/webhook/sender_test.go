@@ -12,6 +12,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/outbox"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/settings"
 )
@@ -40,7 +41,8 @@ func newRecord(key string, event catalog.Event) catalog.OutboxRecord {
 }
 
 func sendOneEvent(t *testing.T, target settings.Target) error {
-	return newTestSender(t, target).Send(t.Context(), "hook", []catalog.OutboxRecord{newRecord("key", catalog.Event{Type: clustermap.EventPut})})
+	records := []catalog.OutboxRecord{newRecord("key", catalog.Event{Type: clustermap.EventPut})}
+	return newTestSender(t, target).Send(t.Context(), &outbox.Batch{Target: "hook", Records: records})
 }
 
 func TestDocumentHasTheStructureOfS3(t *testing.T) {

@@ -1,7 +1,8 @@
 // Package secondsite models the replication of one key to another cluster, and both kinds of promotion.
 //
-// Each change commits with an outbox record. To deliver one, the primary reads the whole key and sends its versions, with
-// the delete if the record is one. Records are delivered in any order, replies are lost, and one message may be delayed and
+// Each change commits with an outbox record. To deliver one, the primary reads the key and sends the version with the ID of its
+// predecessor, or sends the predecessor first. A delete needs no read, and has its own position.
+// Records are delivered in any order, replies are lost, and one message may be delayed and
 // repeated without limit. A handoff at either site, a restore that loses a version, and two promotions interleave with that.
 //
 // An acknowledged version that no client has deleted must stay in a history or the quarantine.
@@ -20,11 +21,13 @@ type Rule string
 
 // The rules.
 const (
-	// SendWholeKey sends every version of the key, in order, and not only the one that has changed.
-	SendWholeKey Rule = "send the whole key"
+	// RequireAnchor rejects a version whose predecessor the replica lacks.
+	RequireAnchor Rule = "require the anchor"
+	// FenceAtDelete makes a delete raise the key's highest position to its own.
+	FenceAtDelete Rule = "raise the highest position at a delete"
 	// RejectOlderReads rejects a message whose read position is below the key's highest.
 	RejectOlderReads Rule = "reject older reads"
-	// ResendAfterRejection does not take such a rejection for a delivery, because the newer message may lack a delete.
+	// ResendAfterRejection does not take such a rejection for a delivery, because the newer message may lack the change.
 	ResendAfterRejection Rule = "resend after a rejection"
 	// SampleBeforeView makes the read position one that the sender had reached before it opened its view.
 	SampleBeforeView Rule = "sample the position before the view"
@@ -103,7 +106,8 @@ type site struct {
 	history    history
 	position   position
 	outbox     [versionCount + 1][changeKindCount]bool
-	highest    position // of the applied messages
+	deletedAt  [versionCount + 1]position // of the deletes in the outbox
+	highest    position                   // of the applied messages
 }
 
 type message struct {
@@ -112,6 +116,8 @@ type message struct {
 	history            history
 	id                 uint8 // of the outbox record's version, or zero if there is no message
 	kind               changeKind
+	// isAnchorOnly sends the oldest version instead, and finishes no outbox record.
+	isAnchorOnly bool
 }
 
 // State is both sites and one delayed message.
@@ -168,6 +174,7 @@ func (m Model) tryClientSteps(s *State, index uint8, try explorer.Try[State]) {
 			n.isExcused[stored.id] = true
 			n.sites[index].history.deleteVersion(stored.id)
 			commit(n, stored.id, deleteChange)
+			n.sites[index].deletedAt[stored.id] = n.sites[index].position
 		})
 		try("lose a version in a restore", stored.id != 0 && !s.hasLost && s.sites[0].generation+s.sites[1].generation == 0, func(n *State) {
 			n.hasLost, n.isExcused[stored.id] = true, !s.sites[1-index].history.hasVersion(stored.id)
@@ -181,13 +188,21 @@ func (m Model) tryDeliveries(s *State, index uint8, try explorer.Try[State]) {
 	sender := &s.sites[index]
 	for id, records := range sender.outbox {
 		for kind, isPending := range records {
-			read := message{index, sender.generation, sender.position, sender.history, uint8(id), changeKind(kind)}
+			read := message{index, sender.generation, sender.position, sender.history, uint8(id), changeKind(kind), false}
+			if read.kind == deleteChange {
+				read.position, read.history = sender.deletedAt[id], history{}
+			}
+			anchor := read
+			anchor.isAnchorOnly = true
+			hasAnchor := isPending && read.history.findIndex(read.id) > 0
+			try("read and deliver the anchor", hasAnchor, func(n *State) { m.deliverMessage(n, anchor) })
+			try("read and delay the anchor", hasAnchor && s.delayed.id == 0, func(n *State) { n.delayed = anchor })
 			try("read and deliver", isPending, func(n *State) { m.deliverMessage(n, read) })
 			try("read and delay", isPending && s.delayed.id == 0, func(n *State) { n.delayed = read })
 		}
 	}
 	isOwn := s.delayed.id != 0 && s.delayed.sender == index && s.delayed.generation == sender.generation
-	try("sample the position late", isOwn && m.Disabled == SampleBeforeView, func(n *State) { n.delayed.position = sender.position })
+	try("sample the position late", isOwn && s.delayed.kind != deleteChange && m.Disabled == SampleBeforeView, func(n *State) { n.delayed.position = sender.position })
 }
 
 func (m Model) deliverMessage(s *State, sent message) {
@@ -196,8 +211,11 @@ func (m Model) deliverMessage(s *State, sent message) {
 	switch {
 	case sender.role == primary && receiver.generation > sender.generation:
 		sender.role = fenced
+	case sent.isAnchorOnly:
 	case sender.generation == sent.generation && (isApplied || receiver.role == replica && m.Disabled == ResendAfterRejection):
-		sender.outbox[sent.id][sent.kind] = false
+		if sender.outbox[sent.id][sent.kind] = false; sent.kind == deleteChange {
+			sender.deletedAt[sent.id] = position{}
+		}
 	}
 }
 
@@ -207,21 +225,33 @@ func (m Model) applyMessage(s *State, sent message) (isApplied bool) {
 	if m.Disabled != CompareEpochs {
 		order = cmp.Or(cmp.Compare(sent.position.epoch, receiver.highest.epoch), order)
 	}
-	if receiver.role != replica || sent.generation != receiver.generation && m.Disabled != CompareGenerations ||
-		order < 0 && m.Disabled != RejectOlderReads {
+	if receiver.role != replica || sent.generation != receiver.generation && m.Disabled != CompareGenerations {
+		return false
+	}
+	if sent.kind == deleteChange {
+		if receiver.history.deleteVersion(sent.id); order > 0 && m.Disabled != FenceAtDelete {
+			receiver.highest = sent.position
+		}
+		return true
+	}
+	index := sent.history.findIndex(sent.id)
+	if sent.isAnchorOnly {
+		index = 0
+	}
+	switch {
+	case index < 0: // the version was deleted before the read, so nothing is sent
+		return true
+	case order < 0 && m.Disabled != RejectOlderReads,
+		index > 0 && !receiver.history.hasVersion(sent.history[index-1].id) && m.Disabled != RequireAnchor:
 		return false
 	}
 	receiver.highest = sent.position
 	for _, stored := range receiver.history {
-		if sent.kind == deleteChange && stored.id == sent.id || !sent.history.hasVersion(stored.id) && m.Disabled == DeleteOnlyIfLogged {
+		if !sent.history.hasVersion(stored.id) && m.Disabled == DeleteOnlyIfLogged {
 			receiver.history.deleteVersion(stored.id)
 		}
 	}
-	for _, read := range sent.history {
-		if read.id != 0 && (read.id == sent.id || m.Disabled != SendWholeKey) {
-			receiver.history.storeVersion(read)
-		}
-	}
+	receiver.history.storeVersion(sent.history[index])
 	return true
 }
 
@@ -253,7 +283,7 @@ func (m Model) trySiteSteps(s *State, index uint8, try explorer.Try[State]) {
 		}
 		n.sites[index] = site{role: replica, generation: other.generation, history: other.history, position: local.position, highest: other.position}
 		if m.Disabled == ClearOutbox {
-			n.sites[index].outbox = local.outbox
+			n.sites[index].outbox, n.sites[index].deletedAt = local.outbox, local.deletedAt
 		}
 	})
 }

@@ -10,7 +10,7 @@ func TestProtocolIsSafe(t *testing.T) { explorertest.RequireSafe(t, Model{}, New
 
 func TestEachRuleIsNecessary(t *testing.T) {
 	for _, rule := range []Rule{
-		SendWholeKey, RejectOlderReads, ResendAfterRejection, SampleBeforeView, CompareEpochs,
+		RequireAnchor, FenceAtDelete, RejectOlderReads, ResendAfterRejection, SampleBeforeView, CompareEpochs,
 		MoveHighestPosition, KeepHighestPosition, CompareGenerations, DeleteOnlyIfLogged, DrainBeforePromotion, Quarantine,
 		ClearOutbox,
 	} {

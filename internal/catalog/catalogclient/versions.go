@@ -99,8 +99,11 @@ func (c *ObjectClient) DeleteVersion(ctx context.Context, request *catalog.Delet
 func (c *ObjectClient) GetVersion(ctx context.Context, request *catalog.GetRequest) (*catalog.Version, error) {
 	call := keyCall{op: catalog.OpGetVersion, target: request.Target, oldestEpoch: request.Version.Sequence.Epoch}
 	call.payload = codec.AppendBool(request.Version.AppendTo(make([]byte, 0, 24)), request.WithBody)
-	if request.AvoidedBodySet != 0 {
+	if request.AvoidedBodySet != 0 || request.WithReplicationStatus {
 		call.payload = codec.AppendUvarint(call.payload, request.AvoidedBodySet)
+	}
+	if request.WithReplicationStatus {
+		call.payload = codec.AppendBool(call.payload, true)
 	}
 	reply, err := c.callKey(ctx, &call)
 	if err != nil {
@@ -120,6 +123,9 @@ func (c *ObjectClient) GetVersion(ctx context.Context, request *catalog.GetReque
 		return nil, err
 	}
 	version.Kind, version.Bucket, version.Key, version.Sequence = record.KindVersion, request.Bucket, request.Key, sequence
+	if request.WithReplicationStatus {
+		version.ReplicationStatus = r.String()
+	}
 	if r.Len() > 0 {
 		version.Body = r.Rest()
 	}

@@ -10,11 +10,14 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 )
 
-// emitEvent stages one record for each target with a matching rule, so they commit with the change or not at all.
+// emitEvent stages one record for each target with a matching rule and one for the other site, so they commit with the change or not at all.
 // Only the operations of clients and of lifecycle rules call it, at most once each. value is the version after the change,
 // or the zero Value if it is deleted.
 func (k *keyContext) emitEvent(eventType clustermap.EventType, version catalog.WriteResult, value record.Value) {
-	if k.bucket.Events == nil || k.reader.batch == nil { // a dry run discards its writes
+	if k.reader.batch == nil { // a dry run discards its writes
+		return
+	}
+	if k.logChange(eventType, version); k.bucket.Events == nil {
 		return
 	}
 	var event catalog.Event
@@ -59,7 +62,7 @@ func (k *keyContext) describeEvent(eventType clustermap.EventType, version catal
 
 // emitWriteEvent is emitEvent for the last version that the operation has inserted or changed.
 func (k *keyContext) emitWriteEvent(eventType clustermap.EventType) {
-	if k.bucket.Events == nil {
+	if k.bucket.Events == nil && k.bucket.Replication == nil {
 		return
 	}
 	for _, write := range slices.Backward(k.writes) {
@@ -134,6 +137,11 @@ func (s *Store) CheckBacklogs(q *KeyOperation, getAvailableBytes func() int64) e
 		return nil
 	}
 	bucket := s.state.Load().settings.GetBucketSummary(q.Header.Bucket)
+	if bucket.Replication != nil {
+		if err := s.checkChangeBacklog(q, &bucket, getAvailableBytes); err != nil {
+			return err
+		}
+	}
 	if bucket.Events == nil {
 		return nil
 	}

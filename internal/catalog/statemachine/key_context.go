@@ -32,6 +32,8 @@ func (s *setState) authorize(
 		err = catalog.ErrBucketFrozen
 	case bucket.IsImporting && op.keyWrite != nil && !op.isImport:
 		err = catalog.ErrBucketImporting
+	case bucket.Replication != nil && bucket.Replication.Role != clustermap.RolePrimary && op.needsPrimary:
+		err = newReadOnlyError(bucket.Replication.Role)
 	}
 	return slot, bucket, err
 }

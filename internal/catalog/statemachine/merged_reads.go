@@ -236,6 +236,8 @@ func (k *keyContext) findVersion(selector catalog.Selector) (*mergedRecord, erro
 		return k.findForeignVersion(selector.ForeignID)
 	case selector.IsLatest():
 		return k.findLatestVersion()
+	case selector.IsNotNull && k.bucket.IsMirror:
+		return k.findVersionByID(selector.Sequence.FormatID())
 	}
 	version, err := k.getRecord(k.encodeKey(record.KindVersion, selector.Sequence))
 	if version != nil && selector.IsNotNull && version.value.IsNull() {

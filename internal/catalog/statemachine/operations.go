@@ -34,6 +34,8 @@ type operation struct {
 	ignoresBucket bool
 	// isImport lets a key write run while its bucket is being imported.
 	isImport bool
+	// needsPrimary is set for a key write that a replicated bucket allows only in the role of the primary.
+	needsPrimary bool
 	// isReplayOnly marks an opcode that old logs hold, and that no leader proposes.
 	isReplayOnly bool
 	// minFormat is the format version that added the opcode. Zero means that 0.1.0 had it.
@@ -46,6 +48,7 @@ var operations [math.MaxUint8 + 1]operation
 func init() {
 	for op := range operations {
 		operations[op] = buildOperation(catalog.Opcode(op))
+		operations[op].needsPrimary = operations[op].keyWrite != nil && !worksWithoutPrimary(catalog.Opcode(op))
 	}
 }
 
@@ -59,6 +62,8 @@ func buildOperation(op catalog.Opcode) operation {
 		return getOutboxOperation(op)
 	case op == catalog.OpFenceAbandonedSets || op == catalog.OpMarkBodyLost:
 		return getLossOperation(op)
+	case op >= catalog.OpReadHistory && op <= catalog.OpMirrorDeletes:
+		return getReplicationOperation(op)
 	case op == catalog.OpApplySettingsDelta:
 		return operation{command: newEntryHandler(decodeSettingsDelta, applySettingsDelta), minFormat: clustermap.FormatVersion5}
 	case op == catalog.OpQuarantineExtents || op == catalog.OpEndDeferrals:

@@ -220,7 +220,14 @@ func serveCheckOutbox(s *Store, payload []byte) (reply []byte, err error) {
 
 // IsBacklogFull reports whether the writes that would add to queue are refused.
 func (s *Store) IsBacklogFull(queue catalog.OutboxQueue, getAvailableBytes func() int64) bool {
-	count, limit := s.outbox.getCount(queue), s.state.Load().settings.GetBacklogLimit(queue.Target)
+	count, current, limit := s.outbox.getCount(queue), s.state.Load().settings, int64(0)
+	if queue.Kind == record.KindEvent {
+		limit = current.GetBacklogLimit(queue.Target)
+	} else if replication := current.GetBucketSummary(queue.Bucket).Replication; replication != nil && queue.Kind == record.KindChange {
+		limit = current.GetSiteBacklogLimit(replication)
+	} else {
+		return false
+	}
 	return limit > 0 && count >= limit ||
 		count >= minLimitedBacklog && s.outbox.totalCount.Load()*reservedOutboxBytes > getAvailableBytes()
 }

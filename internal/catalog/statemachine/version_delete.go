@@ -65,6 +65,9 @@ func (k *keyContext) deleteRecord(version *mergedRecord, bypassGovernance bool) 
 			return catalog.WriteResult{}, err
 		}
 	}
+	if err := k.checkExpirable(version); err != nil {
+		return catalog.WriteResult{}, err
+	}
 	k.remove(version)
 	if mutable.IsTiered() {
 		k.insertPendingDelete(mutable.Remote)

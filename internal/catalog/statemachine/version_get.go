@@ -13,6 +13,7 @@ func evaluateGet(k *keyContext, payload []byte) ([]byte, error) {
 	if r.Len() > 0 {
 		k.avoidedBodySet = clustermap.SetID(r.Uvarint())
 	}
+	withReplicationStatus := r.Len() > 0 && r.Bool()
 	if err := r.Finish(); err != nil {
 		return nil, err
 	}
@@ -27,5 +28,9 @@ func evaluateGet(k *keyContext, payload []byte) ([]byte, error) {
 		k.attachedBody = catalog.Body{Set: version.bodySet, Location: version.value.Location()}
 	}
 	reply := record.AppendSequence(make([]byte, 0, 32+len(version.value.Bytes())), version.key.Sequence())
-	return codec.AppendBytes(codec.AppendUvarint(reply, version.bodySet), version.value.Bytes()), nil
+	if reply = codec.AppendBytes(codec.AppendUvarint(reply, version.bodySet), version.value.Bytes()); !withReplicationStatus {
+		return reply, nil
+	}
+	status, err := k.getReplicationStatus(version)
+	return codec.AppendString(reply, status), err
 }

@@ -61,6 +61,7 @@ type Cluster struct {
 	Servers      []*Server
 	Tier         lateTier
 	Webhooks     webhooktest.Receiver
+	OtherSite    http.RoundTripper // of the servers that start from now on; may be nil
 	ImportSource http.RoundTripper // of the servers that start from now on; may be nil
 	DriveCount   int               // of each new server
 	DriveLimit   drive.VolumeLimit // of each server that starts
@@ -118,11 +119,17 @@ func RunWithNetwork(t *testing.T, test func(*testing.T, *Cluster)) {
 		t.Parallel()
 	}
 	synctest.Test(t, func(t *testing.T) {
-		c := &Cluster{Network: rpctest.NewNetwork(1), T: t, DriveCount: 1, Objects: map[string][]byte{}}
-		c.Tier.Store = tiertest.NewStore()
+		c := NewCluster(t)
 		defer func() { c.CrashServers(c.Servers...) }()
 		test(t, c)
 	})
+}
+
+// NewCluster returns a cluster without servers, on a network of its own. The caller crashes them before its synctest bubble ends.
+func NewCluster(t *testing.T) *Cluster {
+	c := &Cluster{Network: rpctest.NewNetwork(1), T: t, DriveCount: 1, Objects: map[string][]byte{}}
+	c.Tier.Store = tiertest.NewStore()
+	return c
 }
 
 // AddServers starts count servers that wait for a pool.
@@ -167,7 +174,7 @@ func (c *Cluster) StartServer(s *Server) (err error) {
 	config := node.Config{Name: s.Name, Rack: s.Rack, Network: c.NewHost(s.Address), Address: s.AdvertisedAddress,
 		Join: ListAddresses(c.Servers), Secret: ClusterSecret, Region: "us-east-1", CacheBytes: 1 << 20,
 		ImportTransport: c.ImportSource, TierTransport: &c.Tier, LateUploadWindow: LateUploadWindow, Logger: slog.New(slog.NewTextHandler(io.MultiWriter(c.T.Output(), &s.Log), nil)).With("node", s.Name)}
-	config.WebhookTransport, config.Link = &c.Webhooks, c.Link
+	config.WebhookTransport, config.SiteTransport, config.Link = &c.Webhooks, c.OtherSite, c.Link
 	for index, filesystem := range s.Drives {
 		config.Drives = append(config.Drives, node.DriveConfig{Path: fmt.Sprintf("/d%d", index+1), FS: filesystem, Limit: c.DriveLimit})
 	}

@@ -1,0 +1,279 @@
+package replication
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/wait"
+)
+
+// A primary's coordinator is the leader of the set that owns the bucket's empty key. It probes the other site, attaches it after
+// a forced promotion, and runs the scans. Two coordinators at once, as after a failover, only repeat each other's work.
+
+// coordination is the state of a bucket for which a coordinator runs. Any change starts a new one.
+type coordination struct {
+	bucket       clustermap.BucketID
+	role         clustermap.ReplicationRole
+	link, scanID uint64
+	isDetached   bool
+}
+
+// RunSet coordinates the buckets of a set, and removes its expired fences, until ctx ends.
+func (s *Service) RunSet(ctx context.Context, set *catalogserver.Set) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	workers.Go(func() { s.sweepFences(ctx, set) })
+	running := map[coordination]context.CancelFunc{}
+	for ctx.Err() == nil {
+		changed, due := s.config.Agent.Changed(), s.listCoordinated(set.ID())
+		for id, cancel := range running {
+			if due[id] == nil {
+				cancel()
+				delete(running, id)
+			}
+		}
+		for id, bucket := range due {
+			if running[id] == nil {
+				bucketContext, cancel := context.WithCancel(ctx)
+				running[id] = cancel
+				workers.Go(func() {
+					s.coordinateBucket(bucketContext, set.ID(), bucket, probeInterval*time.Duration(1+len(due)/probedBuckets))
+				})
+			}
+		}
+		select {
+		case <-changed:
+			_ = wait.Sleep(ctx, 100*time.Millisecond) // A burst of changes causes one pass over the buckets. The loop checks ctx.
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *Service) getCoordinatingSet(bucket clustermap.BucketID) clustermap.SetID {
+	_, owner := s.config.Catalog.GetOwner(bucket, "")
+	return owner
+}
+
+func (s *Service) listCoordinated(set clustermap.SetID) map[coordination]*clustermap.Bucket {
+	due := map[coordination]*clustermap.Bucket{}
+	for _, bucket := range s.config.Agent.GetSettings().ListBuckets() {
+		if state := bucket.Replication; state != nil && state.Role != clustermap.RoleReplica && s.getCoordinatingSet(bucket.ID) == set {
+			due[coordination{bucket.ID, state.Role, state.Link, state.ScanID, state.IsDetached}] = bucket
+		}
+	}
+	return due
+}
+
+func (s *Service) coordinateBucket(ctx context.Context, set clustermap.SetID, bucket *clustermap.Bucket, interval time.Duration) {
+	var scans sync.WaitGroup
+	defer scans.Wait()
+	if state := bucket.Replication; state.ScanID != 0 && !state.IsDetached && state.Role.IsSending() {
+		scans.Go(func() {
+			s.repeatUntilDone(ctx, "the scan of bucket "+bucket.Name, bucket, probeInterval, func() (bool, error) {
+				err := s.scanBucket(ctx, set, bucket)
+				return err == nil, err
+			})
+		})
+	}
+	s.repeatUntilDone(ctx, "bucket "+bucket.Name, bucket, interval, func() (bool, error) { return false, s.probePeer(ctx, bucket) })
+}
+
+// repeatUntilDone calls step after each interval, and reports its error once it has failed for reportDelay.
+func (s *Service) repeatUntilDone(ctx context.Context, subject string, bucket *clustermap.Bucket, interval time.Duration, step func() (isDone bool, _ error)) {
+	defer s.config.Faults.ClearReport(fault.ReplicationInterrupted, subject)
+	for successTime := time.Now(); ; {
+		isDone, err := step()
+		if isDone || ctx.Err() != nil {
+			return
+		}
+		isReadOnly := bucket.Replication.Role != clustermap.RolePrimary
+		if err == nil {
+			successTime = time.Now()
+			s.config.Faults.ClearReport(fault.ReplicationInterrupted, subject)
+		} else if time.Since(successTime) >= reportDelay {
+			s.config.Faults.SetReport(fault.Report{
+				Kind: fault.ReplicationInterrupted, Subject: subject, Cause: err.Error(), IsAdvice: !isReadOnly,
+				Remedy: "see `poolstore replication status " + bucket.Name + "` at both sites",
+			})
+		}
+		if wait.Sleep(ctx, interval) != nil {
+			return
+		}
+	}
+}
+
+// probePeer takes the step that the two sites' states call for, and returns an error unless changes can flow.
+func (s *Service) probePeer(ctx context.Context, bucket *clustermap.Bucket) error {
+	local := bucket.Replication
+	site, peer, err := s.describePeer(ctx, bucket, false)
+	if err != nil {
+		return err
+	}
+	remote := peer.Replication
+	switch {
+	case remote.Role == clustermap.RoleReplica && remote.Link == local.Link && local.IsDetached:
+		return s.updateReplication(ctx, bucket, func(state *clustermap.Replication) { state.IsDetached = false; requestScan(state) })
+	case remote.Role != clustermap.RoleReplica && remote.Generation > local.Generation && local.Role != clustermap.RoleFenced:
+		return s.updateReplication(ctx, bucket, func(state *clustermap.Replication) { state.Role, state.StopToken = clustermap.RoleFenced, 0 })
+	case local.IsDetached && local.Role == clustermap.RolePrimary && remote.Generation < local.Generation:
+		if _, err := callSite[struct{}](ctx, site, routeAttach, s.newAttachRequest(bucket, local)); err != nil {
+			return err
+		}
+		return s.probePeer(ctx, bucket)
+	case local.IsDetached && local.Role == clustermap.RolePrimary && remote.Role == clustermap.RoleReplica:
+		// A planned promotion had made it the replica of a generation that never began.
+		return s.updateReplication(ctx, bucket, func(state *clustermap.Replication) { state.Generation, state.Link = remote.Generation+1, drawID() })
+	}
+	return explainStates(bucket, remote)
+}
+
+// explainStates returns the reason why no changes flow between the bucket and its peer, or why it takes no writes.
+func explainStates(bucket *clustermap.Bucket, remote *clustermap.Replication) error {
+	switch local := bucket.Replication; {
+	case local.Role == clustermap.RoleFenced:
+		return errors.New("the other site was promoted; this bucket becomes its replica once that site reaches this one, for which it needs `poolstore site add`")
+	case local.Role == clustermap.RoleStopped:
+		return errors.New("writes are stopped for the promotion of the other site; `poolstore replication promote` finishes that there, and cancels it here")
+	case remote.Link == local.Link && (remote.Role == clustermap.RoleReplica) != (local.Role == clustermap.RoleReplica):
+		return nil
+	case local.Role == clustermap.RoleReplica && remote.Role == clustermap.RoleReplica:
+		return errors.New("a promotion is unfinished; run `poolstore replication promote` again at the site with the lower generation")
+	case local.Role == clustermap.RolePrimary && remote.Role == clustermap.RolePrimary && remote.Generation == local.Generation:
+		return errors.New("both sites were promoted; run `poolstore replication promote --force` at the one whose versions shall stay current")
+	case local.IsDetached || remote.IsDetached:
+		return errors.New("the former primary has not become the replica yet")
+	}
+	return errors.New("the sites belong to different generations; put the bucket's replication configuration again at the primary")
+}
+
+// ScanProgress is the state of a scan. The coordinator's set stores it, and a scan that moves to another set starts again.
+type ScanProgress struct {
+	ScanID           uint64 `json:"scan_id"`
+	After            string `json:"after"`
+	KeyCount         int64  `json:"keys"`
+	QueuedKeyCount   int64  `json:"queued_keys"`
+	QuarantinedCount int64  `json:"quarantined_versions"`
+}
+
+func formatScanProperty(bucket clustermap.BucketID) string {
+	return fmt.Sprintf("replication-scan-1/%d/", bucket)
+}
+
+func (s *Service) loadScanProgress(ctx context.Context, set clustermap.SetID, bucket *clustermap.Bucket) (ScanProgress, error) {
+	var progress ScanProgress
+	properties, err := s.config.Reports.ListProperties(ctx, set, formatScanProperty(bucket.ID))
+	if len(properties) == 0 || json.Unmarshal(properties[0].Value, &progress) != nil || progress.ScanID != bucket.Replication.ScanID {
+		progress = ScanProgress{ScanID: bucket.Replication.ScanID}
+	}
+	return progress, err
+}
+
+// scanBucket compares every key. It quarantines the versions that only the replica has, and queues each key that differs.
+// Each of its reads makes a set reach this node's settings first, so that set logs every change that the read lacks.
+func (s *Service) scanBucket(ctx context.Context, set clustermap.SetID, bucket *clustermap.Bucket) error {
+	progress, err := s.loadScanProgress(ctx, set, bucket)
+	for checkpointTime := time.Now(); err == nil; {
+		if err = s.scanKeyRange(ctx, bucket, &progress); err != nil || progress.After == "" {
+			break
+		}
+		if time.Since(checkpointTime) >= checkpointInterval {
+			value, _ := json.Marshal(progress) // every field has an encoding
+			checkpointTime, err = time.Now(), s.config.Reports.SetProperty(ctx, set, catalog.Property{Name: formatScanProperty(bucket.ID), Value: value})
+		}
+	}
+	if err == nil {
+		err = s.config.Reports.SetProperty(ctx, set, catalog.Property{Name: formatScanProperty(bucket.ID)})
+	}
+	if err != nil {
+		return err
+	}
+	s.config.Logger.Info("replication scan has ended", "bucket", bucket.Name, "keys", progress.KeyCount,
+		"queued_keys", progress.QueuedKeyCount, "quarantined_versions", progress.QuarantinedCount)
+	return s.updateReplication(ctx, bucket, func(state *clustermap.Replication) {
+		if state.ScanID == progress.ScanID {
+			state.ScanID = 0
+		}
+	})
+}
+
+func (s *Service) scanKeyRange(ctx context.Context, bucket *clustermap.Bucket, progress *ScanProgress) error {
+	pair, err := s.newBucketPair(bucket)
+	if err != nil {
+		return err
+	}
+	compared, err := pair.compareKeyRange(ctx, progress.After)
+	if err != nil {
+		return err
+	}
+	keys, link := slices.Concat(compared.differingKeys, compared.missingKeys), bucket.Replication.Link
+	quarantinedCounts := make([]int64, len(keys))
+	err = forEachKey(ctx, keys, func(ctx context.Context, index int, key string) (err error) {
+		if index < len(compared.differingKeys) {
+			quarantinedCounts[index], err = pair.quarantineExtraVersions(ctx, key, link)
+		}
+		for backoff := (wait.Backoff{Min: 100 * time.Millisecond, Max: time.Second}); err == nil; err = backoff.Sleep(ctx) {
+			if err = s.config.Catalog.QueueResync(ctx, catalog.Target{Bucket: bucket.ID, Key: key}, link); !matchesAny(err, catalog.ErrBacklogFull, catalog.ErrOverloaded) {
+				break
+			}
+		}
+		return err
+	})
+	if err == nil {
+		progress.After, progress.KeyCount, progress.QueuedKeyCount = compared.next, progress.KeyCount+compared.keyCount, progress.QueuedKeyCount+int64(len(keys))
+		for _, count := range quarantinedCounts {
+			progress.QuarantinedCount += count
+		}
+	}
+	return err
+}
+
+// quarantineExtraVersions reads the replica first. A version that the primary lacks afterwards is then not a new one on its way.
+func (p *bucketPair) quarantineExtraVersions(ctx context.Context, key string, link uint64) (count int64, _ error) {
+	actual, err := p.replica.listHistory(ctx, key)
+	if err != nil {
+		return 0, err
+	}
+	expected, err := p.primary.listHistory(ctx, key)
+	extras := subtractVersions(actual, expected)
+	if err != nil || len(extras) == 0 {
+		return 0, err
+	}
+	pending, err := p.primary.readPending(ctx, key)
+	for _, extra := range slices.Backward(extras) {
+		request := quarantineRequest{Bucket: p.replica.bucket, Link: link, Key: key, VersionID: extra.ID, ModTime: extra.ModTime}
+		for isDone := slices.Contains(pending.DeletedIDs, extra.ID); !isDone && err == nil; {
+			if isDone, err = callSite[bool](ctx, p.replica.site, routeQuarantine, request); isDone {
+				count++
+			}
+		}
+	}
+	return count, err
+}
+
+// sweepFences removes the fences of a set whose messages have all expired.
+func (s *Service) sweepFences(ctx context.Context, set *catalogserver.Set) {
+	for wait.Sleep(ctx, fenceSweepInterval) == nil {
+		var err error
+		for after := (record.Key{}); after != nil && err == nil; {
+			var expired []catalog.OutboxRecord
+			if expired, after, err = set.ScanExpiredFences(after, s.config.Now()); err == nil && len(expired) > 0 {
+				err = s.config.Outbox.FinishRecords(ctx, set.ID(), expired)
+			}
+			err = cmp.Or(err, wait.Sleep(ctx, sweepDelay))
+		}
+		if err != nil && ctx.Err() == nil {
+			s.config.Logger.Info("the removal of expired fences was interrupted", "set", set.ID(), "error", err)
+		}
+	}
+}

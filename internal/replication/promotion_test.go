@@ -1,0 +1,267 @@
+package replication_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/replication"
+	"github.com/poolstore/poolstore/internal/settings"
+)
+
+func (s *site) requireReadOnly() {
+	s.T.Helper()
+	require.Equal(s.T, http.StatusConflict, s.sendRequest(http.MethodPut, bucketPath+"/refused", "").Code)
+}
+
+// openQuarantine returns the name of the first quarantine, whose policy it deletes.
+func (s *site) openQuarantine() string {
+	name := s.getStatus(bucketName).Quarantines[0]
+	require.Equal(s.T, http.StatusForbidden, s.sendRequest(http.MethodGet, "/"+name+"?versions", "").Code)
+	s.requireSuccess(http.MethodDelete, "/"+name+"?policy", "")
+	return name
+}
+
+func setPartition(isCut bool, sites ...*site) {
+	for _, s := range sites {
+		s.isUnreachable.Store(isCut)
+	}
+}
+
+func TestPlannedPromotionLosesNothing(t *testing.T) {
+	runWithReplica(t, []int{3}, func(t *testing.T, east, west *site) {
+		west.isUnreachable.Store(true)
+		east.writeEveryKind("key")
+		eastVersion := east.putVersion("key", "east")
+		east.requireSuccess(http.MethodPost, bucketPath+"/unfinished?uploads", "")
+		time.AfterFunc(5*time.Second, func() { west.isUnreachable.Store(false) })
+		result := west.requirePromotion(false)
+		require.EqualValues(t, 2, result.Generation)
+		require.Equal(t, "unfinished", result.EndedUploads.Uploads[0].Key)
+		east.requireReadOnly()
+		require.Equal(t, result.Generation, west.requirePromotion(false).Generation)
+
+		west.writeEveryKind("key")
+		west.requireSuccess(http.MethodDelete, eastVersion, "")
+		westVersion := west.putVersion("key", "west")
+		east.requirePromotion(false)
+		west.requireReadOnly()
+		east.requireSuccess(http.MethodPut, westVersion+"&tagging", fmt.Sprintf(tagging, 1))
+		east.putVersion("key", "east again")
+		east.requireMirrored(bucketName, 2*everyKindCount+2)
+		status := east.getStatus(bucketName)
+		require.Empty(t, append(status.Quarantines, status.SiteQuarantines...))
+	})
+}
+
+func TestForcedPromotionQuarantinesWhatOnlyTheOldSiteHas(t *testing.T) {
+	runWithReplica(t, []int{3}, func(t *testing.T, east, west *site) {
+		east.writeEveryKind("unchanged")
+		deletedAtEast, _ := east.putVersion("key", "first"), east.putVersion("key", "second")
+		taggedAtEast, deletedAtWest := east.putVersion("tagged", "body"), east.putVersion("deleted", "body")
+		east.waitUntilSynchronized(bucketName)
+		setPartition(true, east, west)
+		onlyAtEast := map[string]string{deletedAtWest: "body"}
+		onlyAtEast[east.putVersion("key", "locked", "X-Amz-Object-Lock-Mode", "COMPLIANCE", "X-Amz-Object-Lock-Retain-Until-Date", "2001-01-01T00:00:00Z")] = "locked"
+		east.requireSuccess(http.MethodDelete, deletedAtEast, "")
+		east.requireSuccess(http.MethodPut, taggedAtEast+"&tagging", fmt.Sprintf(tagging, 1))
+		_, err := west.promote(false)
+		require.ErrorContains(t, err, "--force")
+		west.requirePromotion(true)
+		large := strings.Repeat("after the promotion", 100_000)
+		onlyAtEast[east.putVersion("new", large)] = large
+		require.Equal(t, "PENDING", west.getReplicationHeader(west.putVersion("key", "west")))
+		west.requireSuccess(http.MethodDelete, deletedAtWest, "")
+
+		west.isUnreachable.Store(false)
+		east.WaitUntil("the old site is fenced", func() bool { return east.getStatus(bucketName).Role == clustermap.RoleFenced })
+		east.requireReadOnly()
+		east.receivedBytes.Store(0)
+		east.isUnreachable.Store(false)
+		west.requireMirrored(bucketName, everyKindCount+4)
+		require.Less(t, east.receivedBytes.Load(), int64(100_000), "only the difference is copied")
+		require.Equal(t, "first", east.requireSuccess(http.MethodGet, deletedAtEast, "").Body.String())
+
+		quarantine := east.openQuarantine()
+		require.Len(t, east.listVersions(quarantine), len(onlyAtEast))
+		for path, body := range onlyAtEast {
+			path = strings.Replace(path, bucketName, quarantine, 1)
+			require.True(t, body == east.requireSuccess(http.MethodGet, path, "").Body.String())
+			require.Equal(t, http.StatusConflict, east.sendRequest(http.MethodDelete, path, "").Code)
+		}
+		east.requireSuccess(http.MethodDelete, "/"+quarantine+"?replication", "")
+		for path, body := range onlyAtEast {
+			response := east.sendRequest(http.MethodDelete, strings.Replace(path, bucketName, quarantine, 1), "")
+			require.Equal(t, body == "locked", response.Code == http.StatusForbidden)
+		}
+
+		east.requirePromotion(false)
+		east.requireSuccess(http.MethodPut, deletedAtEast+"&tagging", fmt.Sprintf(tagging, 2))
+		east.putVersion("key", "east again")
+		east.requireMirrored(bucketName, everyKindCount+5)
+	})
+}
+
+func TestForcedPromotionNeedsNoDefinitionOfTheOldSite(t *testing.T) {
+	runWithReplica(t, []int{3}, func(t *testing.T, east, west *site) {
+		west.RequireApplied(west.newRequest(settings.RemoveSite{Name: "east"}))
+		west.requirePromotion(true)
+		west.putVersion("key", "west")
+		require.Contains(t, west.getStatus(bucketName).Problem, "poolstore site add")
+		east.WaitUntil("the old site is fenced", func() bool { return east.getStatus(bucketName).Role == clustermap.RoleFenced })
+		west.addOtherSite(100)
+		west.requireMirrored(bucketName, 1)
+	})
+}
+
+func TestPromotionSurvivesTheLossOfEachRequestOrReply(t *testing.T) {
+	for _, route := range []string{"stop", "keys", "attach", "abort-uploads"} {
+		for _, isDelivered := range []bool{false, true} {
+			t.Run(fmt.Sprint(route, " delivered ", isDelivered), func(t *testing.T) {
+				runWithReplica(t, []int{3}, func(t *testing.T, east, west *site) {
+					east.putVersion("key", "east")
+					var lost []siteRequest
+					east.setInterceptor(func(request siteRequest) error {
+						if request.route != route {
+							return nil
+						}
+						if lost = append(lost, request); isDelivered {
+							east.deliverRequest(request)
+						}
+						return errors.New("lost")
+					})
+					result, err := west.promote(false)
+					require.Equal(t, err == nil, result.IsPrimary)
+					isWritable := func(s *site) bool {
+						return s.sendRequest(http.MethodDelete, bucketPath+"/key?tagging", "").Code == http.StatusNoContent
+					}
+					require.Equal(t, []bool{!result.IsPrimary, result.IsPrimary}, []bool{isWritable(east), isWritable(west)}, "after %v", err)
+					east.setInterceptor(nil)
+					west.requirePromotion(false)
+					for _, request := range lost {
+						east.deliverRequest(request)
+					}
+					west.putVersion("key", "west")
+					west.requireMirrored(bucketName, 2)
+					east.requireReadOnly()
+				})
+			})
+		}
+	}
+}
+
+func TestCancelledPromotionCannotCommitLater(t *testing.T) {
+	runWithReplica(t, []int{3}, func(t *testing.T, east, west *site) {
+		var late siteRequest
+		east.setInterceptor(func(request siteRequest) error {
+			if request.route != "attach" {
+				return nil
+			}
+			late = request
+			return errors.New("delayed")
+		})
+		_, err := west.promote(false)
+		require.ErrorContains(t, err, "takes writes again")
+		east.putVersion("key", "after the comparison")
+		require.Equal(t, http.StatusConflict, east.deliverRequest(late).Code)
+		east.requireMirrored(bucketName, 1)
+	})
+}
+
+func TestTwoPromotedSitesWaitForTheOperator(t *testing.T) {
+	runWithReplica(t, []int{3}, func(t *testing.T, east, west *site) {
+		_, err := west.GetGateway().GetServices().Replication.Promote(t.Context(),
+			replication.PromotionRequest{Bucket: bucketName, Step: replication.StepBegin, Token: 1})
+		require.NoError(t, err)
+		east.requireReadOnly()
+		setPartition(true, east, west)
+		for _, s := range []*site{east, west} {
+			s.requirePromotion(true)
+			s.putVersion("key", s.name)
+		}
+		setPartition(false, east, west)
+		time.Sleep(time.Minute)
+		require.Contains(t, east.getStatus(bucketName).Problem, "both sites were promoted")
+		east.requirePromotion(true)
+		east.requireMirrored(bucketName, 1)
+		require.Equal(t, "east", west.requireSuccess(http.MethodGet, bucketPath+"/key", "").Body.String())
+		require.Equal(t, "west", west.requireSuccess(http.MethodGet, "/"+west.openQuarantine()+"/key", "").Body.String())
+	})
+}
+
+// loseVersion removes a version at a replica, as the loss of a set would.
+func (s *site) loseVersion(path string) {
+	bucket := s.GetAgent().GetSettings().GetBucket(bucketName)
+	key, id, _ := strings.Cut(strings.TrimPrefix(path, bucketPath+"/"), "?versionId=")
+	require.NoError(s.T, s.GetGateway().GetServices().Catalog.GetReplicationClient().MirrorDeletes(s.T.Context(),
+		catalog.Target{Bucket: bucket.ID, Key: key}, &catalog.MirrorDeletes{Link: bucket.Replication.Link, IDs: []string{id}}))
+}
+
+func TestDifferencesBlockAPromotionUntilTheyAreRepaired(t *testing.T) {
+	runWithReplica(t, []int{3}, func(t *testing.T, east, west *site) {
+		var lost, updated string
+		for index := range 1200 {
+			if path := east.putVersion(fmt.Sprint("key-", index%1100), ""); index == 99 {
+				lost = path
+			} else if index == 50 {
+				updated = path
+			}
+		}
+		east.waitUntilSynchronized(bucketName)
+		west.loseVersion(lost)
+		west.loseVersion(updated)
+		east.requireSuccess(http.MethodPut, updated+"&tagging", fmt.Sprintf(tagging, 1))
+		east.waitUntilSynchronized(bucketName)
+		result := east.compareSites(bucketName)
+		require.EqualValues(t, 1100, result.KeyCount)
+		require.Equal(t, []replication.Difference{{Key: "key-99", OnlyAtPrimary: []string{lost[strings.Index(lost, "=")+1:]}}}, result.Differences)
+		_, err := west.promote(false)
+		require.ErrorContains(t, err, "1 keys differ")
+		require.NoError(t, east.connectAdmin().RepairReplication(t.Context(), bucketName))
+		east.requireMirrored(bucketName, 1200)
+		west.requirePromotion(false)
+	})
+}
+
+func TestInterruptedCopyOfALostVersionEndsInOrder(t *testing.T) {
+	runWithReplica(t, []int{3}, func(_ *testing.T, east, west *site) {
+		var paths []string
+		for range 20 {
+			paths = append(paths, east.putVersion("key", "body"))
+		}
+		east.waitUntilSynchronized(bucketName)
+		west.loseVersion(paths[1])
+		var isInterrupted atomic.Bool
+		west.setInterceptor(func(request siteRequest) error {
+			if request.route == "messages" && bytes.Contains(request.body, []byte("body")) && !isInterrupted.Swap(true) {
+				west.deliverRequest(request)
+				return errors.New("the reply is lost")
+			}
+			return nil
+		})
+		east.requireSuccess(http.MethodPut, paths[1]+"&tagging", fmt.Sprintf(tagging, 1))
+		east.requireMirrored(bucketName, len(paths))
+	})
+}
+
+func TestRetainedVersionsMoveUpWithTheReplicasOwnBodies(t *testing.T) {
+	runWithReplica(t, []int{3}, func(t *testing.T, east, west *site) {
+		lost := east.putVersion("key", "lost")
+		for _, body := range []string{"small", "", "second small", strings.Repeat("large", 400_000)} {
+			east.putVersion("key", body, "X-Amz-Object-Lock-Mode", "COMPLIANCE", "X-Amz-Object-Lock-Retain-Until-Date", "2001-01-01T00:00:00Z")
+		}
+		east.waitUntilSynchronized(bucketName)
+		west.loseVersion(lost)
+		require.NoError(t, east.connectAdmin().RepairReplication(t.Context(), bucketName))
+		east.requireMirrored(bucketName, 5)
+	})
+}

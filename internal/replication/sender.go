@@ -1,0 +1,131 @@
+package replication
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/outbox"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// sender implements outbox.Sender for one kind of record, whose target is a bucket's name.
+type sender struct {
+	*Service
+	limits outbox.Limits
+}
+
+// ListSenders returns the senders of the records of replication.
+func (s *Service) ListSenders() map[record.Kind]outbox.Sender {
+	return map[record.Kind]outbox.Sender{record.KindChange: sender{s, changeLimits}, record.KindResync: sender{s, resyncLimits}}
+}
+
+// GetLimits implements outbox.Sender.
+func (s sender) GetLimits(string) outbox.Limits { return s.limits }
+
+// IsDropped implements outbox.Sender. A record is dropped once its bucket has left the record's link, by a promotion or the deletion of its configuration.
+func (s sender) IsDropped(stored *catalog.OutboxRecord) bool {
+	current := s.config.Agent.GetSettings()
+	change, err := catalog.DecodeChange(stored.Payload)
+	if current.Revision < change.SettingsRevision {
+		return false
+	}
+	replication := current.GetBucketSummary(stored.Key.Bucket()).Replication
+	return replication == nil || err == nil && replication.Link != change.Link
+}
+
+// keyWorkerID names a key within one term of one set's leader.
+type keyWorkerID struct {
+	term   context.Context
+	bucket clustermap.BucketID
+	key    string
+}
+
+// keyWorker sends one key's changes, one exchange at a time. Those that arrive meanwhile share the next,
+// so a key that changes a thousand times a second needs no more round trips than any other.
+type keyWorker struct {
+	waiting []keyChange // guarded by Service.mutex
+	isSlow  atomic.Bool // it streams a body, or sends a long history
+}
+
+// keyChange is one record of a batch.
+type keyChange struct {
+	catalog.Change
+	sequence record.Sequence
+	index    int
+	results  chan<- changeResult
+}
+
+type changeResult struct {
+	index int
+	err   error
+}
+
+// Send implements outbox.Sender.
+func (s sender) Send(ctx context.Context, batch *outbox.Batch) (err error) {
+	results, workers := make(chan changeResult, len(batch.Records)), make([]*keyWorker, len(batch.Records))
+	s.submitChanges(ctx, batch.Records, workers, results)
+	ticker := time.NewTicker(slowCheckInterval)
+	defer ticker.Stop()
+	for remainingCount := len(batch.Records); remainingCount > 0; {
+		select {
+		case result := <-results:
+			if remainingCount, workers[result.index] = remainingCount-1, nil; result.err == nil {
+				batch.Acknowledge(result.index)
+			}
+			err = cmp.Or(err, result.err)
+		case <-ticker.C:
+			if !slices.ContainsFunc(workers, func(w *keyWorker) bool { return w != nil && !w.isSlow.Load() }) {
+				batch.FreeSlot()
+			}
+		}
+	}
+	return err
+}
+
+// submitChanges gives each of records to its key's worker, which it stores in workers.
+func (s *Service) submitChanges(ctx context.Context, records []catalog.OutboxRecord, workers []*keyWorker, results chan<- changeResult) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index := range records {
+		stored := &records[index]
+		change, err := catalog.DecodeChange(stored.Payload)
+		if err != nil { // Every copy of the record was corrupt. Its link is unknown, and any version may have changed.
+			change = catalog.Change{Type: catalog.ChangeResync}
+		}
+		id := keyWorkerID{ctx, stored.Key.Bucket(), stored.Key.OutboxObjectKey()}
+		w := s.keyWorkers[id]
+		if w == nil {
+			w = &keyWorker{}
+			s.keyWorkers[id] = w
+			go s.runKeyWorker(id, string(stored.Key.OutboxTarget()), w)
+		}
+		workers[index], w.waiting = w, append(w.waiting, keyChange{change, stored.Key.Sequence(), index, results})
+	}
+}
+
+func (s *Service) runKeyWorker(id keyWorkerID, bucketName string, w *keyWorker) {
+	for {
+		s.mutex.Lock()
+		changes := w.waiting
+		if w.waiting = nil; len(changes) == 0 {
+			delete(s.keyWorkers, id)
+			s.mutex.Unlock()
+			return
+		}
+		s.mutex.Unlock()
+		w.isSlow.Store(false)
+		errs := s.sendChanges(id, bucketName, w, changes)
+		for index, change := range changes {
+			if errs[index] != nil {
+				errs[index] = fmt.Errorf("key %q: %w", id.key, errs[index])
+			}
+			change.results <- changeResult{change.index, errs[index]}
+		}
+	}
+}

@@ -1,0 +1,200 @@
+package replication
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"reflect"
+	"sync"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/auth"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/settings"
+	"github.com/poolstore/poolstore/internal/tier"
+)
+
+// ErrSiteUnavailable marks an error after which another of the site's nodes may succeed.
+var ErrSiteUnavailable = errors.New("is unavailable")
+
+// siteClient sends requests to the nodes of one site, in turn. Every request may be repeated.
+type siteClient struct {
+	service *Service
+	site    *settings.Site
+	signer  *auth.Signer
+	http    *http.Client
+
+	mutex       sync.Mutex
+	nextIndex   int
+	failedUntil []time.Time // for each URL
+	open        *messageRequest
+}
+
+// messageRequest collects the messages of one request.
+type messageRequest struct {
+	encoded []byte
+	count   int
+	timer   *time.Timer
+	done    chan struct{}
+	results []messageResult
+	err     error
+}
+
+func (s *Service) newSiteClient(site *settings.Site) *siteClient {
+	return &siteClient{
+		service: s, site: site, signer: auth.NewSigner(site.AccessKey, site.SecretKey, "us-east-1"),
+		http: tier.NewHTTPClient(s.config.Transport, site.CACertificates, 2*maxStreams), failedUntil: make([]time.Time, len(site.URLs)),
+	}
+}
+
+// getSiteClient returns the client of the site that is the cluster clusterID.
+func (s *Service) getSiteClient(clusterID string) (*siteClient, error) {
+	site := s.config.Agent.GetSettings().FindSite(clusterID)
+	if site == nil {
+		return nil, fmt.Errorf("the other site, cluster %s, is not defined here; run `poolstore site add`", clusterID)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	c := s.clients[clusterID]
+	if c == nil || c.site != site && !reflect.DeepEqual(c.site, site) { // the idle connections of the old one expire
+		c = s.newSiteClient(site)
+		s.clients[clusterID] = c
+	}
+	return c, nil
+}
+
+// selectURL returns the index of the next URL that has not failed recently, or else that of the next.
+func (c *siteClient) selectURL() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for range len(c.site.URLs) + 1 {
+		if c.nextIndex = (c.nextIndex + 1) % len(c.site.URLs); time.Now().After(c.failedUntil[c.nextIndex]) {
+			break
+		}
+	}
+	return c.nextIndex
+}
+
+// sendRequest sends a request to one node. digest is that of the signed part of body: see PathPrefix.
+func (c *siteClient) sendRequest(ctx context.Context, route string, body io.Reader, size int64, digest string) ([]byte, error) {
+	index := c.selectURL()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.site.URLs[index]+PathPrefix+route, body)
+	if err != nil {
+		return nil, err
+	}
+	request.ContentLength = size
+	request.Header.Set(clusterHeader, c.site.ClusterID)
+	if route == routeStream {
+		request.Header.Set(messageDigestHeader, digest)
+		digest = auth.UnsignedPayload
+	}
+	c.signer.Sign(request, digest, c.service.config.Now())
+	reply, err := c.readResponse(c.http.Do(request))
+	if errors.Is(err, ErrSiteUnavailable) && ctx.Err() == nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.failedUntil[index] = time.Now().Add(failedURLDelay)
+	}
+	return reply, err
+}
+
+func (c *siteClient) readResponse(response *http.Response, err error) ([]byte, error) {
+	var reply []byte
+	if err == nil {
+		reply, err = io.ReadAll(io.LimitReader(response.Body, maxReplyBytes))
+		err = errors.Join(err, response.Body.Close())
+	}
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("site %s %w: %w", c.site.Name, ErrSiteUnavailable, err)
+	case response.StatusCode >= http.StatusInternalServerError:
+		return nil, fmt.Errorf("site %s %w: HTTP status %d: %.300q", c.site.Name, ErrSiteUnavailable, response.StatusCode, bytes.TrimSpace(reply))
+	case response.Header.Get(clusterHeader) == "":
+		return nil, fmt.Errorf("site %s answers with HTTP status %d, but not as a poolstore with format version 5", c.site.Name, response.StatusCode)
+	case response.StatusCode != http.StatusOK:
+		return nil, fmt.Errorf("site %s refuses: %.1000s", c.site.Name, bytes.TrimSpace(reply))
+	}
+	return reply, nil
+}
+
+// postBody is sendRequest that tries up to three nodes.
+func (c *siteClient) postBody(ctx context.Context, route string, body []byte) (reply []byte, err error) {
+	digest := auth.HashPayload(body)
+	for range min(len(c.site.URLs), 3) {
+		if reply, err = c.sendRequest(ctx, route, bytes.NewReader(body), int64(len(body)), digest); !errors.Is(err, ErrSiteUnavailable) {
+			break
+		}
+	}
+	return reply, err
+}
+
+func callSite[Reply any](ctx context.Context, c *siteClient, route string, request any) (reply Reply, err error) {
+	body, err := json.Marshal(request)
+	if err == nil {
+		body, err = c.postBody(ctx, route, body)
+	}
+	if err == nil {
+		err = json.Unmarshal(body, &reply)
+	}
+	return reply, err
+}
+
+// exchangeMessage sends m in one request with the other messages of the next requestDelay.
+func (c *siteClient) exchangeMessage(ctx context.Context, m *message) (int, error) {
+	c.mutex.Lock()
+	if c.open == nil {
+		created := &messageRequest{done: make(chan struct{})}
+		c.open, created.timer = created, time.AfterFunc(requestDelay, func() { c.sendMessages(created) })
+	}
+	request, index := c.open, c.open.count
+	request.encoded, request.count = m.appendTo(request.encoded), index+1
+	if request.count == maxRequestMessages || len(request.encoded) >= requestBytes {
+		if c.open = nil; request.timer.Stop() {
+			request.timer.Reset(0)
+		}
+	}
+	c.mutex.Unlock()
+	select {
+	case <-request.done:
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+	if request.err != nil {
+		return 0, request.err
+	}
+	return request.results[index].count, request.results[index].err
+}
+
+func (c *siteClient) sendMessages(request *messageRequest) {
+	c.mutex.Lock()
+	if c.open == request {
+		c.open = nil
+	}
+	c.mutex.Unlock()
+	c.service.startTask(func() {
+		defer close(request.done)
+		reply, err := c.postBody(c.service.ctx, routeMessages, request.encoded)
+		if request.err = err; err == nil {
+			request.results, request.err = decodeResults(reply, request.count)
+		}
+	})
+}
+
+// streamMessage sends m, which has no body, followed by size bytes of body.
+func (c *siteClient) streamMessage(ctx context.Context, m *message, body io.Reader, size int64) (int, error) {
+	encoded := m.appendTo(nil)
+	head := append(codec.AppendUint32(nil, uint32(len(encoded))), encoded...)
+	reply, err := c.sendRequest(ctx, routeStream, io.MultiReader(bytes.NewReader(head), body), int64(len(head))+size, auth.HashPayload(encoded))
+	if err != nil {
+		return 0, err
+	}
+	results, err := decodeResults(reply, 1)
+	if err != nil {
+		return 0, err
+	}
+	return results[0].count, results[0].err
+}

@@ -1,0 +1,69 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/poolstore/poolstore/internal/outbox"
+)
+
+var (
+	// changeLimits keep 2,048 keys of a set in progress, which is 17,000 a second over a round trip of 80 ms.
+	changeLimits = outbox.Limits{BatchSize: 128, Concurrency: 16}
+	// resyncLimits leave most of the link and of the replica to new changes.
+	resyncLimits = outbox.Limits{BatchSize: 64, Concurrency: 8}
+)
+
+const (
+	// A body up to maxBufferedBodyBytes travels with its record. A larger one is streamed, once the replica has asked for it.
+	maxBufferedBodyBytes = 1 << 20
+	// maxMessageBodyBytes bounds the bodies of one message, which the replica stores together.
+	maxMessageBodyBytes = 4 << 20
+	// maxBufferedBytes bounds a node's bodies in each direction. It allows 1 GB/s over a round trip of 80 ms.
+	maxBufferedBytes = 128 << 20
+	// maxStreams have 6 MB each in flight with Linux's default limit of a TCP window, so they carry 2 GB/s over 80 ms.
+	maxStreams = 32
+	// maxBodyReads bounds the parallel reads for one message.
+	maxBodyReads = 16
+
+	// requestDelay lets the messages of many keys share a request, until it has maxRequestMessages or requestBytes.
+	requestDelay       = 4 * time.Millisecond
+	maxRequestMessages = 256
+	requestBytes       = 4 << 20
+	// syncRequestDuration is the time after which a request of `site sync` starts no further change.
+	syncRequestDuration = 5 * time.Second
+	// maxRequestBytes covers requestBytes and one more message with the largest records.
+	maxRequestBytes = 32 << 20
+	// maxReplyBytes covers the history of a key with several million versions.
+	maxReplyBytes = 512 << 20
+	// failedURLDelay is how long a site's URL is tried last after a failure.
+	failedURLDelay = 10 * time.Second
+	// streamIdleTimeout ends the receipt of a body that makes no progress. It outlasts a sender's failover.
+	streamIdleTimeout = time.Minute
+	// keyConfirmationTimeout covers an election of the control group.
+	keyConfirmationTimeout = 10 * time.Second
+
+	// maxPageAttempts bounds the reads of one page of a key that is changing. The outbox then retries later.
+	maxPageAttempts = 5
+	// slowCheckInterval is how soon a batch frees its slot once it waits only for long transfers.
+	slowCheckInterval = 100 * time.Millisecond
+
+	// probeInterval bounds how long an old primary takes writes after it can reach a promoted site. It grows beyond probedBuckets.
+	probeInterval = 5 * time.Second
+	probedBuckets = 100
+	// reportDelay keeps a restart of the other site out of `status`.
+	reportDelay = 30 * time.Second
+	// listedVersions is the size of a listing's page, which bounds the keys of one step of a scan or a comparison.
+	listedVersions = 1000
+	// keyConcurrency is the number of keys that such a step reads at once.
+	keyConcurrency = 64
+	// checkpointInterval bounds the work that a new coordinator of a scan repeats.
+	checkpointInterval = 5 * time.Second
+	// quarantineWait is how long a request waits for the copy of a version, which continues afterwards.
+	quarantineWait = 10 * time.Second
+	// backlogTimeout covers an election, and leaves the status usable while a set is down.
+	backlogTimeout = 5 * time.Second
+
+	// fenceSweepInterval adds little to catalog.FenceLifetime, and sweepDelay keeps a sweep to a small share of the log.
+	fenceSweepInterval = time.Hour
+	sweepDelay         = 5 * time.Millisecond
+)
