@@ -1,0 +1,51 @@
+# Events and the second site, on one outbox
+
+[Events](../docs/events.md) and [replication](../docs/second-site.md) both start from a record that commits with its change and moves with its slot.
+
+## The outbox
+
+| Question | Decision |
+|---|---|
+| How does a deliverer find records? | The applier hands new ones to the leader in memory, and a count for each queue says whether any other exists. Only then does it scan. A persistent index would have doubled the writes, and the walk would have had to maintain it. |
+| How are targets kept apart? | The target's name starts the record's key, so each queue is one range in each partition. |
+| What happens after a failure? | The batch size and the concurrency restart at 1, and the scan continues where it was. A record that is always refused so holds up no other. |
+| How is a backlog dropped? | The settings hold a revision, and each record has the revision of its change. So the command is one entry, and covers the records that are moving. |
+| Batches | 100 events by default. S3 sends one, and receivers that read only the first record need `--batch-size 1`. |
+| `mc event add` | It asks for `s3:ObjectAccessed:*` by default, so that name is accepted beside another. |
+
+**The cost of an event is Pebble's, on each of six replicas.** The first version cost 46, 64 and 76% more CPU for a PUT in three successive phases, against a target of a third.
+A profile showed two avoidable parts of similar size: reading the record again to remove it, and compacting its tombstone, which grew from phase to phase.
+The applier now remembers the records that it has set exactly once, and removes those with `SingleDelete`.
+
+## Replication
+
+| Question | Decision |
+|---|---|
+| What does a message carry? | The changed versions and the ID of their predecessor. If the replica lacks that, the sender widens the range downwards. The [model](second-site-model.md) first sent whole keys. |
+| Deletes | They need no read, and raise the key's fence above their own position. |
+| Existing versions, failing back, repair | One scan of both sites' keys. It quarantines what only the replica has, and queues a resync record for each key that differs. |
+| The quarantine | An ordinary bucket, so listings, reads, moves and repair need no new code. |
+| After a forced promotion | Nothing is logged until the old site returns, because that may be never, and its scan finds every difference anyway. |
+| Settings | `site sync` runs the operators' own commands at the other site, one for each difference. Nothing is copied continuously. |
+
+### What the tests and a review found
+
+- **7 of 60 seeds ended with different histories,** and none after this fix. A log entry carries a source's records without their locations. During a move at the replica, that looked like a lost body,
+  so the version was stored again, as the newest. The dry run, which has the locations, decided otherwise. `TestMoveAtTheReplicaCausesNoSecondCopy`.
+- The traced seed also showed that the repair of that order was not durable: after a lost reply, the repeated update found its one version and stopped. It now queues a resync. `TestInterruptedCopyOfALostVersionEndsInOrder`.
+- A lost reply to the first step of a promotion left the primary without writes. The step now resumes them.
+- A bucket's manager could name any empty bucket of the other site, and reach it with the site's admin key. Changing replication now needs an unscoped admin key.
+- A primary could replace a retained body at the replica, by sending the version out of order with another body and a matching CRC, or by planting its ID in the quarantine. Both now take only the replica's own copy.
+- A version whose time was after the start of a scan showed `COMPLETED`, although a set might not have logged it. All versions are now `PENDING` during a scan.
+
+### Not done
+
+| Gap | Next step |
+|---|---|
+| After a restore or an abandoned pool at the primary, nothing compares the sites by itself, and `repair` quarantines instead of copying back. The way back is a forced promotion, which quarantines the writes since the loss. | Send a replica's extra versions to the primary, as an import with their IDs. |
+| A planned promotion compares the whole bucket while no site takes writes. | Compare first, and after the stop only the keys that have changed. |
+| A version that the primary cannot read holds up its key's newer ones. | Send it as a lost body once repair has given up. |
+| A transformed body is refused. Encryption must send it over TLS and transform it again, and wrap `Site.SecretKey` and `Target.Token`. | |
+| A site's key is a full admin key. | A permission for the routes between sites alone. |
+| During a move at the replica, a message reads its sources once or twice for each version, in turn. | Read a key's aliases as one page. |
+| `ObjectRestore:Delete` has no test, and no test runs the hourly sweep of fences on a cluster. MinIO's replication was not measured. | |
