@@ -53,3 +53,9 @@ the key's newest 100 versions (512 KiB at most) from earlier ownership epochs, a
 - A repair pass was rejected: the two versions can be in different sets, and a later move brings them together.
 - An override is marked by the control leader's next maintenance interval, and only in format 5. A DELETE before then can uncover the older version; a second DELETE removes it.
 - The test covers an abandonment. For an override it checks only the mark, and the deletion of two tiered null versions is untested.
+
+## No surviving control replica
+
+A simulated seed lost the first pool 1.1 seconds after the second was added, before any vote had moved. An override needs one
+replica, so `pool abandon` was refused for good. This is a limit of the product: the scenario now waits until another pool has a vote.
+`pool add` could wait for that vote, or an override could start an empty replica from the nodes' cached maps and settings.

@@ -46,6 +46,7 @@ func TestAbandonedPool(t *testing.T) {
 		require.NoError(t, o.getAgent().CreateBucket(ctx, clustermap.Bucket{Name: trackedBucket, Versioning: clustermap.VersioningEnabled}))
 		o.executeUntilApplied(control.Request{Kind: control.KindThrottle, Throttle: clustermap.Throttle{BytesPerSecond: 100_000}})
 		lostPool := getPoolName(o.random.IntN(poolCount))
+		o.waitUntilAnotherPoolVotes(lostPool)
 		o.moveTrackedKeys(lostPool)
 
 		o.logf("losing %s", lostPool)
@@ -77,6 +78,19 @@ func TestAbandonedPool(t *testing.T) {
 		}
 		require.Equal(t, readable, o.checkTrackedKeys())
 		o.checkCommands()
+	})
+}
+
+// waitUntilAnotherPoolVotes ends the seconds after the first `pool add` in which one pool has every control replica.
+func (o *operator) waitUntilAnotherPoolVotes(pool string) {
+	o.waitUntil("another pool has a control vote", func() error {
+		status, err := o.getAgent().GetStatus(o.ctx)
+		if err == nil && !slices.ContainsFunc(status.Nodes, func(node control.NodeStatus) bool {
+			return node.Pool != pool && node.ControlVoter && !node.IsControlVoteMoving
+		}) {
+			return fmt.Errorf("%s has every control vote", pool)
+		}
+		return err
 	})
 }
 
