@@ -54,8 +54,8 @@ the key's newest 100 versions (512 KiB at most) from earlier ownership epochs, a
 - An override is marked by the control leader's next maintenance interval, and only in format 5. A DELETE before then can uncover the older version; a second DELETE removes it.
 - The test covers an abandonment. For an override it checks only the mark, and the deletion of two tiered null versions is untested.
 
-## No surviving control replica
+## A walk outlives its target
 
-A simulated seed lost the first pool 1.1 seconds after the second was added, before any vote had moved. An override needs one
-replica, so `pool abandon` was refused for good. This is a limit of the product: the scenario now waits until another pool has a vote.
-`pool add` could wait for that vote, or an override could start an empty replica from the nodes' cached maps and settings.
+Three of 200 simulated seeds crashed a source's leader: its walk looked up the target in the newest map, from which the abandonment
+had removed it, before `watchState` ended the walk. A walk now takes its sets' shapes from the map of its plan.
+Any code that holds a set's ID across maps must expect `GetSet` to return nil.

@@ -17,6 +17,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/settings"
 )
@@ -545,4 +546,18 @@ func TestUnversionedKeyIsDeletedAfterATombstoneIsAbandoned(t *testing.T) {
 
 func newDrainRequest(pool, target string) control.Request {
 	return control.Request{Kind: control.KindDecommissionStart, Drain: clustermap.Drain{Pools: []string{pool}, Targets: []string{target}}}
+}
+
+func TestKnownIssueFirstPoolIsLostBeforeAnotherHasAControlVote(t *testing.T) {
+	nodetest.RunWithNetwork(t, func(t *testing.T, c *nodetest.Cluster) {
+		c.CreateCluster(6)
+		c.AddServers(6)
+		c.RequireApplied(control.Request{Kind: control.KindPoolAdd, Pool: control.PoolRequest{NodeCount: 6, Parity: c.Parity}})
+		losePool(c, "pool-1")
+		_, err := c.GetAgent().PlanAbandonment(t.Context(), control.AbandonmentTargets{Pools: []string{"pool-1"}})
+		if err != nil {
+			require.ErrorContains(t, err, "the control group has no quorum, and cannot be overridden")
+		}
+		knownissue.ExpectFailure(t, "bug-first-pool-lost-with-every-control-vote.md", err)
+	})
 }

@@ -121,7 +121,7 @@ func (w *walk) getBatchDuration(isStream bool) time.Duration {
 // chooseBatchLimit starts with small batches, so that a short term of leadership makes progress.
 // It shrinks them again towards the end of the walk, so that all workers finish together.
 func (w *walk) chooseBatchLimit(t *target, isStream bool) batchLimit {
-	maxBytes := int64(w.config.View.GetMap().GetSetPool(t.id).DataShards) * w.limits.BatchShardBytes
+	maxBytes := int64(w.plannedMap.GetSetPool(t.id).DataShards) * w.limits.BatchShardBytes
 	// Shorter batches cost more seeks, but longer ones would keep a paced worker busy long after the others.
 	// It does not get faster when they end, and takes twice as long for a batch of small bodies.
 	minBytes, endFactor := maxBytes/2, int64(1)

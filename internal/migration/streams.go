@@ -9,7 +9,7 @@ import (
 // chooseStreamsPerTarget returns how many streams, of all sources together, fill the drives or the links of t.
 // Each further one would shorten the runs of its drives' write queues. The leader's node stands for all others.
 func (w *walk) chooseStreamsPerTarget(t *target) float64 {
-	clusterMap := w.config.View.GetMap()
+	clusterMap := w.plannedMap
 	memberCount := float64(len(clusterMap.GetSet(t.id).Members))
 	streamRate, setRate, minCount := float64(maxStreamRate), math.Inf(1), float64(minStreamsPerTarget)
 	if _, isHardDisk := w.sourceQueue.countWaitingRuns(); isHardDisk {

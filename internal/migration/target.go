@@ -100,7 +100,7 @@ func (w *walk) getTaskLimit(t *target, isStream bool) int {
 	if isStream {
 		return max(1, w.divideLimits(t, maxStreamsPerSource, w.chooseStreamsPerTarget(t)))
 	}
-	memberCount := len(w.config.View.GetMap().GetSet(w.set.ID()).Members)
+	memberCount := len(w.plannedMap.GetSet(w.set.ID()).Members)
 	return max(2, w.divideLimits(t, float64(keyOrderBatchesPerMember*memberCount), math.MaxInt32))
 }
 

@@ -29,7 +29,8 @@ var (
 type walk struct {
 	*Service
 	set           *catalogserver.Set
-	gate          pauseGate // for set
+	plannedMap    *clustermap.Map // has set and every target; a later map lacks those that are abandoned
+	gate          pauseGate       // for set
 	ctx           context.Context
 	cancel        context.CancelCauseFunc
 	startTime     time.Time
@@ -70,6 +71,9 @@ func (s *Service) runWalk(ctx context.Context, set *catalogserver.Set, run clust
 	}
 	ctx = admission.WithClass(ctx, admission.ClassMove)
 	clusterMap := s.config.View.GetMap()
+	if clusterMap.GetSet(set.ID()) == nil {
+		return errOwnershipChanged
+	}
 	// The map names the kept slots before the set's log does.
 	states := catalog.SlotTable(set.GetSlotStates()).MarkKeptSlots(clusterMap.ListKeptSlots(set.ID()))
 	fences, err := planRanges(clusterMap, set.ID(), run, states)
@@ -81,7 +85,7 @@ func (s *Service) runWalk(ctx context.Context, set *catalogserver.Set, run clust
 	if err := set.WaitUntilArchived(ctx); err != nil {
 		return err
 	}
-	w := &walk{Service: s, set: set, gate: s.gate.forSet(set), startTime: time.Now(), workers: newWorkerPool()}
+	w := &walk{Service: s, set: set, plannedMap: clusterMap, gate: s.gate.forSet(set), startTime: time.Now(), workers: newWorkerPool()}
 	w.sourceQueue.countWaitingRuns = func() (int, bool) { return s.config.CountWaitingRuns(set.ID(), admission.ClassMove) }
 	w.copyBudget = semaphore.NewWeighted(maxCopiedAheadRecords)
 	w.hasFormat5 = clusterMap.GetFormatVersion() >= clustermap.FormatVersion5

@@ -50,6 +50,9 @@ func (w *walk) callWorker(a *attempt, call func(clustermap.NodeID) error) error 
 	}
 	clusterMap, size := w.config.View.GetMap(), a.task.size
 	set := clusterMap.GetSet(w.set.ID())
+	if set == nil || clusterMap.GetSet(a.task.Target) == nil { // It is abandoned, so watchState ends the walk.
+		return errOwnershipChanged
+	}
 	if size.work.Bytes >= largeBodyBytes*size.work.Records &&
 		!w.workers.chooseSourceSide(computeSourceShare(clusterMap, set.ID, a.task.Target)) {
 		set = clusterMap.GetSet(a.task.Target)
