@@ -2,6 +2,7 @@ package control_test
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"sync"
 	"testing"
@@ -10,7 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/admission"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/wait"
@@ -87,4 +90,20 @@ func TestStatusNamesAFixedThrottleAsTheLimit(t *testing.T) {
 		require.Equal(t, "throttle", limit.Resource)
 		require.Greater(t, limit.UsedShare, 0.8)
 	})
+}
+
+func TestFullResourceOfAWholePoolOutranksTheLinkOfOneWorker(t *testing.T) {
+	m := &clustermap.Map{Pools: []clustermap.Pool{{ID: 1, Name: "source"}, {ID: 2, Name: "target"}}}
+	nodes := map[clustermap.NodeID]clusterhealth.NodeObservation{}
+	for index, usage := range []admission.Usage{
+		{Resource: admission.ResourceOutgoingLink, Share: 0.99}, {Resource: admission.ResourceOutgoingLink, Share: 0.2},
+		{Resource: admission.ResourceHardDisk, Set: 2, Share: 0.8}, {Resource: admission.ResourceHardDisk, Set: 2, Share: 0.9},
+	} {
+		node := clustermap.Node{ID: clustermap.NodeID(index + 1), Name: fmt.Sprint("node-", index+1), Pool: m.Pools[index/2].ID}
+		m.Nodes = append(m.Nodes, node)
+		nodes[node.ID] = clusterhealth.NodeObservation{Report: clusterhealth.NodeReport{Load: clusterhealth.NodeLoad{Usage: []admission.Usage{usage}}}}
+	}
+	require.Equal(t, &control.RunLimit{
+		Resource: admission.ResourceHardDisk, Node: "node-4", Pool: "target", Set: 2, UsedShare: 0.9, PoolUsedShare: 0.85,
+	}, clusterhealth.FindRunLimit(m, nodes))
 }

@@ -1,6 +1,8 @@
 package clusterhealth
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"github.com/poolstore/poolstore/internal/admission"
@@ -15,33 +17,41 @@ type NodeLoad struct {
 }
 
 // FindRunLimit returns the fullest resource of the nodes that answer, or nil if none has reported any.
-// A stripe waits for its slowest member, so one node can set the rate.
+//
+// A stripe waits for its slowest member, so one node can set the rate. But each worker fills its own link for a while,
+// and the others go on. So a resource counts by its own share and by the mean of its kind in its pool.
 func FindRunLimit(m *clustermap.Map, nodes map[clustermap.NodeID]NodeObservation) *controlstate.RunLimit {
-	var fullest admission.Usage
-	var owner clustermap.Node
-	members := slices.DeleteFunc(m.ListMemberNodes(), func(node clustermap.Node) bool { return nodes[node.ID].Err != nil })
-	for _, node := range members {
+	var kinds [][]controlstate.RunLimit // each has one resource of one pool
+	for _, node := range m.ListMemberNodes() {
+		if nodes[node.ID].Err != nil {
+			continue
+		}
 		for _, usage := range nodes[node.ID].Report.Load.Usage {
-			if usage.Share > fullest.Share {
-				fullest, owner = usage, node
+			used := controlstate.RunLimit{
+				Resource: usage.Resource, Node: node.Name, Pool: m.GetPool(node.Pool).Name, Set: clustermap.SetID(usage.Set), UsedShare: usage.Share,
 			}
+			index := slices.IndexFunc(kinds, func(kind []controlstate.RunLimit) bool {
+				return kind[0].Resource == used.Resource && kind[0].Pool == used.Pool
+			})
+			if index < 0 {
+				index, kinds = len(kinds), append(kinds, nil)
+			}
+			kinds[index] = append(kinds[index], used)
 		}
 	}
-	if fullest.Share == 0 {
-		return nil
-	}
-	var shareSum, count float64
-	for _, node := range members {
-		for _, usage := range nodes[node.ID].Report.Load.Usage {
-			if node.Pool == owner.Pool && usage.Resource == fullest.Resource {
-				shareSum, count = shareSum+usage.Share, count+1
-			}
+	var limit *controlstate.RunLimit
+	for _, kind := range kinds {
+		fullest := slices.MaxFunc(kind, func(a, b controlstate.RunLimit) int { return cmp.Compare(a.UsedShare, b.UsedShare) })
+		var shareSum float64
+		for _, used := range kind {
+			shareSum += used.UsedShare
+		}
+		fullest.PoolUsedShare = math.Round(100*shareSum/float64(len(kind))) / 100
+		if limit == nil || fullest.UsedShare+fullest.PoolUsedShare > limit.UsedShare+limit.PoolUsedShare {
+			limit = &fullest
 		}
 	}
-	return &controlstate.RunLimit{
-		Resource: fullest.Resource, Node: owner.Name, Pool: m.GetPool(owner.Pool).Name, Set: clustermap.SetID(fullest.Set),
-		UsedShare: fullest.Share, PoolUsedShare: float64(int(100*shareSum/count)) / 100,
-	}
+	return limit
 }
 
 // collectSpeeds returns those of the nodes that have reported any.
