@@ -28,3 +28,9 @@ func getBlockBytes(filesystem *unix.Statfs_t) int64 { return int64(filesystem.Bs
 func CheckDirectIO(string) (isSupported bool, err error) { return true, nil }
 
 func newDirectFile(file osFile) File { return file }
+
+// detectDeviceReads only calls read: macOS does not count a thread's reads.
+func detectDeviceReads(read func()) bool {
+	read()
+	return false
+}

@@ -2,6 +2,7 @@ package drive
 
 import (
 	"errors"
+	"runtime"
 
 	"golang.org/x/sys/unix"
 )
@@ -49,3 +50,14 @@ func (f osFile) Preallocate(offset, length int64) error {
 
 // getBlockBytes returns the unit of the block counts in filesystem.
 func getBlockBytes(filesystem *unix.Statfs_t) int64 { return int64(filesystem.Frsize) }
+
+// detectDeviceReads calls read, and reports whether the kernel has sent a request to a device for it.
+func detectDeviceReads(read func()) bool {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var before, after unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_THREAD, &before) // Only invalid arguments fail.
+	read()
+	_ = unix.Getrusage(unix.RUSAGE_THREAD, &after)
+	return after.Inblock > before.Inblock
+}

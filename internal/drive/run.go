@@ -117,7 +117,7 @@ func (r *Run) endRequest() {
 	}
 }
 
-// ReadCached reads through the page cache. Only afterwards does its duration show whether it has used the device.
+// ReadCached reads through the page cache. Only afterwards is it known whether it has used the device.
 func (r *Run) ReadCached(file File, destination []byte, offset int64) (int, error) {
 	if err := r.Yield(); err != nil {
 		return 0, err
@@ -127,9 +127,16 @@ func (r *Run) ReadCached(file File, destination []byte, offset int64) (int, erro
 		return 0, err
 	}
 	defer r.endRequest()
-	startTime := time.Now()
-	count, err := file.ReadAt(destination, offset)
-	if time.Since(startTime) > cacheLatency+getTransferTime(int64(count), cacheBytesPerSecond) && !r.scheduler.IsHardDisk() {
+	var count int
+	var err error
+	read, startTime, hasUsedDevice := func() { count, err = file.ReadAt(destination, offset) }, time.Now(), false
+	if r.lockedGate != nil && r.scheduler.hasVolumeLimit { // Below its limit, a volume can be as fast as the page cache.
+		hasUsedDevice = detectDeviceReads(read)
+	} else {
+		read()
+	}
+	isSlow := time.Since(startTime) > cacheLatency+getTransferTime(int64(count), cacheBytesPerSecond)
+	if (hasUsedDevice || isSlow) && !r.scheduler.IsHardDisk() {
 		gate.recordRequest(startTime, count)
 		err = cmp.Or(gate.Wait(r.ctx, float64(1+count/TransferBytes)), err)
 	}

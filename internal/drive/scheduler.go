@@ -49,6 +49,7 @@ type Scheduler struct {
 	largeTransferLock chan struct{}
 	readGate          *requestGate
 	writeGate         *requestGate
+	hasVolumeLimit    bool
 
 	mutex           sync.Mutex
 	device          deviceModel
@@ -71,6 +72,7 @@ type Scheduler struct {
 func NewScheduler(nodeGate *admission.Gate, limit VolumeLimit) *Scheduler {
 	s := &Scheduler{largeTransferLock: make(chan struct{}, 1), device: newDeviceModel(), accountTime: time.Now()}
 	s.readGate, s.writeGate = newRequestGates(nodeGate, limit)
+	s.hasVolumeLimit = limit.ReadsPerSecond > 0
 	return s
 }
 
