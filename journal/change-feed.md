@@ -26,6 +26,7 @@ The applier now remembers the records that it has set exactly once, and removes 
 | Existing versions, failing back, repair | One scan of both sites' keys. It quarantines what only the replica has, and queues a resync record for each key that differs. |
 | The quarantine | An ordinary bucket, so listings, reads, moves and repair need no new code. |
 | After a forced promotion | Nothing is logged until the old site returns, because that may be never, and its scan finds every difference anyway. |
+| Copying back to a primary | By a promotion without the comparison, whose scan runs in the other direction. A primary that took mirrored versions would have had to reorder its history under its clients' writes. |
 | Settings | `site sync` runs the operators' own commands at the other site, one for each difference. Nothing is copied continuously. |
 
 ### What the tests and a review found
@@ -33,6 +34,7 @@ The applier now remembers the records that it has set exactly once, and removes 
 - **7 of 60 seeds ended with different histories,** and none after this fix. A log entry carries a source's records without their locations. During a move at the replica, that looked like a lost body,
   so the version was stored again, as the newest. The dry run, which has the locations, decided otherwise. `TestMoveAtTheReplicaCausesNoSecondCopy`.
 - The traced seed also showed that the repair of that order was not durable: after a lost reply, the repeated update found its one version and stopped. It now queues a resync. `TestInterruptedCopyOfALostVersionEndsInOrder`.
+- After a restore from the archive, the sites compared as equal although one had lost the bodies that were only staged. A scan now starts by marking those at the replica.
 - A lost reply to the first step of a promotion left the primary without writes. The step now resumes them.
 - A bucket's manager could name any empty bucket of the other site, and reach it with the site's admin key. Changing replication now needs an unscoped admin key.
 - A primary could replace a retained body at the replica, by sending the version out of order with another body and a matching CRC, or by planting its ID in the quarantine. Both now take only the replica's own copy.
@@ -42,8 +44,8 @@ The applier now remembers the records that it has set exactly once, and removes 
 
 | Gap | Next step |
 |---|---|
-| After a restore or an abandoned pool at the primary, nothing compares the sites by itself, and `repair` quarantines instead of copying back. The way back is a forced promotion, which quarantines the writes since the loss. | Send a replica's extra versions to the primary, as an import with their IDs. |
-| A planned promotion compares the whole bucket while no site takes writes. | Compare first, and after the stop only the keys that have changed. |
+| After a restore, an override or an abandoned pool, nothing compares the sites by itself. Only the restore has a test. | Let `status` name the replicated buckets after each. |
+| A replica's body that is damaged in another way than by a restore is not sent again, until a move and `accept-loss` have given it up. | Let repair mark it, as the scan does. |
 | A version that the primary cannot read holds up its key's newer ones. | Send it as a lost body once repair has given up. |
 | A transformed body is refused. Encryption must send it over TLS and transform it again, and wrap `Site.SecretKey` and `Target.Token`. | |
 | A site's key is a full admin key. | A permission for the routes between sites alone. |

@@ -131,14 +131,22 @@ func (c *Client) CompareSites(ctx context.Context, bucket string, observe func(r
 	return sum, nil
 }
 
-// PromoteBucket makes the client's site the primary of bucket. Unless isForced is set, it loses no version:
+// PromotionOptions are the flags of `replication promote`.
+type PromotionOptions struct {
+	IsForced bool
+	// ComparesLater replaces the comparison by a scan after the promotion, which makes the other site equal to this one.
+	ComparesLater bool
+}
+
+// PromoteBucket makes the client's site the primary of bucket. Unless it is forced, it loses no version:
 // it stops the writes at the other site, waits for the backlog, and compares the sites. If that fails, it resumes the writes.
-func (c *Client) PromoteBucket(ctx context.Context, bucket string, isForced bool, report func(progress string)) (replication.Promotion, error) {
+func (c *Client) PromoteBucket(ctx context.Context, bucket string, options PromotionOptions, report func(progress string)) (replication.Promotion, error) {
 	token := 1 + rand.Uint64N(math.MaxInt64)
 	takeStep := func(ctx context.Context, step replication.PromotionStep) (replication.Promotion, error) {
-		return callRoute[replication.Promotion](ctx, c, c.signer, routeReplicationPromote, replication.PromotionRequest{Bucket: bucket, Step: step, Token: token})
+		return callRoute[replication.Promotion](ctx, c, c.signer, routeReplicationPromote,
+			replication.PromotionRequest{Bucket: bucket, Step: step, Token: token, ComparesLater: options.ComparesLater})
 	}
-	if isForced {
+	if options.IsForced {
 		return takeStep(ctx, replication.StepForce)
 	}
 	result, err := takeStep(ctx, replication.StepBegin)
@@ -146,7 +154,10 @@ func (c *Client) PromoteBucket(ctx context.Context, bucket string, isForced bool
 		return result, err
 	}
 	report("Writes are stopped at the other site.")
-	if err = c.waitUntilEqual(ctx, bucket, report); err == nil {
+	if err = c.waitForBacklog(ctx, bucket, report); err == nil && !options.ComparesLater {
+		err = c.requireEqualSites(ctx, bucket, report)
+	}
+	if err == nil {
 		if result, err = takeStep(ctx, replication.StepCommit); err == nil {
 			return result, nil
 		}
@@ -163,7 +174,7 @@ func (c *Client) PromoteBucket(ctx context.Context, bucket string, isForced bool
 	return result, fmt.Errorf("%w; the other site takes writes again", err)
 }
 
-func (c *Client) waitUntilEqual(ctx context.Context, bucket string, report func(string)) error {
+func (c *Client) waitForBacklog(ctx context.Context, bucket string, report func(string)) error {
 	for lowestCount, progressTime := int64(math.MaxInt64), time.Now(); ; {
 		status, err := c.GetReplicationStatus(ctx, bucket)
 		if err != nil {
@@ -171,7 +182,7 @@ func (c *Client) waitUntilEqual(ctx context.Context, bucket string, report func(
 		}
 		backlog := &status.Backlog
 		if status.SiteRole != "" && backlog.IsEmpty() {
-			break
+			return nil
 		}
 		// A transfer without an error may be that of a large body.
 		if count := backlog.ChangeCount + backlog.QueuedKeyCount; status.SiteRole != "" && len(backlog.UnknownSets) == 0 && (count < lowestCount || backlog.LastError == "") {
@@ -187,9 +198,13 @@ func (c *Client) waitUntilEqual(ctx context.Context, bucket string, report func(
 			return err
 		}
 	}
+}
+
+func (c *Client) requireEqualSites(ctx context.Context, bucket string, report func(string)) error {
 	compared, err := c.CompareSites(ctx, bucket, func(sum replication.Comparison) { report(fmt.Sprintf("Compared %d keys.", sum.KeyCount)) })
 	if count := compared.DifferingKeyCount + compared.PendingKeyCount; err == nil && count > 0 {
-		err = fmt.Errorf("%d keys differ; `poolstore replication compare %s` names them, and `replication repair` at the primary corrects them", count, bucket)
+		err = fmt.Errorf("%d keys differ; `poolstore replication compare %s` names them; `replication repair` at the primary makes this site "+
+			"equal to that, and `replication promote --compare-later` does the reverse", count, bucket)
 	}
 	return err
 }

@@ -22,6 +22,8 @@ const (
 	OpMirrorVersions
 	// OpMirrorDeletes applies MirrorDeletes at a replica.
 	OpMirrorDeletes
+	// OpDropMirroredBody marks a replica's body as lost. Its payload is the link(8) and the version's sequence.
+	OpDropMirroredBody
 )
 
 const (

@@ -226,17 +226,20 @@ func compareSites(s *operatorSession) error {
 	}); err != nil || result.DifferingKeyCount == 0 {
 		return err
 	}
-	return fmt.Errorf("%d keys differ; `poolstore replication repair %s` at the primary corrects the replica", result.DifferingKeyCount, s.getArgument(0))
+	return fmt.Errorf("%d keys differ; if the primary is right, run `poolstore replication repair %s` there; "+
+		"if it has lost versions, run `poolstore replication promote --compare-later` at the replica", result.DifferingKeyCount, s.getArgument(0))
 }
 
 func newPromoteCommand() *cobra.Command {
-	var isForced bool
+	var options admin.PromotionOptions
 	command := newOperatorCommand("promote BUCKET", "Make this site the one that takes the bucket's writes", func(s *operatorSession) error {
-		result, err := s.client.PromoteBucket(s.ctx, s.getArgument(0), isForced, s.newProgressPrinter())
+		result, err := s.client.PromoteBucket(s.ctx, s.getArgument(0), options, s.newProgressPrinter())
 		if err != nil {
 			return err
 		}
-		s.printWarning(result.Warning)
+		if s.printWarning(result.Warning); options.IsForced {
+			s.printWarning("what the other site had not replicated is missing here; repeat its last deletes, tags, retention periods and legal holds")
+		}
 		return s.printResult(result, func() {
 			s.printLine("This site is the primary of %s, in generation %d. Point the clients at it.", s.getArgument(0), result.Generation)
 			if ended := result.EndedUploads; ended.Count > 0 {
@@ -249,7 +252,9 @@ func newPromoteCommand() *cobra.Command {
 
 It stops the writes at the other site, waits for the backlog, compares every version and exchanges the roles,
 so it loses nothing. With --force it needs no other site. When that returns, it becomes the replica, and the
-versions that only it has move to a quarantine bucket there.`
-	command.Flags().BoolVar(&isForced, "force", false, "promote without the other site, and so without its latest changes")
+versions that only it has move to a quarantine bucket there. Its unreplicated deletes, tags and legal holds are lost.`
+	command.Flags().BoolVar(&options.ComparesLater, "compare-later", false,
+		"take writes once the backlog is empty; a scan then copies what the other site lacks, and quarantines what only it has")
+	command.Flags().BoolVar(&options.IsForced, "force", false, "promote without the other site, and so without its latest changes")
 	return command
 }

@@ -95,6 +95,9 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	quotas := usage.NewQuotas(usage.QuotaConfig{Transport: transport, View: view, ListBucketUsage: s.Catalog.ListBucketUsage})
 	s.Replication = replication.New(replication.Config{
 		Agent: view, Objects: s.Objects, Catalog: s.Catalog.GetReplicationClient(), Outbox: s.Catalog.GetOutboxClient(), Reports: s.Catalog.ReportClient,
+		ListLosses: func(ctx context.Context, query archive.LossQuery) (archive.LossPage, error) {
+			return s.Archive.ListLosses(ctx, query)
+		},
 		Transport: config.SiteTransport, AuditLog: n.auditLog, Faults: &n.faults, Now: config.Now, Logger: logger,
 	})
 	s.s3 = s3api.NewHandler(s3api.Config{

@@ -109,6 +109,8 @@ type PromotionRequest struct {
 	Step   PromotionStep `json:"step"`
 	// Token is random, not zero, and the same for all steps of one promotion.
 	Token uint64 `json:"token"`
+	// ComparesLater means that the client has not compared the sites, so a scan follows the promotion.
+	ComparesLater bool `json:"compare_later,omitempty"`
 }
 
 // Promotion is the result of a step.
@@ -145,7 +147,7 @@ func (s *Service) Promote(ctx context.Context, request PromotionRequest) (Promot
 	remote, stop := peer.Replication, stopRequest{local.Peer, local.Link, request.Token}
 	switch {
 	case local.Role == clustermap.RoleReplica && remote.Role == clustermap.RoleReplica && remote.Generation > local.Generation:
-		return s.finishPromotion(ctx, site, bucket, remote.Generation, remote.Link)
+		return s.finishPromotion(ctx, site, bucket, remote.Generation, remote.Link, true) // the interrupted one may not have compared
 	case local.Role != clustermap.RoleReplica || remote.Link != local.Link || !remote.Role.IsSending():
 		return Promotion{}, cmp.Or(explainStates(bucket, remote), errStateChanged)
 	case request.Step == StepCancel:
@@ -162,16 +164,20 @@ func (s *Service) Promote(ctx context.Context, request PromotionRequest) (Promot
 		attach := s.newAttachRequest(bucket, &clustermap.Replication{Peer: local.Peer, Generation: local.Generation + 1, Link: request.Token})
 		attach.StopToken = request.Token
 		if _, err = callSite[struct{}](ctx, site, routeAttach, attach); err == nil {
-			return s.finishPromotion(ctx, site, bucket, attach.Generation, attach.Link)
+			return s.finishPromotion(ctx, site, bucket, attach.Generation, attach.Link, request.ComparesLater)
 		}
 	}
 	return Promotion{Generation: local.Generation}, err
 }
 
 // finishPromotion follows the other site's change to the replica of generation and link.
-func (s *Service) finishPromotion(ctx context.Context, site *siteClient, bucket *clustermap.Bucket, generation uint32, link uint64) (Promotion, error) {
+func (s *Service) finishPromotion(
+	ctx context.Context, site *siteClient, bucket *clustermap.Bucket, generation uint32, link uint64, needsScan bool,
+) (Promotion, error) {
 	if err := s.updateReplication(ctx, bucket, func(state *clustermap.Replication) {
-		state.Role, state.Generation, state.Link = clustermap.RolePrimary, generation, link
+		if state.Role, state.Generation, state.Link = clustermap.RolePrimary, generation, link; needsScan {
+			requestScan(state)
+		}
 	}); err != nil {
 		return Promotion{}, err
 	}

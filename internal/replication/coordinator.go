@@ -164,6 +164,7 @@ type ScanProgress struct {
 	KeyCount         int64  `json:"keys"`
 	QueuedKeyCount   int64  `json:"queued_keys"`
 	QuarantinedCount int64  `json:"quarantined_versions"`
+	LastError        string `json:"last_error,omitempty"`
 }
 
 func formatScanProperty(bucket clustermap.BucketID) string {
@@ -183,13 +184,20 @@ func (s *Service) loadScanProgress(ctx context.Context, set clustermap.SetID, bu
 // Each of its reads makes a set reach this node's settings first, so that set logs every change that the read lacks.
 func (s *Service) scanBucket(ctx context.Context, set clustermap.SetID, bucket *clustermap.Bucket) error {
 	progress, err := s.loadScanProgress(ctx, set, bucket)
+	storeProgress := func() error {
+		value, _ := json.Marshal(progress) // every field has an encoding
+		return s.config.Reports.SetProperty(ctx, set, catalog.Property{Name: formatScanProperty(bucket.ID), Value: value})
+	}
 	for checkpointTime := time.Now(); err == nil; {
-		if err = s.scanKeyRange(ctx, bucket, &progress); err != nil || progress.After == "" {
+		if err = s.scanKeyRange(ctx, bucket, &progress); err != nil {
+			progress.LastError = fmt.Sprintf("%.1000s", err)
+			return errors.Join(err, storeProgress())
+		}
+		if progress.LastError = ""; progress.After == "" {
 			break
 		}
 		if time.Since(checkpointTime) >= checkpointInterval {
-			value, _ := json.Marshal(progress) // every field has an encoding
-			checkpointTime, err = time.Now(), s.config.Reports.SetProperty(ctx, set, catalog.Property{Name: formatScanProperty(bucket.ID), Value: value})
+			checkpointTime, err = time.Now(), storeProgress()
 		}
 	}
 	if err == nil {
@@ -209,6 +217,9 @@ func (s *Service) scanBucket(ctx context.Context, set clustermap.SetID, bucket *
 
 func (s *Service) scanKeyRange(ctx context.Context, bucket *clustermap.Bucket, progress *ScanProgress) error {
 	pair, err := s.newBucketPair(bucket)
+	if err == nil && progress.After == "" {
+		err = pair.markLostBodies(ctx, bucket.Replication.Link)
+	}
 	if err != nil {
 		return err
 	}

@@ -59,7 +59,7 @@ func runWithSites(t *testing.T, poolSizes []int, test func(t *testing.T, east, w
 		east.other, west.other = west, east
 		for _, s := range []*site{east, west} {
 			defer func() { s.CrashServers(s.Servers...) }()
-			s.OtherSite = s.other
+			s.OtherSite, s.HasSSDs = s.other, true
 			s.CreateCluster(poolSizes...)
 			s.requireSuccess(http.MethodPut, bucketPath, "", "X-Amz-Bucket-Object-Lock-Enabled", "true")
 		}
@@ -186,7 +186,7 @@ func (s *site) compareSites(bucket string) replication.Comparison {
 }
 
 func (s *site) promote(isForced bool) (replication.Promotion, error) {
-	return s.connectAdmin().PromoteBucket(s.T.Context(), bucketName, isForced, func(string) {})
+	return s.connectAdmin().PromoteBucket(s.T.Context(), bucketName, admin.PromotionOptions{IsForced: isForced}, func(string) {})
 }
 
 func (s *site) requirePromotion(isForced bool) replication.Promotion {

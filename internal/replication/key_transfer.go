@@ -21,6 +21,7 @@ var (
 	errLinkUnknown = errors.New("this node's settings do not have the bucket as the primary of the change's generation")
 	// errVersionMissing means that the replica lacks a version of which only the tags or the lock were to be sent.
 	errVersionMissing = errors.New("the replica lacks the version")
+	errUnreadableBody = errors.New("cannot read the body")
 )
 
 // keyTransfer brings one key of the replica up to date.
@@ -111,8 +112,11 @@ func (t *keyTransfer) sendCreated(changes []keyChange, indexes []int) error {
 			covering.oldest = version
 		}
 	}
-	defer clear(t.created)
-	return t.sendSpan(covering)
+	err := t.sendSpan(covering)
+	if clear(t.created); errors.Is(err, errUnreadableBody) { // the replica may have it, from before this site lost it
+		err = t.sendSpan(covering)
+	}
+	return err
 }
 
 func (t *keyTransfer) sendUpdate(version record.Sequence) error {
@@ -326,7 +330,7 @@ func (t *keyTransfer) readBody(version *catalog.Version, buffer []byte) error {
 
 func describeReadError(version *catalog.Version, err error) error {
 	if err != nil {
-		return fmt.Errorf("read the body of version %s: %w", version.VersionID(), err)
+		return fmt.Errorf("%w of version %s: %w", errUnreadableBody, version.VersionID(), err)
 	}
 	return nil
 }

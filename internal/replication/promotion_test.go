@@ -7,13 +7,18 @@ import (
 	"net/http"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/admin"
+	"github.com/poolstore/poolstore/internal/archive"
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/replication"
 	"github.com/poolstore/poolstore/internal/settings"
 )
@@ -264,4 +269,73 @@ func TestRetainedVersionsMoveUpWithTheReplicasOwnBodies(t *testing.T) {
 		require.NoError(t, east.connectAdmin().RepairReplication(t.Context(), bucketName))
 		east.requireMirrored(bucketName, 5)
 	})
+}
+
+// restoreFromArchive runs unarchived, loses every SSD, and restores the site's one set.
+func (s *site) restoreFromArchive(unarchived func()) {
+	time.Sleep(20 * time.Second) // more than the time between two blocks of the archive
+	for _, server := range s.Servers {
+		server.Drives[0].SetFaultHook(func(operation drivetest.Operation, name string) error {
+			if operation == drivetest.OperationWrite && strings.HasPrefix(name, archive.Directory) {
+				return syscall.ENOMEM
+			}
+			return nil
+		})
+	}
+	unarchived()
+	s.CrashServers(s.Servers...)
+	for _, server := range s.Servers {
+		server.SSD = drivetest.NewFS()
+	}
+	s.StartServers(s.Servers...)
+	var status archive.RestoreStatus
+	request := archive.RestoreRequest{Set: 1}
+	s.WaitUntil("the restore starts", func() bool {
+		var err error
+		status, err = s.connectAdmin().RestoreSet(s.T.Context(), nodetest.ClusterSecret, request)
+		return err == nil
+	})
+	status, err := s.connectAdmin().FollowRestore(s.T.Context(), nodetest.ClusterSecret, request, status, func(archive.RestoreStatus, error) {})
+	require.NoError(s.T, err)
+	require.Equal(s.T, archive.RestoreCompleted, status.State)
+}
+
+func TestEitherSiteGetsBackWhatARestoreHasLost(t *testing.T) {
+	for _, name := range []string{"primary", "replica"} {
+		t.Run(name, func(t *testing.T) {
+			runWithReplica(t, []int{3}, func(t *testing.T, east, west *site) {
+				bodies := map[string]string{}
+				putVersion := func(body string) { bodies[east.putVersion("key", body)] = body }
+				putVersion("its record is archived, and its body is staged")
+				if name == "primary" { // The archive has this change's outbox record, whose body is lost too.
+					west.setInterceptor(func(request siteRequest) error { west.deliverRequest(request); return errors.New("the reply is lost") })
+					putVersion("unacknowledged")
+				}
+				restored := map[string]*site{"primary": east, "replica": west}[name]
+				restored.restoreFromArchive(func() {
+					west.setInterceptor(nil)
+					putVersion("unarchived")
+					bodies[east.putVersion("other", "unarchived")] = "unarchived"
+					east.waitUntilSynchronized(bucketName)
+				})
+				putVersion("after the restore")
+				east.waitUntilSynchronized(bucketName)
+				require.NotZero(t, east.compareSites(bucketName).DifferingKeyCount)
+				if restored == west {
+					require.NoError(t, east.connectAdmin().RepairReplication(t.Context(), bucketName))
+				} else {
+					_, err := west.connectAdmin().PromoteBucket(t.Context(), bucketName, admin.PromotionOptions{ComparesLater: true}, func(string) {})
+					require.NoError(t, err)
+					west.waitUntilSynchronized(bucketName)
+					east.requirePromotion(false)
+				}
+				east.requireMirrored(bucketName, len(bodies))
+				for path, body := range bodies {
+					require.Equal(t, body, restored.requireSuccess(http.MethodGet, path, "").Body.String())
+				}
+				status := east.getStatus(bucketName)
+				require.Empty(t, append(status.Quarantines, status.SiteQuarantines...))
+			})
+		})
+	}
 }

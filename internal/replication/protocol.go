@@ -28,6 +28,7 @@ const (
 	routeHistory      = "history"
 	routePending      = "pending"
 	routeSettings     = "settings"
+	routeLostBodies   = "lost-bodies"
 	routeQuarantine   = "quarantine"
 
 	// clusterHeader has the cluster ID that a request expects, unless it is empty, and that of a response's sender.

@@ -27,6 +27,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/poolstore/poolstore/internal/archive"
 	"github.com/poolstore/poolstore/internal/audit"
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/catalog/catalogclient"
@@ -38,16 +39,17 @@ import (
 
 // Config configures a Service.
 type Config struct {
-	Agent     *control.Agent
-	Objects   *objects.Service
-	Catalog   *catalogclient.ReplicationClient
-	Outbox    *catalogclient.OutboxClient
-	Reports   *catalogclient.ReportClient
-	Transport http.RoundTripper // replaces the network between the sites; may be nil
-	AuditLog  *audit.Log        // may be nil
-	Faults    *fault.Registry   // may be nil
-	Now       func() time.Time  // may be nil
-	Logger    *slog.Logger      // may be nil
+	Agent      *control.Agent
+	Objects    *objects.Service
+	Catalog    *catalogclient.ReplicationClient
+	Outbox     *catalogclient.OutboxClient
+	Reports    *catalogclient.ReportClient
+	ListLosses func(context.Context, archive.LossQuery) (archive.LossPage, error)
+	Transport  http.RoundTripper // replaces the network between the sites; may be nil
+	AuditLog   *audit.Log        // may be nil
+	Faults     *fault.Registry   // may be nil
+	Now        func() time.Time  // may be nil
+	Logger     *slog.Logger      // may be nil
 }
 
 // Service is one node's part in both roles. It implements outbox.Sender, and serves the other site as an http.Handler.

@@ -53,6 +53,7 @@ func (s *Service) newSiteRoutes() map[string]siteRoute {
 		routeResume:       newSiteCommand(s.resumeWrites),
 		routeAbortUploads: newSiteCommand(s.abortUploads),
 		routeSettings:     newSiteCommand(s.receiveSettings),
+		routeLostBodies:   newSiteCommand(s.markLostPage),
 		routeQuarantine:   newSiteCommand(s.quarantineVersion),
 	}
 }

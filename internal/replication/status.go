@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -100,7 +101,7 @@ func (s *Service) sumBacklog(ctx context.Context, bucket *clustermap.Bucket) (re
 		ctx, cancel := context.WithTimeout(ctx, backlogTimeout)
 		defer cancel()
 		progress, _ := s.loadScanProgress(ctx, s.getCoordinatingSet(bucket.ID), bucket) // after an error, it shows the start
-		result.Scan = &progress
+		result.Scan, result.LastError = &progress, cmp.Or(result.LastError, progress.LastError)
 	}
 	return result
 }

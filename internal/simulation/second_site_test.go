@@ -185,7 +185,7 @@ func runSecondSiteSeed(t *testing.T, seed uint64, logger *slog.Logger) {
 	runUnderWrites(history, []*site{east, west}, func() {
 		time.Sleep(10*time.Second + east.drawDuration(10*time.Second))
 		west.waitUntil("the promotion succeeds", func() error {
-			_, err := west.connectAdmin().PromoteBucket(ctx, sharedBucket, history.isDiverging, func(string) {})
+			_, err := west.connectAdmin().PromoteBucket(ctx, sharedBucket, admin.PromotionOptions{IsForced: history.isDiverging, ComparesLater: seed%4 == 0}, func(string) {})
 			return err
 		})
 		time.Sleep(5 * time.Second)
@@ -409,7 +409,9 @@ func listSecondSiteMutations() []mutation {
 			insertAtStart("catalog", "Receipt", "CheckCovers",
 				"if source.Key.Kind() == record.KindFence { r.digest = record.ComputeDigest(source.Key, source.Value); return nil }"),
 		}, differ},
-		{"promotion does not wait for the backlog", []edit{insertAtStart("admin", "Client", "waitUntilEqual", "return nil")}, lost + `|` + differ},
+		{"promotion does not wait for the backlog", []edit{
+			insertAtStart("admin", "Client", "waitForBacklog", "return nil"), insertAtStart("admin", "Client", "requireEqualSites", "return nil"),
+		}, lost + `|` + differ},
 		{"quarantine keeps no copy", []edit{{"replication", `s\.copyHeldVersion\(ctx, catalog\.Target\{Bucket: quarantine.*; err != nil`, "error(nil); err != nil && copied.IsLocal"}}, lost},
 	}
 }

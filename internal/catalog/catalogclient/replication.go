@@ -76,6 +76,12 @@ func (c *ReplicationClient) MirrorDeletes(ctx context.Context, target catalog.Ta
 	return err
 }
 
+// DropMirroredBody marks the body of a replica's version as lost, so that the primary sends it again.
+func (c *ReplicationClient) DropMirroredBody(ctx context.Context, target catalog.Target, link uint64, version record.Sequence) error {
+	_, err := c.callKey(ctx, &keyCall{op: catalog.OpDropMirroredBody, target: target, payload: record.AppendSequence(codec.AppendUint64(nil, link), version)})
+	return err
+}
+
 func (c *ReplicationClient) newMirrorCall(op catalog.Opcode, target catalog.Target, payload []byte, body catalog.Body) *keyCall {
 	call := &keyCall{op: op, target: target, payload: payload, body: body}
 	if c.view.GetMap().Run == nil { // the slot has probably no source, so a dry run would find nothing to read

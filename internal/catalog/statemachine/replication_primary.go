@@ -31,17 +31,19 @@ func getReplicationOperation(op catalog.Opcode) operation {
 		found.keyWrite = newEntryHandler(catalog.DecodeMirrorVersions, evaluateMirrorVersions)
 	case catalog.OpMirrorDeletes:
 		found.keyWrite = newEntryHandler(catalog.DecodeMirrorDeletes, evaluateMirrorDeletes)
+	case catalog.OpDropMirroredBody:
+		found.keyWrite = newEntryHandler(decodeDroppedBody, evaluateDropMirroredBody)
 	}
 	return found
 }
 
 // worksWithoutPrimary reports whether a key write may run in a replicated bucket that takes no writes.
-// Each site has its own tiers and open uploads. Any other write is refused there, a future one too.
+// Each site has its own tiers, open uploads and damaged bodies. Any other write is refused there, a future one too.
 func worksWithoutPrimary(op catalog.Opcode) bool {
 	switch catalog.GetUnguardedOpcode(op) {
 	case catalog.OpAbortUpload, catalog.OpBeginTransition, catalog.OpCommitTransition, catalog.OpAbandonTransition,
 		catalog.OpRequestRestore, catalog.OpCommitRestore, catalog.OpFinishTask,
-		catalog.OpQueueResync, catalog.OpMirrorVersions, catalog.OpMirrorDeletes:
+		catalog.OpQueueResync, catalog.OpMirrorVersions, catalog.OpMirrorDeletes, catalog.OpDropMirroredBody, catalog.OpMarkBodyLost:
 		return true
 	}
 	return false

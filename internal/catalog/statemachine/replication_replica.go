@@ -245,6 +245,33 @@ func evaluateMirrorDeletes(k *keyContext, message catalog.MirrorDeletes) ([]byte
 	return nil, nil
 }
 
+type droppedBody struct {
+	link    uint64
+	version record.Sequence
+}
+
+func decodeDroppedBody(payload []byte) (droppedBody, error) {
+	r := codec.NewReader(payload)
+	dropped := droppedBody{r.Uint64(), record.ReadSequence(r)}
+	return dropped, r.Finish()
+}
+
+// evaluateDropMirroredBody names the version by its local sequence, which a copy that was sent again does not have.
+func evaluateDropMirroredBody(k *keyContext, dropped droppedBody) ([]byte, error) {
+	if _, err := k.beginMirrorWrite(dropped.link, false); err != nil {
+		return nil, err
+	}
+	version, err := k.requireVersion(catalog.Selector{Sequence: dropped.version})
+	if err != nil || !version.value.NeedsBody() || version.value.IsTiered() {
+		return nil, err
+	}
+	mutable, err := version.value.DecodeMutable()
+	if mutable.IsBodyLost = true; err == nil {
+		k.replaceMutable(version, &mutable, nil)
+	}
+	return nil, err
+}
+
 // ScanExpiredFences returns fence records of owned slots that may be removed at now, from after the key after (nil for all).
 // It reads a bounded number of records, and returns the key after which to resume, or nil.
 func (s LocalReader) ScanExpiredFences(after record.Key, now time.Time) (expired []catalog.OutboxRecord, resume record.Key, err error) {

@@ -163,7 +163,9 @@ func FuzzDecodeReplication(f *testing.F) {
 	f.Add((&catalog.Change{Link: 1, Type: catalog.ChangeDeleted, VersionID: "a"}).AppendTo(nil))
 	f.Add((&catalog.MirrorDeletes{Link: 1, IDs: []string{"a", "null"}}).Encode())
 	f.Add((&catalog.MirrorVersions{Link: 1, Anchor: "a", Versions: []catalog.MirroredVersion{newMirroredVersion("b", 1, record.Mutable{LegalHold: true})}}).Encode())
+	f.Add(record.AppendSequence(codec.AppendUint64(nil, 1), record.Sequence{Epoch: 1, Position: 2}))
 	f.Fuzz(func(t *testing.T, data []byte) {
+		requireRoundTrip(t, data, decodeDroppedBody, func(d *droppedBody) []byte { return record.AppendSequence(codec.AppendUint64(nil, d.link), d.version) })
 		requireRoundTrip(t, data, catalog.DecodeChange, func(change *catalog.Change) []byte { return change.AppendTo(nil) })
 		requireRoundTrip(t, data, catalog.DecodeMirrorDeletes, (*catalog.MirrorDeletes).Encode)
 		requireRoundTrip(t, data, catalog.DecodeMirrorVersions, (*catalog.MirrorVersions).Encode)
