@@ -7,6 +7,19 @@ of writing; [docs/](../docs) describes the current product.
 
 | Entry | Subject |
 |---|---|
+| [abandon](abandon.md) | Abandoning a set or pool |
+| [accept-loss](accept-loss.md) | Moving a version without its body |
+| [budgets](budgets.md) | Budgets for links and capped volumes |
+| [cache-size](cache-size.md) | The default size of the catalog cache |
+| [change-feed](change-feed.md) | Events and the second site, on one outbox |
+| [even-voters](even-voters.md) | 2m+2 voters, so that a set starts with m absent |
+| [installation](installation.md) | Installation that converges |
+| [log-admission](log-admission.md) | Admitting a set's background entries by their cost |
+| [policies](policies.md) | Policies and sessions |
+| [quotas-and-traffic](quotas-and-traffic.md) | Quotas and traffic |
+| [several-pools](several-pools.md) | One run for several pools, into named pools |
+| [tunnels](tunnels.md) | One way around a failed link |
+| [unread-removals](unread-removals.md) | Removing moved records unread |
 | [late-writes](late-writes.md) | The leader has a late write confirmed by its gateway; the cost for hot keys |
 | [sdk-retries](sdk-retries.md) | Stored retries refuse an SDK's earlier attempts; what each client sends; why nginx is no longer shipped |
 | [cold-start-witnesses](cold-start-witnesses.md) | One pure decision before a restarted set serves; every detected rollback; even numbers of voters |
@@ -99,6 +112,9 @@ of writing; [docs/](../docs) describes the current product.
 
 | Entry | Subject |
 |---|---|
+| [review-changed-fault-tests](reviews/review-changed-fault-tests.md) | Are the changed fault tests as strict as before? |
+| [review-manual](reviews/review-manual.md) | Following the manual word for word |
+| [moves-and-recovery](reviews/moves-and-recovery.md) | A model's reading of the new moves, the archive and the ways out |
 | [format-5](reviews/format-5.md) | A model's review of each change for format version 5, and of each changed fault test |
 | [format-5-faults](reviews/format-5-faults.md) | A model's check of the promises on real processes, after the changes for format version 5 |
 | [independent-check](independent-check.md) | A second client and checker for the promises, and its runs |
