@@ -1,7 +1,7 @@
 # Making a moved version cheaper
 
 The goal is 20 µs of CPU time for each version with 4+2. A step was to be built only if a prototype gained a fifth. [leaders-only-order](leaders-only-order.md) had only
-bounded the steps from a profile. **Two prototypes together reach the goal, in favourable conditions. Neither is built.**
+bounded the steps from a profile. **Two prototypes together reach the goal, in favourable conditions. Neither was built then:** see [unread-removals](unread-removals.md) and [import-tables](import-tables.md).
 
 ## Where the time goes
 

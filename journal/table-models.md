@@ -1,7 +1,7 @@
 # Models of unread removals and imported tables
 
 [cheaper-versions](cheaper-versions.md) measured that a moved version costs 58% less if the voters read no record, and said that its prototype is not safe beside clients.
-Three models now say what would make it safe. **Neither step is built.** Each rule below has a counterexample when it alone is disabled; `go test -v ./models/...` prints them.
+Three models now say what would make it safe. [Unread removals](unread-removals.md) are built, and [tables](import-tables.md) are not. Each rule below has a counterexample when it alone is disabled; `go test -v ./models/...` prints them.
 
 | Model | Bounds | States | Rules |
 |---|---|---|---|
