@@ -21,7 +21,7 @@ func listPoolURLs(cluster *harness.Cluster, pool string) (urls []string) {
 func TestTwoPoolsAreReplacedByOneRunUnderTraffic(t *testing.T) {
 	cluster := harness.StartCluster(t, 3, harness.SmallShape)
 	workload := bench.Mixed()
-	workload.StoredSizes.Sigma, workload.MultipartShare = 0, 0 // The advice below needs evenly filled pools.
+	workload.StoredSizes.Sigma, workload.MultipartShare, workload.VersionsPerKey = 0, 0, 1 // The advice below needs evenly filled pools.
 	session := cluster.LoadVersions(workload, 1000)
 	addPool(t, cluster, harness.SmallShape)
 	require.Contains(t, cluster.MustRunCLI("rebalance", "start", "--dry-run"), "poolstore decommission start pool-1 --to pool-4")
