@@ -18,7 +18,7 @@ The entries form one queue in `KeptExtents`, so every path that already spared k
 | Status | no problem is reported | Every power loss would leave an advice for a week, with nothing to do. |
 | Intents of transitions | not kept | They expire by themselves, and an entry names only extents. |
 
-An archive of the catalog can defer the deletion of dropped extents with the same queue: it needs an operation that pushes them, and a condition beside the time.
+[The catalog's archive](catalog-archive.md) does not use this queue.
 
 ## Limits
 

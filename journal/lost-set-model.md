@@ -1,6 +1,6 @@
 # A model of restoring and abandoning a set
 
-A set's SSDs hold its only catalog. The planned ways out are a restore from an archive on the set's hard disks, which loses the last minutes, and abandoning the set. [Abandoning](abandon.md) follows it.
+A set's SSDs hold its only catalog. The ways out are a restore from an archive on the set's hard disks, which loses the last minutes, and abandoning the set. [Restoring](catalog-archive.md) and [abandoning](abandon.md) follow it.
 `models/lostset` explores both for one version on three sets, with two handoffs in any direction, compaction, a tag, a transition, a delete and the remote tier's tasks in the lost interval: 781,249 states in four runs.
 Each of nine rules has a counterexample when it alone is disabled.
 

@@ -1,0 +1,50 @@
+# Archiving the catalog, and restoring a set from it
+
+A set's SSDs held its only catalog. [The model](lost-set-model.md) gave the rules, and [docs/archive.md](../docs/archive.md) describes the result and its cost.
+
+## Decisions
+
+| Question | Choice | Why not the other |
+|---|---|---|
+| Where the bytes go | files of their own, whose names describe them | An extent needs a catalog to be found, opened, repaired and dropped. Each of those paths would have had an exception. |
+| Where the log comes from | a voter's Raft log, which it keeps until a block has it | A tap on the state machine needs a buffer, and loses its place with each leader. |
+| Who writes | a follower, on the leader's order | Compressing a checkpoint would take the leader's core and link. |
+| After an override, a restore or a gap | a new *lineage* with a checkpoint | Log indexes repeat then. |
+| How destruction waits | the step that destroys calls `WaitUntilArchived` first | The [deletion queue](deferred-deletions.md) would log a second entry for each drop, and covers only extents. The wait needs no stored state. |
+| A version whose staged body is lost | keeps its record, and is listed | Deleting it would bring an older version back unnoticed, and break its lock. A member that returns may still have the bytes. |
+| The report | a property of the set's catalog, which passes to another set at retirement | The control log is no place for millions of keys. |
+| Full drives | the set *suspends* the archive | See below. |
+| Staged bytes | written after 12 minutes | A shorter bound costs a slow trickle of uploads more seeks for each byte. The test of that cost now uploads faster. |
+
+The model's second rule, that a remote delete checks for a live version, was in `evaluateAbandonTransition` already.
+
+## What reviews found
+
+- **A deadlock on full drives.** Freeing space waited for the archive, and the archive for space. A set now logs a suspension, and marks it on its drives, so that a restore knows that files may be gone.
+  Its first version also waived receipts and remote deletes, which destroy *other* sets' data and free nothing here. They still wait.
+- **A restore could miss a block** whose copies were on one emptied drive and m slow ones. It now waits for every drive's listing.
+
+## What the simulation found
+
+- **Lost versions.** A restored target logged its settings before it skipped the lost positions. A receipt of the lost state then named a position that existed, and the source removed its copy.
+  The skip is now part of the restored state.
+- The check of bodies asked the sets that had taken over slots, and never ended if one of those was lost too. It also excused a body because of a delete that its owner had not archived.
+- The votes of absent nodes moved only after ten minutes, and meanwhile the restored set had too few voters.
+- Voters with full SSDs kept their logs for the archive, and could not free any space.
+- A `sync.Mutex` that is held across I/O stops the simulated clock. The locks here are channels.
+
+## The cost to a move
+
+The first version wrote every block to all k+m drives, at most every 3 s. On 3+1 emulated disks it made a move of 45 s take 57 s, with 36% more seeks (one run each).
+A worker kept its slot while its removals waited, and each of the waits at a run's start and end took a whole interval. Now small blocks are m+1 copies on drives that take turns, the first blocks after a quiet period
+are not delayed, a fast log shortens the interval, and the worker frees its slot after the imports.
+
+## Limits
+
+- Deleting a bucket does not wait for the archive. A restore may bring back versions of that bucket, which nothing can reach or delete.
+- If a source is lost between its seal and the seal's block, an owner's change to one of the lost versions has no body, and `set lost` does not list it. It lies in the reported interval.
+- The reclaimer of deleted versions waits for a block after each 512 records, so on hard disks it is slow outside runs.
+- `node check` ignores the archive's pieces. It has the parity of the bodies, so the answer differs only while a rebuild is pending.
+- The recovery point in `status` is the catalog's. The bound on staged bodies is a timer, and nothing reports its age.
+- A crash during the load of the checkpoint repeats that load.
+- A log entry must contain all that it applies. One that refers to a file needs that file in the block too.
