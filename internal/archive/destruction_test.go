@@ -2,19 +2,23 @@ package archive_test
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/archive"
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/extent/format"
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
@@ -250,5 +254,77 @@ func TestRestoreAfterASuspensionListsTheBodiesThatWereDeletedMeanwhile(t *testin
 		loseSSDs(c, c.Servers, 0)
 		require.EqualValues(t, 500_000, restoreSet(c, 1).LostBytes)
 		c.RequireObjectsReadable()
+	})
+}
+
+// fillSSDs leaves the SSDs of servers only their reserves, until release is called.
+func fillSSDs(c *nodetest.Cluster, servers []*nodetest.Server) (release func()) {
+	for _, s := range servers {
+		filler, err := s.SSD.Open("filler", drive.Create) // A small filesystem would have a smaller reserve.
+		require.NoError(c.T, err)
+		require.NoError(c.T, errors.Join(filler.Preallocate(0, 1<<30), filler.Close()))
+		s.SSD.SyncAll()
+		usage, err := s.SSD.GetUsage()
+		require.NoError(c.T, err)
+		s.SSD.SetCapacity(usage.TotalBytes - usage.AvailableBytes + 1<<20)
+	}
+	time.Sleep(archiveDelay)
+	return func() {
+		for _, s := range servers {
+			s.SSD.SetCapacity(1 << 40)
+		}
+	}
+}
+
+func TestSetWithFullSSDsWritesNoCheckpointAndDrains(t *testing.T) {
+	for _, isDrained := range []bool{false, true} {
+		t.Run(fmt.Sprint("drained ", isDrained), func(t *testing.T) {
+			nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+				drainStaging(c)
+				members := listMembers(c, 1)
+				release := fillSSDs(c, members)
+				c.CrashServers(members...)
+				for _, s := range members {
+					require.NoError(t, s.Drives[0].RemoveAll(archive.Directory))
+				}
+				c.StartServers(members...)
+				c.WaitForProblem(fault.ArchiveSuspended)
+				time.Sleep(time.Minute)
+				require.Empty(t, listPieces(members[0]))
+				if isDrained {
+					startDecommission(c)
+					require.True(t, c.RequireRunCompletes().SafeToPowerOff)
+					return
+				}
+				release()
+				c.WaitUntilHealthy()
+				time.Sleep(archiveDelay)
+				loseSSDs(c, members, 0)
+				require.False(t, restoreSet(c, 1).IsTruncated)
+				c.RequireObjectsReadable()
+			})
+		})
+	}
+}
+
+func TestCheckpointEndsWhenItsSSDFills(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		drainStaging(c)
+		c.CrashServers(c.Servers...)
+		var isWriting atomic.Bool
+		for _, s := range c.Servers {
+			require.NoError(t, s.Drives[0].RemoveAll(archive.Directory))
+			s.Drives[0].SetFaultHook(func(_ drivetest.Operation, name string) error {
+				if strings.HasPrefix(name, archive.Directory+"/") {
+					isWriting.Store(true)
+					time.Sleep(4 * time.Second)
+				}
+				return nil
+			})
+		}
+		c.StartServers(c.Servers...)
+		c.WaitUntil("the checkpoint has started", isWriting.Load)
+		fillSSDs(c, c.Servers)
+		c.WaitForProblem(fault.ArchiveSuspended)
 	})
 }

@@ -109,7 +109,7 @@ func (l *leader) runLogBlocks(ctx context.Context) {
 			if l.lastError.Swap(&err) == nil && ctx.Err() == nil {
 				l.logger.Warn("cannot archive the catalog, and will retry", "error", err)
 			}
-			if errors.Is(err, errNoSpace) {
+			if errors.Is(err, errNoSpace) || errors.Is(err, errCatalogFull) {
 				if fullTime = cmp.Or(fullTime, startTime); time.Since(fullTime) >= suspensionDelay && l.suspendArchive(ctx, err) == nil {
 					return
 				}

@@ -7,16 +7,17 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/reserve"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
-// Freeing space waits for the archive, and the archive needs space. So a set whose drives have none left for it
+// Freeing space waits for the archive, and the archive needs space. So a set whose drives or SSDs have none left for it
 // suspends its archive, which lets it delete files and move its records away,
 // and starts a new lineage once a checkpoint fits.
 
 func (l *leader) suspendArchive(ctx context.Context, cause error) error {
 	l.markTruncated(ctx)
-	l.logger.Warn("suspending the catalog's archive, because the drives are full", "cause", cause)
+	l.logger.Warn("suspending the catalog's archive, because it has no space", "cause", cause)
 	return l.set.SuspendArchive(ctx)
 }
 
@@ -41,7 +42,7 @@ func (l *leader) waitUntilEnabled(ctx context.Context, resumeDelay time.Duration
 			isDue, delay = time.Since(startTime) >= resumeDelay && l.hasRoomForCheckpoint(ctx), drivePollInterval
 			l.config.Faults.SetReport(fault.Report{
 				Kind: fault.ArchiveSuspended, Subject: subject, Set: uint32(l.set.ID()),
-				Cause:  "the drives have no room for the catalog's archive, so the set would not survive the loss of all its SSDs",
+				Cause:  "the drives or SSDs have no room for the catalog's archive, so the set would not survive the loss of all its SSDs",
 				Remedy: "delete data, or move it to another pool; the archive then resumes by itself. Until then, moves into the set and its remote deletes wait",
 			})
 		}
@@ -57,6 +58,9 @@ func (l *leader) waitUntilEnabled(ctx context.Context, resumeDelay time.Duration
 
 // hasRoomForCheckpoint takes the database's size, and half as much for slack, for that of a checkpoint.
 func (l *leader) hasRoomForCheckpoint(ctx context.Context) bool {
+	if l.set.Group().GetVoterSpace().Level >= reserve.LevelFull {
+		return false
+	}
 	var rooms []int64
 	for _, state := range l.drives.pollDrives(ctx) {
 		rooms = append(rooms, state.roomBytes)

@@ -51,6 +51,8 @@ const (
 	maxRetryDelay           = 5 * time.Second
 	maxCheckpointRetryDelay = 5 * time.Minute
 
+	// spacePollInterval is how soon a checkpoint ends when its voter's SSD is full.
+	spacePollInterval = 100 * time.Millisecond
 	// suspensionDelay gives the deletion of obsolete files a moment to make room for the archive.
 	suspensionDelay = 5 * time.Second
 

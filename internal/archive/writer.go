@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,10 +10,13 @@ import (
 
 	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/replica"
+	"github.com/poolstore/poolstore/internal/rpc"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 // Removals and deletions wait for log blocks, so those precede a move's writes. A checkpoint only shortens a restore.
@@ -20,6 +24,8 @@ const (
 	logClass        = admission.ClassUrgentRepair
 	checkpointClass = admission.ClassRepair
 )
+
+var errCatalogFull = rpc.NewError("archive.catalog_full", "the catalog's filesystem has no space for a snapshot")
 
 // writeRequest asks a voter to archive its replica up to at least Index, which was committed after Time.
 type writeRequest struct {
@@ -104,6 +110,13 @@ func (s *Service) handleWriteCheckpoint(ctx context.Context, _ clustermap.NodeID
 		return reply, err
 	}
 	defer s.checkpoints.Release(1)
+	set := s.config.Catalogs.GetSet(request.Set)
+	if set == nil || !set.HasSpaceForSnapshot() {
+		return reply, errCatalogFull
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go cancelWhenFull(ctx, set, cancel)
 	err = group.ReadSnapshot(ctx, request.Generation, request.Index, func(ctx context.Context, snapshot replica.Snapshot, last replica.Position) error {
 		parts := &checkpointWriter{ctx: admission.WithClass(ctx, checkpointClass), drives: drives, next: block{
 			lineage: request.Lineage, generation: request.Generation, lastTerm: last.Term, lastIndex: last.Index,
@@ -121,7 +134,19 @@ func (s *Service) handleWriteCheckpoint(ctx context.Context, _ clustermap.NodeID
 		reply = writeReply{last, parts.writtenBytes}
 		return err
 	})
+	if err != nil {
+		err = cmp.Or(context.Cause(ctx), err)
+	}
 	return reply, err
+}
+
+// cancelWhenFull ends a checkpoint before its snapshot, which pins the tables that compactions replace, fills the SSD.
+func cancelWhenFull(ctx context.Context, set *catalogserver.Set, cancel context.CancelCauseFunc) {
+	for wait.Sleep(ctx, spacePollInterval) == nil {
+		if !set.HasSpaceForSnapshot() {
+			cancel(errCatalogFull)
+		}
+	}
 }
 
 // checkpointWriter cuts a stream into blocks. It holds back the last one, which must say that it is the last.

@@ -12,7 +12,6 @@ import (
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/replica/recovery"
-	"github.com/poolstore/poolstore/internal/reserve"
 	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/wait"
 )
@@ -159,7 +158,7 @@ func (g *Group) ReadSnapshot(ctx context.Context, generation, minIndex uint64, r
 	return errors.Join(readErr, err)
 }
 
-// isRetained reports whether GroupConfig.GetRetainedIndex needs the segment that ends at index end.
-func (g *Group) isRetained(generation, end uint64) bool {
-	return g.config.GetRetainedIndex != nil && g.getLocalSpace().Level < reserve.LevelFull && end > g.config.GetRetainedIndex(generation)
+// isRetained reports whether GroupConfig.GetRetainedIndex needs the segment that ends at index end, and that has space.
+func (g *Group) isRetained(generation, end uint64, segmentCount int) bool {
+	return g.config.GetRetainedIndex != nil && (!g.isLocallyFull() || segmentCount <= targetSegmentCount) && end > g.config.GetRetainedIndex(generation)
 }

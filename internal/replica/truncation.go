@@ -64,7 +64,7 @@ func (l *raftLoop) advanceTruncation() time.Time {
 		count, end := len(storage.segments), storage.getSegmentEnd(storage.segments[0])
 		isNeededByFollower := count <= laggingSegmentCount && end > l.followers.getReplicatedIndex(l.storage, l.now.Add(-laggingFollowerTimeout)) ||
 			count <= l.group.getRestoringSegmentLimit() &&
-				(l.followers.isNeededAfterSnapshot(end, l.now) || l.group.isRetained(l.state.membership.Generation, end))
+				(l.followers.isNeededAfterSnapshot(end, l.now) || l.group.isRetained(l.state.membership.Generation, end, count))
 		if end > storage.appliedIndex || isNeededByFollower && level < reserve.LevelCritical {
 			break
 		}

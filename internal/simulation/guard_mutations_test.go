@@ -33,6 +33,8 @@ func listGuardGroups() []guardGroup {
 			{"!plan.survey.Logs[node].IsBehind(archived)", "archived.Index == 0"},
 			{"Count: catalogserver.ChooseRestoreSkip()", "Count: min(catalogserver.ChooseRestoreSkip(), 0)"},
 		}},
+		{"archive", "ItsSSDFills", [][2]string{{"cancel(errCatalogFull)", "_ = cancel"}}},
+		{"archive", "WithFullSSDs", [][2]string{{"set == nil || !set.HasSpaceForSnapshot()", "set == nil"}}},
 		{"extent", "archive SlowStream", [][2]string{{"time.Since(e.stripeTimes[0].time) < MaxStagingAge", "e.length >= 0"}}},
 		{"catalog", sourceReadTests, [][2]string{
 			{"reached.Compare(receipt) >= 0", "reached.Epoch >= receipt.Epoch"},

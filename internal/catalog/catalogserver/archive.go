@@ -15,8 +15,12 @@ import (
 	"github.com/poolstore/poolstore/internal/reserve"
 )
 
-// archivePollTimeout bounds a remote wait for the archive, which its client repeats.
-const archivePollTimeout = time.Second
+const (
+	// archivePollTimeout bounds a remote wait for the archive, which its client repeats.
+	archivePollTimeout = time.Second
+	// fullVoterLogInterval archives 20 MB/s of log before a full voter, which keeps 4 MiB, truncates it.
+	fullVoterLogInterval = 200 * time.Millisecond
+)
 
 // ArchivePoint is the state that a restore from the hard disks would reach at least.
 type ArchivePoint struct {
@@ -72,6 +76,12 @@ func (s *Set) SuspendArchive(ctx context.Context) error {
 // GetDatabaseBytes returns the size of the replica's tables.
 func (s *Set) GetDatabaseBytes() int64 { return s.store.GetStatistics().TableBytes }
 
+// HasSpaceForSnapshot reports whether the tables that a snapshot pins leave the replica's reserve to its flushes and compactions.
+func (s *Set) HasSpaceForSnapshot() bool {
+	space := s.GetLocalSpace()
+	return space.Level < reserve.LevelFull && s.store.GetPinnedBytes() <= space.AvailableBytes
+}
+
 // ReadArchiveTarget returns the state that holds everything committed before the call, and its position in the log.
 func (s *Set) ReadArchiveTarget(ctx context.Context) (point ArchivePoint, mark clustermap.CommitMark, err error) {
 	if err := s.checkExtentIDs(ctx); err != nil { // for an override that has arrived during the term
@@ -104,7 +114,7 @@ func (s *Set) GetArchivePoint() ArchivePoint {
 // WaitForArchiveDemand returns when something waits for a state that is not archived, and at the latest after timeout.
 func (s *Set) WaitForArchiveDemand(ctx context.Context, timeout time.Duration) {
 	if s.group.GetVoterSpace().Level >= reserve.LevelFull { // Such voters keep only a short log.
-		timeout = min(timeout, time.Second)
+		timeout = min(timeout, fullVoterLogInterval)
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

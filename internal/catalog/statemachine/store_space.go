@@ -42,6 +42,9 @@ func fitToFilesystem(options *pebble.Options, totalBytes int64) {
 	options.TargetFileSizes[0] = max(64<<10, min(options.TargetFileSizes[0], totalBytes/256))
 }
 
+// GetPinnedBytes returns the size of the replaced tables that open iterators keep from being deleted.
+func (s *Store) GetPinnedBytes() int64 { return int64(s.db.Metrics().Table.ZombieSize) }
+
 // GetSpaceDemand returns what the store needs from a reserve to apply deletes and to reclaim their space.
 func (s *Store) GetSpaceDemand() reserve.Demand {
 	metrics := s.db.Metrics()
