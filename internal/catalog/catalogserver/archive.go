@@ -18,8 +18,8 @@ import (
 const (
 	// archivePollTimeout bounds a remote wait for the archive, which its client repeats.
 	archivePollTimeout = time.Second
-	// fullVoterLogInterval archives 20 MB/s of log before a full voter, which keeps 4 MiB, truncates it.
-	fullVoterLogInterval = 200 * time.Millisecond
+	// lowSpaceLogInterval archives 20 MB/s of log before a full voter, which keeps 4 MiB, truncates it.
+	lowSpaceLogInterval = 200 * time.Millisecond
 )
 
 // ArchivePoint is the state that a restore from the hard disks would reach at least.
@@ -111,11 +111,8 @@ func (s *Set) GetArchivePoint() ArchivePoint {
 	return s.archive.point
 }
 
-// WaitForArchiveDemand returns when something waits for a state that is not archived, and at the latest after timeout.
+// WaitForArchiveDemand returns when something waits for a state that is not archived, or the voters are low on space, and at the latest after timeout.
 func (s *Set) WaitForArchiveDemand(ctx context.Context, timeout time.Duration) {
-	if s.group.GetVoterSpace().Level >= reserve.LevelFull { // Such voters keep only a short log.
-		timeout = min(timeout, fullVoterLogInterval)
-	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for ctx.Err() == nil {
@@ -125,6 +122,10 @@ func (s *Set) WaitForArchiveDemand(ctx context.Context, timeout time.Duration) {
 		}
 		select {
 		case <-changed:
+		case <-time.After(lowSpaceLogInterval):
+			if s.group.GetVoterSpace().Level >= reserve.LevelLow { // The log must not take their last space.
+				return
+			}
 		case <-ctx.Done():
 		}
 	}
