@@ -23,6 +23,7 @@ The model's second rule, that a remote delete checks for a live version, was in 
 - **A deadlock on full drives.** Freeing space waited for the archive, and the archive for space. A set now logs a suspension, and marks it on its drives, so that a restore knows that files may be gone.
   Its first version also waived receipts and remote deletes, which destroy *other* sets' data and free nothing here. They still wait.
 - **A checkpoint filled a nearly full SSD** (found by the exhaustion tests). Its iterator pins replaced tables, which the reserve counts as free. A voter now refuses or abandons a checkpoint when they exceed its spare bytes.
+- **Fifteen seconds of log filled a small SSD.** `TestCatalogThatClientsFilledRecoversByDeletes` failed 5 of 18 runs, and none of 42 without the archive. Each new log segment now starts a block, and it passed 24 of 24.
 - **A restore could miss a block** whose copies were on one emptied drive and m slow ones. It now waits for every drive's listing.
 
 ## What the simulation found

@@ -169,7 +169,9 @@ func (l *leader) extendArchive(ctx context.Context) error {
 		}
 	}
 	if err = l.writeLog(ctx, request); errors.Is(err, replica.ErrEntriesUnavailable) {
-		l.logger.Warn("the archive starts anew, because no voter has the log entries that follow it", "cause", err)
+		if l.lastError.Load() == nil {
+			l.logger.Warn("the archive starts anew, because no voter has the log entries that follow it", "cause", err)
+		}
 		if err = l.startLineage(ctx, l.getTail().lineage); err == nil {
 			err = l.writeLog(ctx, request)
 		}

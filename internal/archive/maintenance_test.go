@@ -198,3 +198,16 @@ func TestSmallBlocksTakeTurnsOnTheDrivesAndSurviveTheirParity(t *testing.T) {
 		}
 	})
 }
+
+func TestFilledLogSegmentIsArchivedAtOnce(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		drainStaging(c)
+		first := getSummary(c, 1).Archive.RecoveryPoint
+		c.WaitUntil("an interval has begun", func() bool { return getSummary(c, 1).Archive.RecoveryPoint.After(first) })
+		startTime := time.Now()
+		putLargeRecords(c, 3000)
+		time.Sleep(time.Second)
+		require.Less(t, time.Since(startTime), 12*time.Second)
+		require.True(t, getSummary(c, 1).Archive.RecoveryPoint.After(startTime))
+	})
+}

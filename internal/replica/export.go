@@ -158,6 +158,9 @@ func (g *Group) ReadSnapshot(ctx context.Context, generation, minIndex uint64, r
 	return errors.Join(readErr, err)
 }
 
+// SegmentStarted returns a channel that receives a value after the log has started a segment. It is for one receiver.
+func (g *Group) SegmentStarted() <-chan struct{} { return g.segmentStarted }
+
 // isRetained reports whether GroupConfig.GetRetainedIndex needs the segment that ends at index end, and that has space.
 func (g *Group) isRetained(generation, end uint64, segmentCount int) bool {
 	return g.config.GetRetainedIndex != nil && (!g.isLocallyFull() || segmentCount <= targetSegmentCount) && end > g.config.GetRetainedIndex(generation)

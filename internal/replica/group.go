@@ -61,6 +61,7 @@ type Group struct {
 	commitIndex       atomic.Uint64
 	appliedIndex      atomic.Uint64
 	voterSpace        atomic.Uint64 // an encoded reserve.Space
+	segmentStarted    chan struct{}
 }
 
 type publishedStatus struct {
@@ -78,6 +79,7 @@ func newGroup(host *Host, config GroupConfig) (*Group, error) {
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
 	g.loopDone, g.gate = make(chan struct{}), host.transport.GetLink().NewSibling(newLogResource(host.processorCount)).ReportUsage(uint32(config.ID))
 	g.published.Store(&publishedStatus{changed: make(chan struct{})})
+	g.segmentStarted = make(chan struct{}, 1)
 	g.loop = newRaftLoop(g, storage)
 	g.applier = &applier{
 		group:      g,

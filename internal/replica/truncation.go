@@ -32,6 +32,10 @@ func (l *raftLoop) recordSegmentWrite(segment uint64) {
 	if segments := l.storage.segments; len(segments) == 0 || segments[len(segments)-1] != segment {
 		l.storage.segments = append(segments, segment)
 		l.truncation.nextCheckTime = l.now
+		select {
+		case l.group.segmentStarted <- struct{}{}:
+		default:
+		}
 	}
 }
 

@@ -35,6 +35,7 @@ func listGuardGroups() []guardGroup {
 		}},
 		{"archive", "ItsSSDFills", [][2]string{{"cancel(errCatalogFull)", "_ = cancel"}}},
 		{"archive", "WithFullSSDs", [][2]string{{"set == nil || !set.HasSpaceForSnapshot()", "set == nil"}}},
+		{"catalog/catalogserver", "archive FilledLogSegment", [][2]string{{"<-s.group.SegmentStarted()", "<-ctx.Done()"}}},
 		{"extent", "archive SlowStream", [][2]string{{"time.Since(e.stripeTimes[0].time) < MaxStagingAge", "e.length >= 0"}}},
 		{"catalog", sourceReadTests, [][2]string{
 			{"reached.Compare(receipt) >= 0", "reached.Epoch >= receipt.Epoch"},

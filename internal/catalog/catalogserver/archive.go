@@ -15,12 +15,8 @@ import (
 	"github.com/poolstore/poolstore/internal/reserve"
 )
 
-const (
-	// archivePollTimeout bounds a remote wait for the archive, which its client repeats.
-	archivePollTimeout = time.Second
-	// lowSpaceLogInterval archives 20 MB/s of log before a full voter, which keeps 4 MiB, truncates it.
-	lowSpaceLogInterval = 200 * time.Millisecond
-)
+// archivePollTimeout bounds a remote wait for the archive, which its client repeats.
+const archivePollTimeout = time.Second
 
 // ArchivePoint is the state that a restore from the hard disks would reach at least.
 type ArchivePoint struct {
@@ -111,7 +107,7 @@ func (s *Set) GetArchivePoint() ArchivePoint {
 	return s.archive.point
 }
 
-// WaitForArchiveDemand returns when something waits for a state that is not archived, or the voters are low on space, and at the latest after timeout.
+// WaitForArchiveDemand returns when something waits for a state that is not archived, or the log has filled a segment, and at the latest after timeout.
 func (s *Set) WaitForArchiveDemand(ctx context.Context, timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -122,10 +118,8 @@ func (s *Set) WaitForArchiveDemand(ctx context.Context, timeout time.Duration) {
 		}
 		select {
 		case <-changed:
-		case <-time.After(lowSpaceLogInterval):
-			if s.group.GetVoterSpace().Level >= reserve.LevelLow { // The log must not take their last space.
-				return
-			}
+		case <-s.group.SegmentStarted(): // The voters then keep no more log than they would without an archive.
+			return
 		case <-ctx.Done():
 		}
 	}
