@@ -163,7 +163,9 @@ func (e *evaluation) evaluatePolicies() (own, ofBucket, ofSession iam.Result, is
 	}
 	request := iam.Request{Principal: principal.Principal, Action: action.Name, Resource: e.request.formatResource(),
 		Context: e.request.Context, IsForAnyObject: action.Scope == ScopeAnyObject, IgnoresPublic: e.isPublicRestricted}
-	own, ofBucket, ofSession = principal.policy.Evaluate(&request), e.bucketPolicy.Evaluate(&request), principal.sessionPolicy.Evaluate(&request)
+	own, ofSession = principal.policy.Evaluate(&request), principal.sessionPolicy.Evaluate(&request)
+	request.IgnoresAllows = own.Allow == iam.Matched || principal.permission.Includes(action.Permission)
+	ofBucket = e.bucketPolicy.Evaluate(&request)
 	if action.Name == iam.PutObject || action.Name == iam.DeleteObject || action.Name == iam.DeleteObjectVersion {
 		request.Action = iam.DestroyVersion
 		isAppendOnly = principal.limitingKey != nil && principal.limitingKey.Permission == clustermap.PermissionAppend ||

@@ -73,6 +73,8 @@ type Request struct {
 	IsForAnyObject bool
 	// IgnoresPublic leaves out the statements that make a bucket's policy public.
 	IgnoresPublic bool
+	// IgnoresAllows leaves out every Allow, for a request that is allowed already.
+	IgnoresAllows bool
 }
 
 // Match says whether any statement with one effect applies.
@@ -105,7 +107,7 @@ func (p *Policy) Evaluate(request *Request) (result Result) {
 			if result.Deny = max(result.Deny, s.match(request)); result.Deny == Matched {
 				return Result{Deny: Matched, DenyingStatement: s.name}
 			}
-		case result.Allow != Matched && (!s.isPublic || !request.IgnoresPublic):
+		case result.Allow != Matched && !request.IgnoresAllows && (!s.isPublic || !request.IgnoresPublic):
 			result.Allow = max(result.Allow, s.match(request))
 		}
 	}
@@ -118,9 +120,23 @@ func (s *statement) match(request *Request) Match {
 		return NoMatch
 	case request.IsForAnyObject:
 		return Undetermined
-	case matchesAnyPattern(s.resources, &request.Principal, request.Resource) == s.negatesResources:
-		return NoMatch
 	}
+	// Each part costs cache misses, so the one that usually fails comes first: a Deny's conditions, and an Allow's resources.
+	if s.isDeny {
+		if match := s.matchConditions(request); match != NoMatch && s.matchesResource(request) {
+			return match
+		}
+	} else if s.matchesResource(request) {
+		return s.matchConditions(request)
+	}
+	return NoMatch
+}
+
+func (s *statement) matchesResource(request *Request) bool {
+	return matchesAnyPattern(s.resources, &request.Principal, request.Resource) != s.negatesResources
+}
+
+func (s *statement) matchConditions(request *Request) Match {
 	match := Matched
 	for index := range s.conditions {
 		c := &s.conditions[index]
@@ -148,6 +164,9 @@ type principalSet struct {
 	isNegated, hasEveryone, hasAccount bool
 	names                              []PrincipalName
 }
+
+// everyone is shared by all statements with the Principal "*", so it stays in the CPU's cache. It is never modified.
+var everyone = &principalSet{hasEveryone: true}
 
 // PrincipalName is a key, a role or one session of a role that a policy names.
 type PrincipalName struct{ KeyID, RoleName, SessionName string }

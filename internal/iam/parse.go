@@ -242,6 +242,9 @@ func (s *statement) parsePrincipals(members map[string]json.RawMessage) error {
 	}
 	s.principals = &principalSet{isNegated: isNegated, hasEveryone: string(data) == `"*"`}
 	if s.principals.hasEveryone {
+		if !isNegated {
+			s.principals = everyone
+		}
 		return nil
 	}
 	types, err := decodeObject(data, "AWS")
