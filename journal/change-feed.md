@@ -34,6 +34,8 @@ The applier now remembers the records that it has set exactly once, and removes 
 - **7 of 60 seeds ended with different histories,** and none after this fix. A log entry carries a source's records without their locations. During a move at the replica, that looked like a lost body,
   so the version was stored again, as the newest. The dry run, which has the locations, decided otherwise. `TestMoveAtTheReplicaCausesNoSecondCopy`.
 - The traced seed also showed that the repair of that order was not durable: after a lost reply, the repeated update found its one version and stopped. It now queues a resync. `TestInterruptedCopyOfALostVersionEndsInOrder`.
+- On real processes, three keys ended out of order after a forced promotion under load, which no seed had shown. A resync read the newest page again after it had moved older versions up, and a new write had pushed a version out of that page.
+  The page now reaches down to the older one. `TestWritesDuringTheReorderingOfAKeyKeepTheirOrder`.
 - After a restore from the archive, the sites compared as equal although one had lost the bodies that were only staged. A scan now starts by marking those at the replica.
 - A lost reply to the first step of a promotion left the primary without writes. The step now resumes them.
 - A bucket's manager could name any empty bucket of the other site, and reach it with the site's admin key. Changing replication now needs an unscoped admin key.

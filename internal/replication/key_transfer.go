@@ -133,7 +133,7 @@ func (t *keyTransfer) sendDeletes(changes []keyChange, indexes []int) error {
 	deletes := catalog.MirrorDeletes{Link: t.link}
 	for _, index := range indexes {
 		change := &changes[index]
-		if position := (record.Sequence{Epoch: change.sequence.Epoch, Position: change.sequence.Position + 1}); position.Compare(deletes.Position) > 0 {
+		if position := getSuccessor(change.sequence); position.Compare(deletes.Position) > 0 {
 			deletes.Position = position
 		}
 		if !slices.Contains(deletes.IDs, change.VersionID) {
@@ -146,12 +146,15 @@ func (t *keyTransfer) sendDeletes(changes []keyChange, indexes []int) error {
 	return err
 }
 
+func getSuccessor(sequence record.Sequence) record.Sequence {
+	return record.Sequence{Epoch: sequence.Epoch, Position: sequence.Position + 1}
+}
+
 // page is a part of a span that one read returns. A history can only be read downwards and applied upwards, so pages wait on a stack.
 type page struct {
 	from, oldest record.Sequence
 	limit        int
-	// isFollowed is set once the older versions of the span have their own page. It is set from the start in a page below the span.
-	isFollowed   bool
+	isBelowSpan  bool // so its older versions are sent only if the replica lacks the anchor
 	attemptCount int
 }
 
@@ -168,8 +171,10 @@ func (t *keyTransfer) sendSpan(s span) error {
 		if read.anchor != nil {
 			older.from = read.anchor.Sequence
 		}
-		if read.anchor != nil && !top.isFollowed && read.anchor.Sequence.Compare(top.oldest) >= 0 {
-			top.isFollowed, older.oldest = true, top.oldest
+		if read.anchor != nil && !top.isBelowSpan && read.anchor.Sequence.Compare(top.oldest) >= 0 {
+			// The next read of top has every version above the older page, also those that are written meanwhile.
+			// The replica may hold any of them already, below those that the older page has moved up.
+			older.oldest, top.oldest, top.limit = top.oldest, getSuccessor(read.anchor.Sequence), older.limit
 			stack = t.pushPage(stack, older)
 			continue
 		}
@@ -183,7 +188,7 @@ func (t *keyTransfer) sendSpan(s span) error {
 		case top.attemptCount == maxPageAttempts:
 			return err
 		case isAnchorMissing:
-			older.isFollowed = true
+			older.isBelowSpan = true
 			stack = t.pushPage(stack, older)
 		case !matchesAny(err, catalog.ErrAnchorMissing, catalog.ErrStaleMessage, objects.ErrDeletedDuringRead):
 			return err

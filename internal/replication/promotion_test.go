@@ -339,3 +339,23 @@ func TestEitherSiteGetsBackWhatARestoreHasLost(t *testing.T) {
 		})
 	}
 }
+
+func TestWritesDuringTheReorderingOfAKeyKeepTheirOrder(t *testing.T) {
+	runWithReplica(t, []int{3}, func(t *testing.T, east, west *site) {
+		lost := east.putVersion("key", "lost")
+		for range 3 {
+			east.putVersion("key", "body")
+		}
+		east.waitUntilSynchronized(bucketName)
+		west.loseVersion(lost)
+		var messageCount atomic.Int64
+		west.setInterceptor(func(request siteRequest) error {
+			if request.route == "messages" && messageCount.Add(1) == 1 {
+				east.sendRequest(http.MethodPut, bucketPath+"/key", "during the scan")
+			}
+			return nil
+		})
+		require.NoError(t, east.connectAdmin().RepairReplication(t.Context(), bucketName))
+		east.requireMirrored(bucketName, 5)
+	})
+}

@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -42,6 +43,7 @@ type site struct {
 	*operator
 	name  string
 	other *site
+	isCut atomic.Bool // so that the sites diverge
 
 	mutex           sync.Mutex
 	linkRandom      *rand.Rand
@@ -74,7 +76,7 @@ func (s siteTransport) RoundTrip(request *http.Request) (*http.Response, error) 
 	}
 	sent := delayedSiteRequest{request.URL, request.Header.Clone(), body}
 	isRequestLost, isReplyLost := s.receiver.drawLosses(sent)
-	if isRequestLost {
+	if isRequestLost || s.receiver.isCut.Load() {
 		return nil, errors.New("the link has lost the request")
 	}
 	response, err := s.receiver.deliverRequest(request.Context(), sent)
@@ -183,7 +185,12 @@ func runSecondSiteSeed(t *testing.T, seed uint64, logger *slog.Logger) {
 
 	history.isDiverging = seed%2 == 1
 	runUnderWrites(history, []*site{east, west}, func() {
-		time.Sleep(10*time.Second + east.drawDuration(10*time.Second))
+		time.Sleep(east.drawDuration(10 * time.Second))
+		for _, s := range []*site{east, west} {
+			s.isCut.Store(history.isDiverging)
+			defer s.isCut.Store(false)
+		}
+		time.Sleep(10 * time.Second)
 		west.waitUntil("the promotion succeeds", func() error {
 			_, err := west.connectAdmin().PromoteBucket(ctx, sharedBucket, admin.PromotionOptions{IsForced: history.isDiverging, ComparesLater: seed%4 == 0}, func(string) {})
 			return err
