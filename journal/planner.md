@@ -9,6 +9,8 @@ Whole groups of 1,024 slots are 1.56 points each, which is too coarse for three 
 every boundary. Chosen: the most aligned boundary within a tolerance (0.2% of all data, or 3% of a set), with the error
 carried to the next cut so that it does not add up over a pool.
 
+A decommission first tries the nearest boundary between slot groups, within 0.9 points: see [read-by-position](read-by-position.md).
+
 Cutting by bytes alone fails when one object dominates: the plan would hand over one slot, or all but one, and with them all
 new writes. Slots heavier than twice the tolerance are therefore placed one by one, and the rest are cut proportionally.
 
