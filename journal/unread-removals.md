@@ -30,6 +30,16 @@ A damaged location within another extent's live bytes would not be noticed.
 A source that still owns a slot of the partition, or walks it to two targets, lists its keys. So does every removal of `--partitions 2`, where the deletes, their
 flushes and their compactions still took about 12 µs of each version on five voters.
 
+A whole move, `poolbench move --versions 1500000 --partitions 3 --rate 0 --connections 2048`, alternating on a machine with a load of 45 to 85. Two runs each, with clean audits; pairs are rebalance / decommission.
+
+| Build | CPU for each version, µs | Versions a second |
+|---|---|---|
+| 859533ba, before | 52 / 66 and 63 / 81 | 190,000 / 138,000 and 113,000 / 81,000 |
+| With only this change | 44 / 56 and 64 / 72 | 192,000 / 151,000 and 128,000 / 113,000 |
+| 86d9053b, which also has six voters and copies bodies ahead | 46 / 59 and 59 / 67 | 121,000 / 106,000 and 98,000 / 67,000 |
+
+So it saves about 9 µs in a decommission. The rebalance's gain is within the noise. The last row's lower rate, in moves of four to seven seconds, has not been traced.
+
 ## What the simulation does not reach
 
 With the fence disabled, no seed up to 85 failed: none plans two removals of one span within one commit, or relocates a record in that time. So the mutation also
