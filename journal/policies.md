@@ -28,8 +28,19 @@ mc cannot remove a public access block, so `mc anonymous set download` fails on 
 
 The target is at most 5% more CPU time for a request, with 10,000 buckets that each have a policy. In both benchmarks the key has a policy too, each bucket's has four statements, and each request picks a random bucket.
 
-- `BenchmarkAuthorization` in `internal/s3api`, one run on a busy machine: a GET's authorization takes 2.2 µs without policies and 8.8 µs with them, and a PUT's 2.7 and 12.1 µs.
-- `BenchmarkPolicyCost` in `test/s3` loads two clusters at once with 1 KiB objects. One run on a busy machine, six rounds: a GET costs 156 to 178 µs and 3.7% more with policies (-9 to +19%); a PUT 397 to 626 µs and 6.5% more (+3.5 to +9%).
+**It is not shown to be met: the cost is about 3 to 6%.** All runs shared their machine with other work.
+
+`BenchmarkPolicyCost` in `test/s3` loads two clusters at once with 1 KiB objects. A GET costs about 150 µs, and a PUT 400 µs. The profiles' figure is the added share of `auth.Authorize` and of the collector's marking.
+
+| Build | PUT, mean of each run | GET, range of the rounds | Profiles of one run: GET | PUT |
+|---|---|---|---|---|
+| First, three runs | +6.5, +5.9, +7.0% | -15 to +19% | 4.8 + 1.8% | 1.9 + 0.8% |
+| A Deny's conditions first, and needless Allows skipped; one run | +5.2% | -15 to +13% | 3.4 + 2.5% | 1.8 + 0.7% |
+
+The two clusters differ by more than their policies, since a GET was often cheaper with them. Half of a PUT's difference is not explained by the profiles.
+`BenchmarkAuthorization` in `internal/s3api` times authorization alone. In one run of the first build, a GET's took 2.2 µs without policies and 8.8 µs with them, and a PUT's 2.7 and 12.1 µs.
+
+The time is spread over the first reads of a parsed policy's many small allocations, which suggests cache misses. The next steps are a run on an idle machine, and packing each policy into a few allocations.
 
 ## What failed
 
