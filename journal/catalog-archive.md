@@ -41,6 +41,12 @@ The first version wrote every block to all k+m drives, at most every 3 s. On 3+1
 A worker kept its slot while its removals waited, and each of the waits at a run's start and end took a whole interval. Now small blocks are m+1 copies on drives that take turns, the first blocks after a quiet period
 are not delayed, a fast log shortens the interval, and the worker frees its slot after the imports.
 
+## The time of a restore
+
+The aim is 130 million versions in 30 minutes, and **it is not measured at that scale**. 512,500 versions took 9 s from a log and 8 s from a checkpoint (one run, 3+1 emulated disks), of which about 5 s do not depend on the size.
+A load towards 33 million was stopped for lack of disk space: it needs more than 20 GB. Its checkpoint of 892 MB took 30 s to write. The command is in [docs/archive.md](../docs/archive.md#cost).
+With 32,000 records for each extent, the loader's leases expire, and repair reports the sparse shards as corrupt; the command therefore uses 500, which has not been run.
+
 ## Limits
 
 - Deleting a bucket does not wait for the archive. A restore may bring back versions of that bucket, which nothing can reach or delete.
