@@ -58,3 +58,51 @@ Is the scored archive run valid when each node declares its true limits, and at 
 A read through the page cache counted as a hit, and passed the gate, if it took under 200 µs. These volumes are that fast until their limit, and so were 36 of 200 cold reads on our own machine. With `drive-iops`, the
 kernel's count of the thread's reads now decides. A test shows the flaw and the fix. That it caused this burst is an inference, and the fix has not run on capped machines. Without `drive-iops` the flaw remains,
 because a fast SSD would otherwise have to climb from 67 reads a second in every run.
+
+## Streams
+
+A target gets as many streams as fill its disks or its links, at what one worker may send: 4 on hard disks with fast links, 7 from a draining source, and up to 24 on slow links. Every drive keeps a queue of 64 MiB, where
+12 drives had 21 MiB each. Workers are drawn at random among equals, because the sets of one pool would all choose the same nodes.
+
+Emulated disks, 100,000 versions, 12+4, `catalog-dir` on a tmpfs, an idle machine; **one run each**. Pairs are rebalance / decommission, for the whole move.
+
+| Build | Clients | MB/s | Target's MB for each seek | Cold GET p99 | Small PUT p99 | Go's run queue, p99 |
+|---|---|---|---|---|---|---|
+| 4 streams | none | 781 / 1,160 | 7.2 / 5.0 | | | |
+| 7 streams | none | 760 / 1,265 | 6.0 / 5.6 | | | |
+| 859533ba; 5 to 9% stolen | 300 a second | 391 / 436 | 3.0 / 2.2 | 44 / 40 | 36 / 31 | 0.8 / 0.8 |
+| 10 Gbit/s, 4 streams in both moves | the same | 661 / 983 | 5.0 / 4.2 | 37 / 61 | 35 / 54 | 2.5 / 4.0 |
+| 4608556d, 10 Gbit/s; 10% stolen | the same | 552 / 735 | 5.5 / 3.3 | 47 / 109 | 47 / 101 | 3.6 / 7.0 |
+| The same, four Go processors | the same | 617 / 852 | 5.5 / 3.0 | 32 / 51 | 19 / 43 | 0.9 / 2.4 |
+| The same, two processors, 3 Gbit/s and so 10 streams | the same | 486 / 741 | 3.4 / 2.9 | 33 / 42 | 24 / 34 | 0.8 / 1.3 |
+
+All but the third row also read their source by position, so the gain from that row to the others is not the budgets' alone. The gain of the budgets by themselves is that of the first table.
+The larger queues and the random workers have no measurement of their own. Seven streams were chosen from the two idle runs; under load, the one run with four had the faster decommission. That needs more runs.
+
+The control log stays on the drives. Without clients the target's disks are 95% busy at 88% of the roofline, which leaves it little to gain, and on the SSD it would be lost with the catalogs.
+
+## The slow PUTs of a decommission
+
+A PUT waits for up to 16 nodes, and none of its waits was for a hard disk's scheduler. Two causes showed:
+
+- **The one SSD that 48 nodes share.** With the catalogs in memory, the old build's PUT p99 in a decommission was 31 ms; f5cd6ea had 110 on the SSD. Our one run on the SSD had 860 ms, but its host withheld 38% of the CPU time.
+  A separate process's sync then took 62 ms at p99, from 16. So that run confirms little.
+- **A worker that fills its processors.** A local node has two, and a stream at 400 MB/s uses both. Go's run queue then grows from under 1 ms to between 4 and 7 at p99, and even a sync on a tmpfs takes 6 ms. Four processors, or a budget of
+  half of the two, each brought the queue back to 1.3 to 2.4 ms.
+
+A reported speed is therefore capped at 1.5 Gbit/s for each core. What remains is the machine's own run queue: the 48 nodes and the emulator used 55 to 60% of its cores.
+
+## The dry run
+
+Its model now takes the slowest of the sources' drives, the targets' drives, the links and the catalogs, from what the nodes report. The shares for hard disks are fitted to the first, second and fourth rows above,
+and that for links to the 32 servers. The constants for volumes are estimates: no run was limited by one.
+
+| Later runs: predicted, true seconds | Rebalance | Decommission |
+|---|---|---|
+| 80 machines | 104, 108 | 79, 100 |
+| Fifth row | 40, 46 | 33, 38 |
+| Sixth | 39, 41 | 29, 32 |
+| Seventh | 39, 52 | 38, 38 |
+| 4 GB of random bodies, all read back in a clean audit | 9, 19 | 16, 16 |
+
+It knows nothing of the size of extents, so it is too short for a small cluster, and for drives that are slower than 150 MiB/s.
