@@ -115,6 +115,7 @@ of writing; [docs/](../docs) describes the current product.
 | [review-changed-fault-tests](reviews/review-changed-fault-tests.md) | Are the changed fault tests as strict as before? |
 | [review-manual](reviews/review-manual.md) | Following the manual word for word |
 | [moves-and-recovery](reviews/moves-and-recovery.md) | A model's reading of the new moves, the archive and the ways out |
+| [access-sites-and-faults](reviews/access-sites-and-faults.md) | A model's review of access, the archive and the second site, and its runs under faults on real processes |
 | [format-5](reviews/format-5.md) | A model's review of each change for format version 5, and of each changed fault test |
 | [format-5-faults](reviews/format-5-faults.md) | A model's check of the promises on real processes, after the changes for format version 5 |
 | [independent-check](independent-check.md) | A second client and checker for the promises, and its runs |
