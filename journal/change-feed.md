@@ -17,6 +17,15 @@
 A profile showed two avoidable parts of similar size: reading the record again to remove it, and compacting its tombstone, which grew from phase to phase.
 The applier now remembers the records that it has set exactly once, and removes those with `SingleDelete`.
 
+| Measured on 32 cores, before that change | Result |
+|---|---|
+| Server CPU of a PUT without a rule, before and after events (`poolbench serve put`, medians of 3) | 221 and 217 µs |
+| Commit to delivery at 40,000 PUTs/s (`BenchmarkEvents`, 3 phases of 10 s) | p99 19, 19 and 25 ms; no repeated event |
+| Server CPU of a PUT in those phases, without and with a rule | 289 and 421, 284 and 465, 289 and 508 µs |
+| A backlog of 400,000 after an outage, once | the first event after 5.3 s of retry delay, and the last after 8.9 s |
+
+**The cost after that change is not measured, and neither is replication.** `BenchmarkReplication` in `test/e2e` is written for the lag at 20,000 PUTs/s over a round trip of 80 ms, and has not run yet.
+
 ## Replication
 
 | Question | Decision |
