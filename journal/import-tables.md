@@ -42,6 +42,16 @@ So a host that withholds CPU time overloads the cluster, and it did in nine runs
 | `merge` | 21% | 41,200 | 219 and 98 |
 | `prefix` | 15% | 37,900 | 75 and 1,999 |
 
+Half of that traffic, 25,000 requests a second, gave one usable run of each:
+
+| Import | The host withheld | Versions a second, sustained | PUT p50 in ms, before and during | p99 |
+|---|---|---|---|---|
+| The log | 15% | 34,100 | 12 and 28 | 34 and 121 |
+| `merge` | 5% | 41,500 | 7 and 28 | 26 and 133 |
+| `prefix` | 13% | 41,400 | 11 and 16 | 26 and 79 |
+
+`prefix` disturbs the clients least, but still triples their p99, where the log raises it 3.6 times. So most of that rise comes from the rest of the move, which has not been traced.
+
 ## Wrong guesses
 
 - **The first loaded runs of both prototypes stopped their sets.** A client deleted a record between its table's ingestion and the entry that counts it. That is the hazard for which a real table must stay invisible.

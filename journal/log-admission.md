@@ -22,6 +22,18 @@ The cost of one round with clients is scaled too. At 512 records for each round,
 | 3 µs | 16 | the same | 94,208 |
 | 1 µs | 32 | the same | 205,312 |
 
+On one machine, with ed35de6c and `poolbench move --versions 2000000 --partitions 4 --connections 2048 --baseline 6s --move-limit 25s`. Each is one run, with a clean audit.
+That commit also has unread removals, six voters and the bodies copied ahead, and ran with the default cache, so the gate's own share is not known.
+
+| Requests a second | The host withheld | Rebalance, versions a second | PUT p99 in ms, before and during | Decommission | PUT p99 |
+|---|---|---|---|---|---|
+| 25,000 | 3% | 33,600 | 15 and 43 | 65,000 | 16 and 52 |
+| 50,000 | 4% | 12,200 | 34 and 186 | not reached | |
+| 50,000 | 14% | 6,200 | overloaded before the move | not reached | |
+
+So a set now passes the old limit where its clients leave room, though not at a valid p99. At 50,000 the rate is no higher than the 13,000 of 4353478d, and the ratio of 5.5 is worse than its 1.8 to 2.5.
+The servers used 18.9 cores before that move, against 16 to 17 in runs with five voters. Those were other hosts, and the two builds have not been alternated.
+
 **The reference of 3 µs is the middle of an earlier range, 2 to 4, and no cluster has run this gate.** If four-core leaders take 2 µs, their sets admit half as much again as before,
 which once raised p99 by a third. `poolstore_raft_admitted_records_per_second` shows it, and `referenceUnitTime` is the constant to correct.
 
