@@ -53,6 +53,23 @@ Bodiless records used to be spread over the batches. They now have batches of th
 
 ## Measurements
 
+### Small bodies
+
+`test/capacity`, one run each, with clean audits. The new runs had their catalogs in memory, and shared the machine with a load average of 60 to 200.
+
+| Versions in one partition | f5cd6ea | 4608556d | Source reads for each byte | Peak memory |
+|---|---|---|---|---|
+| 3.3 million | 2,900 a second | 91,600 | 41 before, 1.03 after | 855 MiB |
+| 33 million | no batch in 180 s | 68,200 | 1.02 | 873 MiB |
+
+The time for each version grows 1.34 times. The new build also has unread removal, but the old one was limited by its source's seeks alone.
+Half of each run is the copy, in which the target's disks are not full: they were busy 47% and 35% of the whole runs. The source reads only 2.6 MB for each seek. We assume that the blocks of the record lists cause that, since
+each costs a seek, one after the other. In the last fifth of the large run the rate fell from over 200,000 to 92,000. The machine's load had doubled by then, and we did not trace it.
+
+On SSDs, one run of `poolbench move --versions 2000000 --partitions 4 --rate 0` with the first design read 1.52 and 1.75 bytes for each byte, against 15 in [move-benchmarks](move-benchmarks.md). We do not know why that is above 1.03.
+In a profile of two million versions in one partition, the lookups took 11% of all CPU time, and the workers' copies 4%.
+**The alternating runs with and without copying ahead were not made,** so its own gain in CPU time, and its effect on a loaded move's rate and p99, are unknown.
+
 ### Large bodies
 
 `poolbench hdd move --zero-bodies --max-size 1GiB --rate 0 --no-new-pool --versions 52000 --seed 1`, 12+4, one disk in each node. A temporary patch put all 41 GB into the draining pool, which gives
@@ -103,3 +120,4 @@ first range now moves in ordinary batches meanwhile. The same run then took 30 s
 
 - A saved segment keeps its extent until its body commits or its source is dropped. After a stop, compaction can empty such an extent of records, and then looks for more, with a growing delay and within its budget for scans.
 - The source's leader does all lookups and translations.
+- While a flow's first range is copied, the status's remaining time is up to ten times too long. Later ranges overlap their copies with the imports of earlier ones.
