@@ -20,6 +20,9 @@ of writing; [docs/](../docs) describes the current product.
 | [several-pools](several-pools.md) | One run for several pools, into named pools |
 | [tunnels](tunnels.md) | One way around a failed link |
 | [unread-removals](unread-removals.md) | Removing moved records unread |
+| [catalog-archive](catalog-archive.md) | Archiving the catalog, and restoring a set from it |
+| [import-tables](import-tables.md) | Importing tables in place of log entries |
+| [read-by-position](read-by-position.md) | Reading a source by position |
 | [late-writes](late-writes.md) | The leader has a late write confirmed by its gateway; the cost for hot keys |
 | [sdk-retries](sdk-retries.md) | Stored retries refuse an SDK's earlier attempts; what each client sends; why nginx is no longer shipped |
 | [cold-start-witnesses](cold-start-witnesses.md) | One pure decision before a restarted set serves; every detected rollback; even numbers of voters |
