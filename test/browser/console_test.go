@@ -101,7 +101,8 @@ func TestConsoleFollowsADecommissionOnARealCluster(t *testing.T) {
 	cluster.MustRunCLI("migration", "throttle", "max")
 	b.waitForText("#pools", `pool-1\s+retired.*Safe to power off: node-1, node-2`)
 	b.waitForText("#report", "found pool-1 empty. It is safe to power off")
-	for _, line := range strings.Split(cluster.MustRunCLI("bucket", "usage"), "\n")[1:] {
+	storedUsage, _, _ := strings.Cut(cluster.MustRunCLI("bucket", "usage"), "Traffic in ") // The console shows no traffic.
+	for _, line := range strings.Split(storedUsage, "\n")[1:] {
 		b.waitForText("#usage", strings.Join(strings.Fields(regexp.QuoteMeta(line)), `\s+`))
 	}
 

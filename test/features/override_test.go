@@ -17,7 +17,7 @@ func TestLastNodeRecoversWithTheClusterSecretAlone(t *testing.T) {
 	c := harness.StartCluster(t, 1, harness.SmallShape)
 	c.MustRunCLI("key", "create", "reader", "--permission", "read")
 	c.LoadVersions(bench.Mixed(), 50)
-	usage := c.MustRunCLI("bucket", "usage", "--json")
+	usage := readStoredUsage(t, c)
 	require.NoError(t, devcluster.StopNodes(c.Nodes[1:]...))
 	endpoint := "POOLSTORE_ENDPOINT=" + c.Nodes[0].GetURL()
 	runRecovery := func(arguments ...string) harness.Result {
@@ -44,5 +44,5 @@ func TestLastNodeRecoversWithTheClusterSecretAlone(t *testing.T) {
 	require.NoError(t, c.StartNodes(t.Context(), c.Nodes[1:]...))
 	c.WaitUntilHealthy(2 * time.Minute)
 	require.Contains(t, c.MustRunCLI("key", "list"), "reader")
-	require.JSONEq(t, usage, c.MustRunCLI("bucket", "usage", "--json"))
+	require.Equal(t, usage, readStoredUsage(t, c))
 }

@@ -12,10 +12,14 @@ import (
 	"github.com/poolstore/poolstore/test/harness"
 )
 
-func (a *archive) readUsage() (usage admin.Usage) {
-	require.NoError(a.t, json.Unmarshal([]byte(a.MustRunCLI("bucket", "usage", bucketName, "--json")), &usage))
+// readStoredUsage leaves out the traffic, which the nodes report periodically.
+func readStoredUsage(t *testing.T, c *harness.Cluster, bucket ...string) (usage admin.Usage) {
+	require.NoError(t, json.Unmarshal([]byte(c.MustRunCLI(append([]string{"bucket", "usage", "--json"}, bucket...)...)), &usage))
+	usage.Traffic = nil
 	return usage
 }
+
+func (a *archive) readUsage() admin.Usage { return readStoredUsage(a.t, a.Cluster, bucketName) }
 
 func TestUsageIsTheSameAfterAQuietMove(t *testing.T) {
 	t.Parallel()

@@ -223,7 +223,7 @@ func TestCorruptRecordWaitsForAVoterWhoseVoteIsMoving(t *testing.T) {
 		// The map has taken node 3's vote, and the log has not yet.
 		moved := *f.View.GetMap()
 		moved.Sets = slices.Clone(moved.Sets)
-		moved.Sets[0].VoterIndexes = []int{0, 1, 1}
+		moved.Sets[0].VoterIndexes = []int{0, 1, 1, 1}
 		f.View.Publish(&moved, f.View.GetSettings())
 		require.NoError(t, f.WaitForLeader(1).Set.StartScrub(t.Context()))
 		f.requireStoppedReplicas(1, 2)

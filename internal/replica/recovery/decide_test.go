@@ -135,3 +135,19 @@ func TestColdStartReportsAQuorumOfRestoredDrives(t *testing.T) {
 		require.Equal(t, slices.Contains(nodes, 3), decideOnFirstNode(e).AreDrivesRestored)
 	}
 }
+
+func TestColdStartOfTwoVotersConsidersALearnerThatMayHaveBeenPromoted(t *testing.T) {
+	e := newColdEvidence(3)
+	e.changeReports(func(r *Report) {
+		r.Membership.Voters, r.Membership.Learners = r.Membership.Voters[:2], r.Membership.Voters[2:]
+		r.LoggedVersion = r.Membership.Version + 1
+	}, 1, 2, 3)
+	e.Poll.Self = e.Poll.Reports[1]
+	require.False(t, e.Poll.SummarizeColdStart().IsRolledBack())
+
+	e.changeReports(func(r *Report) { r.Last.Index++ }, 3)
+	require.True(t, e.Poll.SummarizeColdStart().IsRolledBack())
+
+	delete(e.Poll.Reports, 3)
+	require.Equal(t, []clustermap.NodeID{3}, e.Poll.SummarizeColdStart().Absent)
+}
