@@ -24,7 +24,8 @@ The applier now remembers the records that it has set exactly once, and removes 
 | Server CPU of a PUT in those phases, without and with a rule | 289 and 421, 284 and 465, 289 and 508 µs |
 | A backlog of 400,000 after an outage, once | the first event after 5.3 s of retry delay, and the last after 8.9 s |
 
-**The cost after that change is not measured, and neither is replication.** `BenchmarkReplication` in `test/e2e` is written for the lag at 20,000 PUTs/s over a round trip of 80 ms, and has not run yet.
+After it, in one run, the phases took 375 and 421, 326 and 424, and 317 and 452 µs: 12, 30 and 43% more, and 27% in sum. The delay's p99 was 17 to 18 ms.
+That is no clear pass. The phases without a rule had become slower meanwhile, for a reason that was not traced, and the cost with one still grows.
 
 ## Replication
 
@@ -37,6 +38,20 @@ The applier now remembers the records that it has set exactly once, and removes 
 | After a forced promotion | Nothing is logged until the old site returns, because that may be never, and its scan finds every difference anyway. |
 | Copying back to a primary | By a promotion without the comparison, whose scan runs in the other direction. A primary that took mirrored versions would have had to reorder its history under its clients' writes. |
 | Settings | `site sync` runs the operators' own commands at the other site, one for each difference. Nothing is copied continuously. |
+
+### Speed: the target is missed
+
+The target is a p99 lag under 5 s at 20,000 small writes a second. One run of `BenchmarkReplication`: two sets of 4+2 at each site, all on 32 cores, with a round trip of 80 ms.
+
+| | Result |
+|---|---|
+| Age of the oldest undelivered change, in 3 phases of 10 s at 20,000 PUTs/s | median 3.1, 3.4 and 4.1 s; maximum 7.7, 7.9 and 22.5 s |
+| Server CPU of a PUT | 392 µs without a replica; with one 557 to 602 µs, and 425 to 478 µs at the replica, not counting the backlog that remained |
+| 400,000 existing versions, and a backlog of 200,000 | 8,100 and 7,800 a second |
+| `replication compare` of 1.2 million versions | unknown: the run's time limit ended it |
+
+A backlog drains slower than those writes arrive, so that rate cannot be sustained. Nothing was profiled or tuned. The first suspects are `changeLimits`, whose 2,048 keys of a set
+wait for the slowest of each batch, and the outbox's scan, which reads one batch at a time.
 
 ### What the tests and a review found
 
