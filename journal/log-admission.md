@@ -32,10 +32,28 @@ That commit also has unread removals, six voters and the bodies copied ahead, an
 | 50,000 | 14% | 6,200 | overloaded before the move | not reached | |
 
 So a set now passes the old limit where its clients leave room, though not at a valid p99. At 50,000 the rate is no higher than the 13,000 of 4353478d, and the ratio of 5.5 is worse than its 1.8 to 2.5.
-The servers used 18.9 cores before that move, against 16 to 17 in runs with five voters. Those were other hosts, and the two builds have not been alternated.
+The servers used 18.9 cores before that move, against 16 to 17 in runs with five voters. Those were other hosts.
 
 **The reference of 3 µs is the middle of an earlier range, 2 to 4, and no cluster has run this gate.** If four-core leaders take 2 µs, their sets admit half as much again as before,
 which once raised p99 by a third. `poolstore_raft_admitted_records_per_second` shows it, and `referenceUnitTime` is the constant to correct.
 
 A walk with clients also keeps at most 131,072 records between their scan and their removal. That limits a set only where this takes over a second,
 as on hard disks, whose removals wait for the archive.
+
+## The builds in alternation
+
+86ab106c against 859533ba, which has none of this admission, the unread removals, the copies ahead or the sixth voter. Three runs each on one quiet machine, all with clean audits:
+
+```
+poolbench move --versions 700000 --partitions 2 --connections 2048 --sample 0.01 --move-limit 22s --rate 25000 --baseline 5s
+```
+
+| Medians: rebalance, decommission | Versions a second | PUT p99 in ms: no move, then during each | Cores with no move | CPU µs for each version |
+|---|---|---|---|---|
+| 859533ba | 18,003; 18,289 | 9.1; 15.0; 12.0 | 13.8 | 293; 159 |
+| 86ab106c | 31,459; 44,815 | 8.2; 18.9; 31.7 | 14.3 | 216; 137 |
+
+**The moves are 1.75 and 2.45 times as fast, and clients notice them more.** Neither build is within 1.25 times. The runs do not say which change causes the higher p99.
+
+**Open: an idle decommission may have become slower.** With `--rate 0` it moved 67,000 to 81,000 versions a second, against 146,000 in the earlier build's only sample. The moves took 1.5 to 3.5 s at a similar
+CPU time, which suggests a fixed wait, such as for the archive or for the first copies. It was not traced.
