@@ -90,7 +90,7 @@ A PUT waits for up to 16 nodes, and none of its waits was for a hard disk's sche
 - **A worker that fills its processors.** A local node has two, and a stream at 400 MB/s uses both. Go's run queue then grows from under 1 ms to between 4 and 7 at p99, and even a sync on a tmpfs takes 6 ms. Four processors, or a budget of
   half of the two, each brought the queue back to 1.3 to 2.4 ms.
 
-The cap of 1.5 Gbit/s for each core applies only to a speed that an interface reports. [loopback-budget.patch](loopback-budget.patch) extends it to loopback, which gives the last row. It is not applied: the one `make test` with it had [a failure](bugs/bug-insufficient-storage-beside-a-new-pool.md) that also occurs without it.
+The cap of 1.5 Gbit/s for each core first applied only to a speed that an interface reports. It now applies to loopback too, which gives the last row.
 What remains is the machine's own run queue: the 48 nodes and the emulator used 55 to 60% of its cores.
 
 ## The dry run

@@ -33,7 +33,7 @@ const (
 	maxDriveIOPS float64       = 10_000_000
 	// loopbackSpeed is for a cluster on one machine.
 	loopbackSpeed linkSpeedFlag = 10e9
-	// processorSpeed keeps one core busy with a move's transfers in both directions. It bounds a reported speed,
+	// processorSpeed keeps one core busy with a move's transfers in both directions. It bounds a detected speed,
 	// so that background work takes at most half of the cores too.
 	processorSpeed linkSpeedFlag = 1.5e9
 	// lookupTimeout bounds the delay of a start when the node's own name does not resolve.
@@ -75,15 +75,16 @@ func (s *linkSpeedFlag) Set(text string) error {
 func (o *serverOptions) getLinkConfig(logger *slog.Logger) (config rpc.LinkConfig) {
 	var speed linkSpeedFlag
 	var source string
+	maxSpeed := processorSpeed * linkSpeedFlag(runtime.GOMAXPROCS(0))
 	name, isLoopback := findInterface(o.AdvertiseHost)
 	if isLoopback {
-		speed, source = loopbackSpeed, "loopback"
+		speed, source = min(loopbackSpeed, maxSpeed), "loopback"
 	} else if name != "" {
 		directory := os.DirFS("/sys/class/net")
 		config.ReadSentBytes = func() float64 { return readNumbers(directory, name+"/statistics/tx_bytes", 1)[0] }
 		config.ReadReceivedBytes = func() float64 { return readNumbers(directory, name+"/statistics/rx_bytes", 1)[0] }
 		if reported := readInterfaceSpeed(directory, name); reported > 0 {
-			speed, source = max(min(reported, processorSpeed*linkSpeedFlag(runtime.GOMAXPROCS(0))), minLinkSpeed), "interface"
+			speed, source = max(min(reported, maxSpeed), minLinkSpeed), "interface"
 		}
 	}
 	if o.LinkSpeed > 0 {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"log/slog"
+	"runtime"
 	"testing"
 	"testing/fstest"
 
@@ -58,6 +59,7 @@ func TestOnlyHardwareBacksAReportedSpeed(t *testing.T) {
 func TestLinkSpeedOverridesTheInterface(t *testing.T) {
 	logger := slog.New(slog.DiscardHandler)
 	require.Zero(t, (&serverOptions{AdvertiseHost: "192.0.2.254"}).getLinkConfig(logger).BytesPerSecond)
-	require.Equal(t, 1.25e9, (&serverOptions{AdvertiseHost: "127.0.0.2"}).getLinkConfig(logger).BytesPerSecond)
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	require.Equal(t, 375e6, (&serverOptions{AdvertiseHost: "127.0.0.2"}).getLinkConfig(logger).BytesPerSecond)
 	require.Equal(t, 125e6, (&serverOptions{AdvertiseHost: "127.0.0.2", LinkSpeed: 1e9}).getLinkConfig(logger).BytesPerSecond)
 }
