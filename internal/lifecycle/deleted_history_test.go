@@ -22,6 +22,7 @@ import (
 
 // delayRequestsToSource adds delay to each frame from the nodes of set 2 to those of set 1.
 func (c *testCluster) delayRequestsToSource(delay time.Duration) {
+	c.Network.RefuseTunnels() // A tunnel through another node has no delay.
 	clusterMap := c.View.GetMap()
 	for _, from := range clusterMap.GetSet(2).Members {
 		for _, to := range clusterMap.GetSet(1).Members {

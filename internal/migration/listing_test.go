@@ -23,6 +23,7 @@ func TestListingKeepsACommonPrefixWhoseFirstKeyIsReleasedMeanwhile(t *testing.T)
 		f.startRun()
 		source := f.WaitForLeader(1)
 		const replyDelay = 400 * time.Millisecond
+		f.Network.RefuseTunnels() // A tunnel through another node has no delay.
 		f.Network.SetLinkConditions(rpctest.GetAddress(source.ID), rpctest.GetAddress(f.Gateway.ID),
 			rpctest.Conditions{Delay: replyDelay})
 

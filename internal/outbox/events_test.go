@@ -141,6 +141,7 @@ func TestGatewayWithoutTheRuleStillNamesACopy(t *testing.T) {
 	runWithTarget(t, []int{3, 3}, func(t *testing.T, f *fixture) {
 		f.putRules(bucketPath)
 		gateway := f.Servers[3+slices.IndexFunc(f.Servers[3:], func(s *nodetest.Server) bool { return s != f.GetLeader() })]
+		f.RefuseTunnels() // A tunnel through another node has no delay.
 		for _, member := range f.Servers[:3] {
 			f.SetLinkConditions(gateway.Address, member.Address, rpctest.Conditions{Delay: 400 * time.Millisecond})
 		}

@@ -43,6 +43,7 @@ func (f *fixture) releaseSlots(fence catalog.Fence) {
 }
 
 func (f *fixture) delayRequestsToSource(from clustermap.NodeID, delay time.Duration) {
+	f.Network.RefuseTunnels() // A tunnel through another node has no delay.
 	for id := range clustermap.NodeID(catalogtest.SetSize) {
 		f.Network.SetLinkConditions(rpctest.GetAddress(from), rpctest.GetAddress(id+1), rpctest.Conditions{Delay: delay})
 	}
