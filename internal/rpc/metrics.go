@@ -6,12 +6,13 @@ import (
 )
 
 type metrics struct {
-	messages           []prometheus.Counter // by the method's high byte
-	writes             prometheus.Counter
-	sentBytes          prometheus.Counter
-	dialFailures       prometheus.Counter
-	refusedConnections prometheus.Counter
-	connections        prometheus.Gauge
+	messages                                     []prometheus.Counter // by the method's high byte
+	writes                                       prometheus.Counter
+	sentBytes                                    prometheus.Counter
+	backgroundSentBytes, backgroundReceivedBytes prometheus.Counter
+	dialFailures                                 prometheus.Counter
+	refusedConnections                           prometheus.Counter
+	connections                                  prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -26,6 +27,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		refusedConnections: newCounter("poolstore_rpc_refused_connections_total", "Incoming connections that failed the handshake."),
 		connections:        factory.NewGauge(prometheus.GaugeOpts{Name: "poolstore_rpc_connections", Help: "Open node-to-node connections, incoming and outgoing."}),
 	}
+	backgroundBytes := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "poolstore_link_background_bytes_total", Help: "Bytes of background work exchanged with other nodes, before encryption.",
+	}, []string{"direction"})
+	m.backgroundSentBytes, m.backgroundReceivedBytes = backgroundBytes.WithLabelValues("sent"), backgroundBytes.WithLabelValues("received")
 	messages := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "poolstore_rpc_messages_total", Help: "Requests and one-way messages sent to other nodes.",
 	}, []string{"service"})

@@ -239,7 +239,10 @@ func (s *stream) writeChunk(chunk []byte) error {
 		}
 		s.writeCredit += pieceBytes
 	}
-	s.writeCredit -= len(chunk)
+	if s.isBackground {
+		s.writeCredit -= len(chunk)
+		s.metrics.backgroundSentBytes.Add(float64(len(chunk)))
+	}
 	_, err := s.conn.Write(chunk)
 	return err
 }
@@ -255,7 +258,10 @@ func (s *stream) Read(destination []byte) (int, error) {
 		destination = destination[:min(len(destination), pieceBytes)]
 	}
 	count, err := s.conn.Read(destination)
-	s.readCredit -= count
+	if s.isBackground {
+		s.readCredit -= count
+		s.metrics.backgroundReceivedBytes.Add(float64(count))
+	}
 	if count > 0 {
 		s.readCount.Add(1)
 	}
