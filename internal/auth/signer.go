@@ -3,33 +3,30 @@ package auth
 import (
 	"crypto/sha256"
 	"encoding/hex"
-	"fmt"
 	"net/http"
-	"slices"
+	"net/url"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 )
 
-// Signer signs requests with SigV4 for the service "s3". It is safe for concurrent use.
+// Signer signs requests for the service "s3" with the AWS SDK's SigV4. A signature covers the host and the
+// x-amz-* headers, but not those that a proxy may change, such as Accept-Encoding. It is safe for concurrent use.
 type Signer struct {
-	accessKey string
-	secretKey string
-	region    string
-	current   atomic.Pointer[signingTime]
-}
-
-// signingTime caches the values that all signatures of one second share.
-type signingTime struct {
-	unixSeconds int64
-	timestamp   string
-	key         *signingKey
+	credentials aws.Credentials
+	region      string
+	sdk         *v4.Signer
 }
 
 // NewSigner returns a Signer for one credential and region.
 func NewSigner(accessKey, secretKey, region string) *Signer {
-	return &Signer{accessKey: accessKey, secretKey: secretKey, region: region}
+	sdk := v4.NewSigner(func(options *v4.SignerOptions) {
+		options.DisableURIPathEscaping, options.DisableHeaderHoisting = true, true
+	})
+	return &Signer{aws.Credentials{AccessKeyID: accessKey, SecretAccessKey: secretKey}, region, sdk}
 }
 
 // HashPayload returns the payload hash that makes a signature cover body.
@@ -38,51 +35,33 @@ func HashPayload(body []byte) string {
 	return hex.EncodeToString(digest[:])
 }
 
-func (s *Signer) getSigningTime(now time.Time) *signingTime {
-	previous := s.current.Load()
-	if previous != nil && previous.unixSeconds == now.Unix() {
-		return previous
-	}
-	next := &signingTime{unixSeconds: now.Unix(), timestamp: now.UTC().Format(timestampLayout)}
-	if date := next.timestamp[:dateLength]; previous != nil && strings.HasPrefix(previous.timestamp, date) {
-		next.key = previous.key
-	} else {
-		next.key = deriveSigningKey(s.secretKey, date+"/"+s.region+scopeSuffix)
-	}
-	s.current.Store(next)
-	return next
-}
-
-// Sign sets the Authorization, X-Amz-Date and X-Amz-Content-Sha256 headers. It signs the host
-// and all x-amz-* headers. payloadHash is a result of HashPayload, or UnsignedPayload.
+// Sign sets the Authorization, X-Amz-Date and X-Amz-Content-Sha256 headers.
+// payloadHash is a result of HashPayload, or UnsignedPayload.
 func (s *Signer) Sign(request *http.Request, payloadHash string, now time.Time) {
-	current := s.getSigningTime(now)
-	request.Header["X-Amz-Date"] = []string{current.timestamp}
-	request.Header["X-Amz-Content-Sha256"] = []string{payloadHash}
-	signedHeaders := formatSignedHeaders(request.Header)
-	signature := current.key.signRequest(current.timestamp, func(buffer []byte) []byte {
-		return appendCanonicalRequest(buffer, request, request.URL.Query(), signedHeaders, payloadHash)
-	})
-	request.Header.Set("Authorization", fmt.Sprintf("%s Credential=%s/%s, SignedHeaders=%s, Signature=%s",
-		algorithmV4, s.accessKey, current.key.scope, signedHeaders, signature[:]))
+	request.Header.Set("X-Amz-Content-Sha256", payloadHash)
+	signed := copySignedParts(request)
+	_ = s.sdk.SignHTTP(request.Context(), s.credentials, signed, payloadHash, "s3", s.region, now) // it performs no I/O, and never fails
+	request.Header["X-Amz-Date"], request.Header["Authorization"] = signed.Header["X-Amz-Date"], signed.Header["Authorization"]
 }
 
 // Presign adds a signature that is valid for lifetime to the query string of request.URL.
 func (s *Signer) Presign(request *http.Request, lifetime time.Duration, now time.Time) {
-	current := s.getSigningTime(now)
-	signedHeaders := formatSignedHeaders(request.Header)
-	query := request.URL.Query()
-	query.Set("X-Amz-Algorithm", algorithmV4)
-	query.Set("X-Amz-Credential", s.accessKey+"/"+current.key.scope)
-	query.Set("X-Amz-Date", current.timestamp)
-	query.Set("X-Amz-Expires", strconv.Itoa(int(lifetime.Seconds())))
-	query.Set("X-Amz-SignedHeaders", signedHeaders)
-	signature := current.key.signRequest(current.timestamp, func(buffer []byte) []byte {
-		return appendCanonicalRequest(buffer, request, query, signedHeaders, UnsignedPayload)
-	})
-	request.URL.RawQuery = string(appendCanonicalQuery(nil, query)) + "&X-Amz-Signature=" + string(signature[:])
+	signed := copySignedParts(request)
+	signed.URL.RawQuery += "&X-Amz-Expires=" + strconv.Itoa(int(lifetime.Seconds()))
+	presigned, _, _ := s.sdk.PresignHTTP(request.Context(), s.credentials, signed, UnsignedPayload, "s3", s.region, now) // as in Sign
+	_, request.URL.RawQuery, _ = strings.Cut(presigned, "?")
 }
 
-func formatSignedHeaders(header http.Header) string {
-	return strings.Join(slices.Insert(listAmzHeaders(header), 0, "host"), ";")
+// copySignedParts returns the parts of request that its signature covers, with the path in its canonical encoding.
+func copySignedParts(request *http.Request) *http.Request {
+	path := request.URL.Path
+	signed := &http.Request{Method: request.Method, Host: request.Host, Header: http.Header{}, URL: &url.URL{
+		Host: request.URL.Host, Path: path, RawPath: string(AppendEscapedPath(nil, path)), RawQuery: request.URL.RawQuery,
+	}}
+	for name, values := range request.Header {
+		if strings.HasPrefix(name, "X-Amz-") {
+			signed.Header[name] = values
+		}
+	}
+	return signed
 }
