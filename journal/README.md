@@ -61,7 +61,7 @@ of writing; [docs/](../docs) describes the current product.
 | [import-proof](import-proof.md) | Listings that skip keys, the comparison in `finish`, and results with three real stores |
 | [import-splits](import-splits.md) | MinIO's listing caches, and dividing a bucket by pages |
 | [review-import-proof.md](reviews/review-import-proof.md) | A model's review of that proof: five fixes, and its cost with MinIO |
-| [console](console.md) | One text for the CLI and the console; sign-out |
+| [console](console.md) | One text for the CLI and the console; sign-out; the object browser; viewers |
 | [replica-deletion](replica-deletion.md) | The proof before a replica is deleted, and the fence before an override |
 | [catalog-space](catalog-space.md) | A held reserve, so that a full catalog still reads, deletes and restarts |
 | [control-plane](control-plane.md) | Map changes, health at 1,000 nodes, the ETA and the control voters |

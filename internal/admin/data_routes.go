@@ -133,6 +133,7 @@ type ScrubStatus struct {
 	// Rebuilding is set while a new or restarted drive is checked, or extents wait for repair.
 	Rebuilding           bool  `json:"rebuilding"`
 	PendingExtents       int   `json:"pending_extents"`
+	TotalExtents         int   `json:"total_extents"`
 	RepairedBytes        int64 `json:"repaired_bytes"`
 	UnrecoverableExtents int   `json:"unrecoverable_extents"`
 	OfflineDrives        int   `json:"offline_drives"`
@@ -184,10 +185,13 @@ func (h *Handler) drainStaging(ctx context.Context) error {
 }
 
 func (h *Handler) listScrubStatuses(ctx context.Context, _ struct{}) ([]ScrubStatus, error) {
-	m := h.config.Agent.GetMap()
-	sets := m.ListLiveSets()
-	statuses := make([]ScrubStatus, len(sets))
-	return statuses, callEverySet(ctx, sets, func(ctx context.Context, index int, set clustermap.SetID) error {
+	return h.GetScrubStatuses(ctx, h.config.Agent.GetMap().ListLiveSets()), nil
+}
+
+// GetScrubStatuses returns the status of each of sets.
+func (h *Handler) GetScrubStatuses(ctx context.Context, sets []clustermap.SetID) []ScrubStatus {
+	m, statuses := h.config.Agent.GetMap(), make([]ScrubStatus, len(sets))
+	_ = callEverySet(ctx, sets, func(ctx context.Context, index int, set clustermap.SetID) error {
 		status := ScrubStatus{State: "unknown"}
 		if reported, err := h.config.GetDataServices().Repair.GetStatus(ctx, set); err == nil {
 			status = convertScrubStatus(reported)
@@ -196,10 +200,14 @@ func (h *Handler) listScrubStatuses(ctx context.Context, _ struct{}) ([]ScrubSta
 		if err == nil {
 			status.Remote = &remote
 		}
-		status.Set, status.Pool = set, m.GetSetPool(set).Name
+		if pool := m.GetSetPool(set); pool != nil {
+			status.Pool = pool.Name
+		}
+		status.Set = set
 		statuses[index] = status
 		return nil
 	})
+	return statuses
 }
 
 func convertScrubStatus(reported repair.Status) ScrubStatus {
@@ -209,7 +217,7 @@ func convertScrubStatus(reported repair.Status) ScrubStatus {
 		CorruptShards: scrub.CorruptShards, RepairedShards: scrub.RepairedShards, SkippedShards: scrub.SkippedShards,
 		Rebuilding: reported.IsChecking || reported.PendingExtents > 0, PendingExtents: reported.PendingExtents, RepairedBytes: reported.RepairedBytes,
 		UnrecoverableExtents: reported.UnrecoverableCount, OfflineDrives: len(reported.OfflineMembers),
-		NarrowExtents: reported.Extents.Narrow, OpenExtents: reported.Extents.Open}
+		TotalExtents: reported.Extents.Count, NarrowExtents: reported.Extents.Narrow, OpenExtents: reported.Extents.Open}
 	if scrub.IsRunning {
 		status.State = "running"
 	} else if scrub.StartTime.IsZero() {

@@ -59,6 +59,30 @@ func newBacklogInfo(sum catalog.Backlog) BacklogInfo {
 	return BacklogInfo{Count: sum.Count, AgeSeconds: sum.Age.Seconds(), IsFull: sum.IsFull, LastError: sum.LastError}
 }
 
+func newBucketBacklog(bucketNames map[clustermap.BucketID]string, bucket clustermap.BucketID, sum catalog.Backlog) BucketBacklog {
+	return BucketBacklog{cmp.Or(bucketNames[bucket], fmt.Sprintf("(deleted bucket %d)", bucket)), newBacklogInfo(sum)}
+}
+
+// QueueBacklog is one bucket's backlog for a target of events, or for its second site.
+type QueueBacklog struct {
+	Kind   record.Kind
+	Target string
+	BucketBacklog
+}
+
+// ListBacklogs returns the backlog of every queue that has one, the oldest first, and the sets that have not answered.
+func (h *Handler) ListBacklogs(ctx context.Context) (backlogs []QueueBacklog, unknownSets []clustermap.SetID) {
+	sums, unknownSets := h.sumBacklogs(ctx)
+	bucketNames := h.listBucketNames()
+	for queue, sum := range sums {
+		backlogs = append(backlogs, QueueBacklog{queue.Kind, queue.Target, newBucketBacklog(bucketNames, queue.Bucket, sum)})
+	}
+	slices.SortFunc(backlogs, func(a, b QueueBacklog) int {
+		return cmp.Or(cmp.Compare(b.AgeSeconds, a.AgeSeconds), cmp.Compare(a.Bucket, b.Bucket), cmp.Compare(a.Target, b.Target))
+	})
+	return backlogs, unknownSets
+}
+
 // ListTargets returns the targets and their backlogs.
 func (c *Client) ListTargets(ctx context.Context) (TargetList, error) {
 	return queryRoute[TargetList](ctx, c, routeTargets, struct{}{})
@@ -84,8 +108,7 @@ func (h *Handler) listTargets(ctx context.Context, _ struct{}) (TargetList, erro
 		for queue, sum := range sums {
 			if queue.Kind == record.KindEvent && queue.Target == name {
 				total.Add(sum)
-				bucket := cmp.Or(bucketNames[queue.Bucket], fmt.Sprintf("(deleted bucket %d)", queue.Bucket))
-				info.Buckets = append(info.Buckets, BucketBacklog{bucket, newBacklogInfo(sum)})
+				info.Buckets = append(info.Buckets, newBucketBacklog(bucketNames, queue.Bucket, sum))
 			}
 		}
 		slices.SortFunc(info.Buckets, func(a, b BucketBacklog) int { return cmp.Compare(a.Bucket, b.Bucket) })

@@ -136,7 +136,7 @@ func TestAuthorizeRanksPermissionsWithinAKeysBuckets(t *testing.T) {
 	require.NoError(t, authorize("videos", clustermap.PermissionWrite))
 	require.ErrorIs(t, authorize("videos", clustermap.PermissionAdmin), ErrAccessDenied)
 	require.ErrorIs(t, authorize("other", clustermap.PermissionRead), ErrAccessDenied)
-	require.ErrorIs(t, AuthorizeKey(change.Settings, &scoped, ReadMetrics), ErrAccessDenied)
+	require.ErrorIs(t, AuthorizeKey(change.Settings, &scoped, Monitor), ErrAccessDenied)
 	require.NoError(t, AuthorizeKey(change.Settings, &admin, Administer))
 	require.ErrorIs(t, AuthorizeKey(change.Settings, &admin, Action{}), ErrAccessDenied)
 	admin.Secret = "that of an earlier key with this ID"

@@ -44,9 +44,10 @@ type Action struct {
 
 // The actions outside S3.
 var (
-	Administer  = Action{Permission: clustermap.PermissionAdmin, Scope: ScopeCluster}
-	ReadMetrics = Action{Permission: clustermap.PermissionMetrics, Scope: ScopeCluster}
-	AssumeRole  = Action{Name: iam.AssumeRole, Permission: clustermap.PermissionAdmin, Scope: ScopeRole}
+	Administer = Action{Permission: clustermap.PermissionAdmin, Scope: ScopeCluster}
+	// Monitor reads the metrics and the console's page of the cluster.
+	Monitor    = Action{Permission: clustermap.PermissionMetrics, Scope: ScopeCluster}
+	AssumeRole = Action{Name: iam.AssumeRole, Permission: clustermap.PermissionAdmin, Scope: ScopeRole}
 )
 
 // Request is the input of Authorize.

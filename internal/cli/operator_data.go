@@ -42,31 +42,9 @@ func showScrubStatus(s *operatorSession) error {
 				started = display.FormatTime(status.StartTime)
 			}
 			return []any{status.Set, status.Pool, status.State, started, display.FormatBytes(status.CheckedBytes) + " of " + display.FormatBytes(status.TotalBytes),
-				status.CorruptShards, status.RepairedShards, status.SkippedShards, describeRedundancy(status), describeRemoteScrub(status.Remote)}
+				status.CorruptShards, status.RepairedShards, status.SkippedShards, display.DescribeRedundancy(status), describeRemoteScrub(status.Remote)}
 		})
 	})
-}
-
-func describeRedundancy(status admin.ScrubStatus) string {
-	if status.State == "unknown" {
-		return "the set does not answer"
-	}
-	var conditions []string
-	if status.UnrecoverableExtents > 0 {
-		conditions = append(conditions, fmt.Sprintf("%d extents are unrecoverable", status.UnrecoverableExtents))
-	}
-	if status.OfflineDrives > 0 {
-		conditions = append(conditions, fmt.Sprintf("%d drives offline", status.OfflineDrives))
-	}
-	// An unrecoverable extent stays pending for good.
-	if status.Rebuilding && (status.UnrecoverableExtents == 0 || status.PendingExtents > status.UnrecoverableExtents) {
-		conditions = append(conditions,
-			fmt.Sprintf("rebuilding: %d extents queued, %s written", status.PendingExtents, display.FormatBytes(status.RepairedBytes)))
-	}
-	if len(conditions) == 0 {
-		return "full"
-	}
-	return strings.Join(conditions, "; ")
 }
 
 func newObjectCommand() *cobra.Command {

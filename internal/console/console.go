@@ -1,5 +1,9 @@
-// Package console serves the read-only web console. Its assets are embedded, have
-// no build step and load nothing from elsewhere.
+// Package console serves the web console: a read-only page of the cluster, and an object browser.
+// Its assets are embedded, have no build step and load nothing from elsewhere.
+//
+// Any access key can sign in. The page of the cluster needs auth.Monitor. The object browser has no
+// authorization of its own, and no access to objects: it presigns requests with the session's key, and
+// the browser sends them to the S3 API, which decides and logs them as it does any client's.
 package console
 
 import (
@@ -11,8 +15,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/poolstore/poolstore/internal/admin"
 	"github.com/poolstore/poolstore/internal/audit"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/settings"
 )
@@ -34,6 +41,9 @@ type Config struct {
 	ListRuns     func(context.Context, control.RunQuery) ([]control.RunStatus, error)
 	ListFailures func(context.Context, admin.FailureCursor) (admin.FailurePage, error)
 	GetUsage     func(context.Context, admin.UsageQuery) (admin.Usage, error)
+	// GetScrubStatuses and ListBacklogs are those of admin.Handler.
+	GetScrubStatuses func(context.Context, []clustermap.SetID) []admin.ScrubStatus
+	ListBacklogs     func(context.Context) (backlogs []admin.QueueBacklog, unknownSets []clustermap.SetID)
 	// EndSession makes Settings.IsSessionEnded true for a session, on every node.
 	EndSession func(ctx context.Context, keyID, sessionID string) error
 	// SampleLatency describes the cluster's S3 requests since its previous call.
@@ -47,11 +57,13 @@ type console struct {
 	timeline timeline
 	// pendingLoginCount counts the sign-ins in progress.
 	pendingLoginCount atomic.Int64
+	// logoutSlot lets one sign-out proceed at a time, so that concurrent ones cannot pass maxLogoutsPerKey.
+	logoutSlot *semaphore.Weighted
 }
 
 // NewHandler returns the handler of every path under PathPrefix.
 func NewHandler(config Config) http.Handler {
-	c := &console{Config: config}
+	c := &console{Config: config, logoutSlot: semaphore.NewWeighted(1)}
 	assets, err := fs.Sub(embedded, "assets")
 	if err != nil {
 		panic(err) // the directory is embedded
@@ -59,8 +71,10 @@ func NewHandler(config Config) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET "+PathPrefix, http.StripPrefix(PathPrefix, http.FileServerFS(assets)))
 	mux.HandleFunc("POST "+PathPrefix+"api/session", c.serveLogin)
+	mux.HandleFunc("GET "+PathPrefix+"api/session", c.serveSession)
 	mux.HandleFunc("DELETE "+PathPrefix+"api/session", c.serveLogout)
 	mux.HandleFunc("GET "+PathPrefix+"api/state", c.serveState)
+	mux.HandleFunc("GET "+PathPrefix+"api/presign", c.servePresign)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		header := writer.Header()
 		header.Set("Content-Security-Policy", "default-src 'self'; require-trusted-types-for 'script'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'")

@@ -17,8 +17,11 @@ import (
 	"github.com/poolstore/poolstore/internal/settings"
 )
 
-// maxLoginBytes is far above the longest key and secret.
-const maxLoginBytes = 4 << 10
+const (
+	// maxLoginBytes is far above the longest key and secret.
+	maxLoginBytes    = 4 << 10
+	notJoinedMessage = "This server has not joined a cluster yet."
+)
 
 // session is what a token states.
 type session struct {
@@ -36,38 +39,68 @@ func signToken(key *clustermap.AccessKey, s session) string {
 	return fmt.Sprintf("%s.%x", claims, mac.Sum(nil))
 }
 
-func (c *console) isAdministrator(key *clustermap.AccessKey) bool {
-	return key != nil && auth.AuthorizeKey(c.GetSettings(), key, auth.Administer) == nil
+func (c *console) isAllowed(key *clustermap.AccessKey, action auth.Action) bool {
+	return auth.AuthorizeKey(c.GetSettings(), key, action) == nil
 }
 
-// requireSession answers a request that has no valid session.
-func (c *console) requireSession(writer http.ResponseWriter, request *http.Request) (s session, isValid bool) {
-	header := request.Header.Get("Authorization")
-	_, err := fmt.Sscanf(header, "Bearer %x.%x.%d.", &s.keyID, &s.id, &s.expiry)
-	key, _ := auth.FindKey(c.GetSettings(), s.keyID, c.Now())
-	isValid = err == nil && c.Now().Unix() < s.expiry && c.isAdministrator(key) &&
-		hmac.Equal([]byte(header), []byte("Bearer "+signToken(key, s))) && !c.GetSettings().IsSessionEnded(s.id)
-	if !isValid {
-		if header != "" {
-			c.auditRequest(request, "console:Session", s.keyID, "AccessDenied")
-		}
-		http.Error(writer, "The session has ended. Sign in again.", http.StatusUnauthorized)
+// requireSession returns a nil key after it has answered a request that has no valid session.
+func (c *console) requireSession(writer http.ResponseWriter, request *http.Request) (s session, _ *clustermap.AccessKey) {
+	current, header := c.GetSettings(), request.Header.Get("Authorization")
+	if current == nil { // 401 would make the page discard a token that may be valid
+		http.Error(writer, notJoinedMessage, http.StatusServiceUnavailable)
+		return s, nil
 	}
-	return s, isValid
+	_, err := fmt.Sscanf(header, "Bearer %x.%x.%d.", &s.keyID, &s.id, &s.expiry)
+	key, _ := auth.FindKey(current, s.keyID, c.Now())
+	if err == nil && key != nil && c.Now().Unix() < s.expiry &&
+		hmac.Equal([]byte(header), []byte("Bearer "+signToken(key, s))) && !current.IsSessionEnded(s.id) {
+		return s, key
+	}
+	if header != "" {
+		c.auditRequest(request, "console:Session", s.keyID, "AccessDenied")
+	}
+	http.Error(writer, "The session has ended. Sign in again.", http.StatusUnauthorized)
+	return s, nil
 }
+
+// serveSession tells the page which views to offer, and where the object browser starts.
+func (c *console) serveSession(writer http.ResponseWriter, request *http.Request) {
+	if _, key := c.requireSession(writer, request); key != nil {
+		writeJSON(writer, map[string]any{
+			"access_key": key.ID, "permission": key.Permission.String(), "buckets": key.Buckets, "prefixes": key.Prefixes,
+			"can_monitor": c.isAllowed(key, auth.Monitor), "can_browse": key.Permission != clustermap.PermissionMetrics,
+		})
+	}
+}
+
+// maxLogoutsPerKey bounds what any key can add to the settings and the history of operations within settings.SessionLifetime.
+const maxLogoutsPerKey = 32
 
 func (c *console) serveLogout(writer http.ResponseWriter, request *http.Request) {
-	s, isValid := c.requireSession(writer, request)
-	if !isValid {
+	s, key := c.requireSession(writer, request)
+	if key == nil || c.logoutSlot.Acquire(request.Context(), 1) != nil {
 		return
 	}
-	if err := c.EndSession(request.Context(), s.keyID, s.id); err != nil {
+	defer c.logoutSlot.Release(1)
+	err := c.Sync(request.Context())
+	if err == nil && c.GetSettings().CountEndedSessions(formatSessionPrefix(key), c.Now().Add(-settings.SessionLifetime)) >= maxLogoutsPerKey {
+		http.Error(writer, fmt.Sprintf("Access key %s has signed out %d times in %.0f hours, which is the limit.",
+			key.ID, maxLogoutsPerKey, settings.SessionLifetime.Hours()), http.StatusTooManyRequests)
+		return
+	}
+	if err == nil && !c.GetSettings().IsSessionEnded(s.id) {
+		err = c.EndSession(request.Context(), s.keyID, s.id)
+	}
+	if err != nil {
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
 	c.auditRequest(request, "console:SignOut", s.keyID, audit.ResultOK)
 	writeJSON(writer, struct{}{})
 }
+
+// formatSessionPrefix returns the start of the ID of each of key's sessions. No key's ID has a slash.
+func formatSessionPrefix(key *clustermap.AccessKey) string { return key.ID + "/" }
 
 func (c *console) auditRequest(request *http.Request, operation, keyID, result string) {
 	entry := audit.NewRequestEntry(request, operation)
@@ -105,16 +138,14 @@ func (c *console) serveLogin(writer http.ResponseWriter, request *http.Request) 
 	case err != nil:
 		http.Error(writer, "Invalid request: "+err.Error(), http.StatusBadRequest)
 	case c.GetSettings() == nil:
-		http.Error(writer, "This server has not joined a cluster yet.", http.StatusServiceUnavailable)
+		http.Error(writer, notJoinedMessage, http.StatusServiceUnavailable)
 	case errors.Is(keyErr, control.ErrUnavailable):
 		http.Error(writer, keyErr.Error(), http.StatusServiceUnavailable)
 		result = "Unavailable"
 	case keyErr != nil:
 		http.Error(writer, "The access key or the secret key is wrong, or the key has expired.", http.StatusUnauthorized)
-	case !c.isAdministrator(key):
-		http.Error(writer, "The console needs an admin key that is not limited to buckets or prefixes.", http.StatusForbidden)
 	default:
-		created := session{key.ID, rand.Text(), c.Now().Add(settings.SessionLifetime).Unix()}
+		created := session{key.ID, formatSessionPrefix(key) + rand.Text(), c.Now().Add(settings.SessionLifetime).Unix()}
 		writeJSON(writer, map[string]string{"token": signToken(key, created)})
 		result = audit.ResultOK
 	}

@@ -11,9 +11,11 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/admin"
+	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/display"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 const (
@@ -37,6 +39,9 @@ type state struct {
 	Run            *runState         `json:"run"`
 	Samples        []sample          `json:"samples"`
 	Pools          display.Table     `json:"pools"`
+	Sets           notedTable        `json:"sets"`
+	Rebuilds       display.Table     `json:"rebuilds"`
+	Backlogs       *notedTable       `json:"backlogs"`
 	NodeGroups     []nodeGroup       `json:"node_groups"`
 	Drives         display.Table     `json:"drives"`
 	Usage          notedTable        `json:"usage"`
@@ -82,7 +87,14 @@ type nodeState struct {
 
 // serveState takes the query parameters run, which selects the report, runs=all and buckets=size.
 func (c *console) serveState(writer http.ResponseWriter, request *http.Request) {
-	if _, isValid := c.requireSession(writer, request); !isValid {
+	_, key := c.requireSession(writer, request)
+	if key == nil {
+		return
+	}
+	if !c.isAllowed(key, auth.Monitor) {
+		c.auditRequest(request, "console:State", key.ID, "AccessDenied")
+		http.Error(writer, "The cluster's state needs a key with at least the metrics permission that is not limited to buckets or prefixes.",
+			http.StatusForbidden)
 		return
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), stateTimeout)
@@ -95,16 +107,19 @@ func (c *console) serveState(writer http.ResponseWriter, request *http.Request) 
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	if _, isValid := c.requireSession(writer, request); !isValid { // the node may have missed its end
+	if _, key = c.requireSession(writer, request); key == nil { // the node may have missed its end
 		return
 	}
-	current := describeStatus(status)
+	// A viewer may lack the right to list objects.
+	current, showsObjectKeys := describeStatus(status), c.isAllowed(key, auth.Administer)
 	var readers sync.WaitGroup
 	readers.Go(func() { current.Samples = c.updateTimeline(ctx, status.Run) })
 	readers.Go(func() { current.Usage = c.readUsage(ctx, request.URL.Query().Get("buckets") == "size") })
-	readers.Go(func() { current.Failures = c.readFailures(ctx, status.Run) })
+	readers.Go(func() { current.Failures = c.readFailures(ctx, status.Run, showsObjectKeys) })
+	readers.Go(func() { current.Sets, current.Rebuilds = c.readSets(ctx, status) })
+	readers.Go(func() { current.Backlogs = c.readBacklogs(ctx) })
 	selectedRun, _ := strconv.ParseUint(request.FormValue("run"), 10, 64) // zero selects the last run
-	current.History, err = c.readHistory(ctx, clustermap.RunID(selectedRun), request.FormValue("runs") == "all")
+	current.History, err = c.readHistory(ctx, clustermap.RunID(selectedRun), request.FormValue("runs") == "all", showsObjectKeys)
 	readers.Wait()
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
@@ -158,9 +173,38 @@ func (c *console) readUsage(ctx context.Context, isSortedBySize bool) (shown not
 	return shown
 }
 
-func (c *console) readFailures(ctx context.Context, run *control.RunStatus) *notedTable {
+// readSets asks only the sets that have a recovering drive for their progress.
+func (c *console) readSets(ctx context.Context, status control.ClusterStatus) (sets notedTable, rebuilds display.Table) {
+	ctx, cancel := context.WithTimeout(ctx, detailTimeout)
+	defer cancel()
+	var recovering []clustermap.SetID
+	for _, drive := range status.Drives {
+		if drive.State == control.HealthRecovering && !slices.Contains(recovering, drive.Set) {
+			recovering = append(recovering, drive.Set)
+		}
+	}
+	sets.Table, sets.Note = display.TabulateSets(status.Sets)
+	return sets, display.TabulateRebuilds(status.Drives, c.GetScrubStatuses(ctx, recovering))
+}
+
+// readBacklogs returns nil if the cluster has neither a backlog nor a destination that could have one.
+func (c *console) readBacklogs(ctx context.Context) *notedTable {
+	ctx, cancel := context.WithTimeout(ctx, detailTimeout)
+	defer cancel()
+	backlogs, unknownSets := c.ListBacklogs(ctx)
+	if current := c.GetSettings(); len(backlogs)+settings.Targets.Count(current)+settings.Sites.Count(current) == 0 {
+		return nil
+	}
+	table, note := display.TabulateBacklogs(backlogs, unknownSets)
+	return &notedTable{table, note}
+}
+
+func (c *console) readFailures(ctx context.Context, run *control.RunStatus, showsObjectKeys bool) *notedTable {
 	if run == nil || run.FailedVersions+run.WaitingVersions == 0 {
 		return nil
+	}
+	if !showsObjectKeys {
+		return &notedTable{display.TabulateFailures(nil), "Their list names objects, so it needs an admin key."}
 	}
 	ctx, cancel := context.WithTimeout(ctx, detailTimeout)
 	defer cancel()
@@ -175,7 +219,7 @@ func (c *console) readFailures(ctx context.Context, run *control.RunStatus) *not
 	return shown
 }
 
-func (c *console) readHistory(ctx context.Context, selectedRun clustermap.RunID, isWhole bool) (history, error) {
+func (c *console) readHistory(ctx context.Context, selectedRun clustermap.RunID, isWhole, showsObjectKeys bool) (history, error) {
 	query := control.RunQuery{Limit: recentRunCount + 1}
 	if isWhole {
 		query.Limit = 0
@@ -193,6 +237,9 @@ func (c *console) readHistory(ctx context.Context, selectedRun clustermap.RunID,
 		runs, err = c.ListRuns(ctx, control.RunQuery{ID: selectedRun})
 	}
 	if len(runs) > 0 {
+		if !showsObjectKeys {
+			runs[0].LostBodies.Versions = nil
+		}
 		shown.ReportedRun, shown.Report = runs[0].RunID, new(display.DescribeRunReport(runs[0]))
 	}
 	return shown, err

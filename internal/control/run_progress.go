@@ -61,6 +61,7 @@ func (t *progressTracker) getForecast(now time.Time) progress.Forecast {
 type runObservation struct {
 	progress.Forecast
 	done              progress.Amount // bodies in flight included
+	inFlightBytes     int64
 	sealed            clustermap.Tally
 	flows             []controlstate.FlowStatus
 	reportingSets     map[clustermap.SetID]bool // whose flows are all in flows
@@ -146,8 +147,9 @@ func (r *runSupervisor) observeWalks(
 		}
 		observed.sealed.Add(report.Sealed)
 		observed.done.Versions += report.Moved.Versions + report.Deleted.Versions
-		observed.done.Bytes += report.Moved.Bytes + report.Deleted.Bytes + min(activity.CopiedBytes,
-			report.Remaining.Bytes)
+		inFlightBytes := min(activity.CopiedBytes, report.Remaining.Bytes)
+		observed.done.Bytes += report.Moved.Bytes + report.Deleted.Bytes + inFlightBytes
+		observed.inFlightBytes += inFlightBytes
 		if observation.IsDown() && time.Since(observation.DownSince) >= stallTimeout {
 			unavailable = append(unavailable, set)
 			outageDuration := min(time.Since(observation.DownSince), timeSincePause)

@@ -181,7 +181,7 @@ func (h *healthMonitor) isPoolRead(m *clustermap.Map, pool string) bool {
 
 func applyObservation(s *controlstate.RunStatus, observed runObservation) {
 	s.VersionsPerSecond, s.BytesPerSecond = math.Round(observed.VersionsPerSecond), math.Round(observed.BytesPerSecond)
-	s.WaitingVersions, s.Flows = observed.waitingVersions, observed.flows
+	s.WaitingVersions, s.Flows, s.InFlightBytes = observed.waitingVersions, observed.flows, observed.inFlightBytes
 	switch {
 	case observed.pauseReason != "":
 		s.State, s.Message, s.ETASeconds = controlstate.RunPaused, observed.pauseReason, observed.RemainingSeconds

@@ -1,7 +1,6 @@
 package display
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -22,14 +21,20 @@ func DescribeRecoveryPoints(status control.ClusterStatus) string {
 	slices.SortStableFunc(sets, func(a, b control.SetStatus) int { return a.RecoveryPoint.Compare(b.RecoveryPoint) })
 	var texts []string
 	for _, set := range sets[:min(len(sets), maxRecoveryPoints)] {
-		age := ""
-		if set.RecoveryPointAgeSeconds != nil {
-			age = fmt.Sprint(time.Duration(*set.RecoveryPointAgeSeconds)*time.Second, " ago")
-		}
-		texts = append(texts, fmt.Sprintf("set %d %s", set.ID, cmp.Or(age, "unknown")))
+		texts = append(texts, fmt.Sprintf("set %d %s", set.ID, formatRecoveryPoint(set)))
 	}
 	if len(sets) > maxRecoveryPoints {
 		texts = append(texts, fmt.Sprintf("and %d more that are no older (see --json)", len(sets)-maxRecoveryPoints))
 	}
 	return "Recovery points, if a set loses all its SSDs: " + strings.Join(texts, ", ") + "."
+}
+
+func formatRecoveryPoint(set control.SetStatus) string {
+	switch {
+	case !set.HasArchive:
+		return ""
+	case set.RecoveryPointAgeSeconds == nil:
+		return "unknown"
+	}
+	return fmt.Sprint(time.Duration(*set.RecoveryPointAgeSeconds)*time.Second, " ago")
 }

@@ -57,7 +57,7 @@ func TabulatePools(status control.ClusterStatus) Table {
 			FormatPercent(int64(pool.SlotCount), clustermap.SlotCount))
 	}
 	if len(notes) > 0 {
-		table.Columns = append(table.Columns, Column{"Note", ColumnText})
+		table.Columns = append(table.Columns, Column{"Note", ColumnNote})
 		for index := range table.Rows {
 			table.Rows[index] = append(table.Rows[index], notes[index])
 		}

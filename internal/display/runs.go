@@ -58,6 +58,9 @@ func ListRunStatistics(run control.RunStatus) []Statistic {
 	if run.WaitingVersions > 0 {
 		statistics[0].Value += fmt.Sprintf(", %s waiting", humanize.Comma(run.WaitingVersions))
 	}
+	if run.InFlightBytes > 0 {
+		statistics[1].Value += fmt.Sprintf(", %s in flight", FormatBytes(run.InFlightBytes))
+	}
 	if lost := run.LostBodies; lost.VersionCount > 0 {
 		statistics = append(statistics, Statistic{"Lost", fmt.Sprintf("the bodies of %s versions (%s), which move only as records",
 			humanize.Comma(lost.VersionCount), FormatBytes(lost.Bytes))})

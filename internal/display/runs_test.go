@@ -23,3 +23,8 @@ func TestReportDoesNotShowUncheckedVersionsAsVerified(t *testing.T) {
 	require.Regexp(t, `Moved and verified\D+9\D.*Unchecked after an override\D+6\D`, fmt.Sprint(report.Account.Rows))
 	require.Contains(t, fmt.Sprint(report.Verdict), "may be lost")
 }
+
+func TestRunNamesTheBytesInFlightThatItsProgressIncludes(t *testing.T) {
+	run := control.RunStatus{TotalBytes: 12 << 30, InFlightBytes: 2 << 30}
+	require.Contains(t, ListRunStatistics(run), Statistic{"Bytes", "0 B of 12 GiB moved, 2.0 GiB in flight"})
+}

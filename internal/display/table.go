@@ -5,11 +5,13 @@ type ColumnKind string
 
 // The kinds of columns.
 const (
-	ColumnName   ColumnKind = "name"   // short, never wrapped
-	ColumnNumber ColumnKind = "number" // aligned to the right
-	ColumnState  ColumnKind = "state"  // a state that has a colour
-	ColumnFill   ColumnKind = "fill"   // a percentage that a bar can show
-	ColumnText   ColumnKind = "text"   // of any length; may be a user's
+	ColumnName     ColumnKind = "name"     // short, never wrapped
+	ColumnNumber   ColumnKind = "number"   // aligned to the right
+	ColumnState    ColumnKind = "state"    // a state that has a colour
+	ColumnFill     ColumnKind = "fill"     // a percentage that a bar can show
+	ColumnProgress ColumnKind = "progress" // like ColumnFill, but a high value is good
+	ColumnText     ColumnKind = "text"     // of any length; may be a user's
+	ColumnNote     ColumnKind = "note"     // a sentence about the whole row; only as the last column
 )
 
 // Column describes one column of a Table.

@@ -42,6 +42,8 @@ func (n *Node) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	switch {
 	case isManagementPath(request) && !isS3Request(request, services):
 		n.management.ServeHTTP(writer, request)
+	case isBrowserAtRoot(request, services):
+		http.Redirect(writer, request, console.PathPrefix, http.StatusTemporaryRedirect)
 	case services != nil:
 		services.s3.ServeHTTP(writer, request)
 	default:
@@ -49,6 +51,13 @@ func (n *Node) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		writer.WriteHeader(http.StatusServiceUnavailable)
 		_, _ = fmt.Fprintf(writer, "<Error><Code>ServiceUnavailable</Code><Message>%s</Message></Error>\n", control.ErrNotJoined)
 	}
+}
+
+// isBrowserAtRoot recognizes a person who has typed a node's address. S3 would refuse the request, because it is unsigned.
+func isBrowserAtRoot(request *http.Request, services *Services) bool {
+	return request.URL.Path == "/" && request.URL.RawQuery == "" && request.Method == http.MethodGet &&
+		request.Header.Get("Authorization") == "" && strings.Contains(request.Header.Get("Accept"), "text/html") &&
+		(services == nil || !services.s3.IsBucketHost(request.Host))
 }
 
 func isManagementPath(request *http.Request) bool {
@@ -87,6 +96,7 @@ func (n *Node) newManagementHandler() http.Handler {
 		Sync: n.agent.Sync, ConfirmKey: n.agent.ConfirmKey,
 		GetSettings: n.agent.GetSettings, GetStatus: n.agent.GetStatus, ListRuns: n.agent.ListRuns,
 		ListFailures: adminHandler.ListFailures, GetUsage: adminHandler.GetUsage, EndSession: n.agent.EndSession,
+		GetScrubStatuses: adminHandler.GetScrubStatuses, ListBacklogs: adminHandler.ListBacklogs,
 		SampleLatency: sampler.TakeSample, AuditLog: n.auditLog, Now: n.config.Now,
 	}))
 	mux.HandleFunc("GET "+LivenessPath, serveLiveness)
@@ -94,8 +104,8 @@ func (n *Node) newManagementHandler() http.Handler {
 	mux.HandleFunc("GET "+ServingPath, n.serveReadiness)
 	mux.HandleFunc("GET "+RecoveredPath, n.serveReadiness)
 	n.addMinIOProbes(mux)
-	mux.Handle("GET "+MetricsPath, n.requirePermission(auth.ReadMetrics, promhttp.HandlerFor(n.config.Registry, promhttp.HandlerOpts{})))
-	mux.Handle("GET "+TargetsPath, n.requirePermission(auth.ReadMetrics, http.HandlerFunc(n.serveTargets)))
+	mux.Handle("GET "+MetricsPath, n.requirePermission(auth.Monitor, promhttp.HandlerFor(n.config.Registry, promhttp.HandlerOpts{})))
+	mux.Handle("GET "+TargetsPath, n.requirePermission(auth.Monitor, http.HandlerFunc(n.serveTargets)))
 	mux.Handle("GET "+ProfilePath, n.requirePermission(auth.Administer, http.StripPrefix(managementPrefix, profiles)))
 	return mux
 }

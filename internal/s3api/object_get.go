@@ -89,7 +89,7 @@ func (h *Handler) startObjectResponse(r *request, version *catalog.Version, sele
 	r.setHeader("Accept-Ranges", "bytes")
 	r.setHeader("Content-Length", strconv.FormatInt(selected.length, 10))
 	r.setStoredHeaders(version.Headers)
-	r.isolatePublicPage()
+	r.isolatePage()
 	r.setMutableHeaders(&version.Mutable)
 	if !r.query.Has("versionId") {
 		r.setExpirationHeader(h.getCurrentLifecycle(r), &version.Record)
@@ -116,10 +116,11 @@ func (h *Handler) startObjectResponse(r *request, version *catalog.Version, sele
 // passiveContentType matches the types that a browser never runs as a page. It does not show them in a sandbox.
 var passiveContentType = regexp.MustCompile(`^((video|audio)/[\w.-]+|application/pdf)$`)
 
-// isolatePublicPage gives a public object an origin of its own, so that its scripts cannot read a
-// token that the console has stored. A virtual-hosted bucket already has one.
-func (r *request) isolatePublicPage() {
-	if r.identity.IsAnonymous() && r.hostBucket == "" && !passiveContentType.MatchString(r.writer.Header().Get("Content-Type")) {
+// isolatePage gives an object that a browser can navigate to an origin of its own, so that its scripts cannot
+// read a token that the console has stored. A virtual-hosted bucket already has one.
+func (r *request) isolatePage() {
+	isNavigable := r.identity.IsAnonymous() || r.identity.Presigned
+	if isNavigable && r.hostBucket == "" && !passiveContentType.MatchString(r.writer.Header().Get("Content-Type")) {
 		r.setHeader("Content-Security-Policy", "sandbox allow-scripts allow-forms allow-popups allow-downloads")
 	}
 }

@@ -1,6 +1,9 @@
 package settings
 
-import "time"
+import (
+	"strings"
+	"time"
+)
 
 const (
 	// SessionLifetime is how long a console token is valid: one on-call shift.
@@ -14,6 +17,16 @@ var endedSessions = DefineKind[time.Time](Definition{Number: 10, Name: "ended co
 
 // IsSessionEnded reports whether the console session with the given ID has signed out.
 func (s *Settings) IsSessionEnded(id string) bool { return endedSessions.Get(s, id) != nil }
+
+// CountEndedSessions counts the sessions whose ID starts with idPrefix, and that have signed out after startTime.
+func (s *Settings) CountEndedSessions(idPrefix string, startTime time.Time) (count int) {
+	for id, endTime := range endedSessions.List(s) {
+		if strings.HasPrefix(id, idPrefix) && endTime.After(startTime) {
+			count++
+		}
+	}
+	return count
+}
 
 // EndSession records a sign-out, and forgets some whose tokens have expired even by a clock that is hours behind.
 type EndSession struct {

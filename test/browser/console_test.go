@@ -23,6 +23,7 @@ import (
 	"github.com/poolstore/poolstore/internal/console"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/devcluster"
+	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/settings"
 	"github.com/poolstore/poolstore/internal/settings/settingstest"
 	"github.com/poolstore/poolstore/test/harness"
@@ -52,7 +53,7 @@ func TestConsoleFollowsADecommissionOnARealCluster(t *testing.T) {
 	traffic := cluster.LoadVersions(bench.Mixed(), versionCount).StartTraffic(t.Context(), bench.TrafficOptions{Rate: rate})
 	defer traffic.Stop()
 	served := cluster.GetPoolNodes("pool-3")[0]
-	b.openURL(served.GetURL() + console.PathPrefix)
+	b.openURL(served.GetURL())
 	b.submitLogin(cluster.AccessKey, "wrong")
 	b.waitForText("#error", "secret key is wrong")
 	require.NotContains(t, b.readText("body"), "pool-1")
@@ -96,10 +97,19 @@ func TestConsoleFollowsADecommissionOnARealCluster(t *testing.T) {
 	require.NoError(t, killed.Kill())
 	b.waitForText("#problems", `(?s)`+killed.Name+`.*Data is safe.*can take 1 more failure.*The run continues.*Next: `)
 	b.waitForText("#drives", killed.Name+`\s.*\sdown`)
+	b.waitForText("#sets", `^[^\d]*2\s+pool-2\s+degraded\s.*5/6\s+1\s`)
 	b.saveScreenshot("node-down")
 
 	cluster.MustRunCLI("migration", "throttle", "max")
-	b.waitForText("#pools", `pool-1\s+retired.*Safe to power off: node-1, node-2`)
+	b.waitForText("#pools", `pool-1\s+retired.*\s+Safe to power off: node-1, node-2`)
+	b.emulateScreen(768, 1024)
+	require.True(t, b.runScript(`const box = document.querySelector("#pools .table"); return box.scrollWidth <= box.clientWidth`).(bool), "the pools fit a tablet")
+	b.saveScreenshot("tablet")
+	b.emulateScreen(1280, 1200)
+	require.Contains(t, b.readText("#report"), "Rebalance (run 1)", "the selected report outlasts the end of the current run")
+	b.sendCommand(http.MethodPost, "/refresh", object{}, nil)
+	b.waitForText("#report", `Rebalance \(run 1\)`)
+	b.clickElement(`[data-run="2"]`)
 	b.waitForText("#report", "found pool-1 empty. It is safe to power off")
 	storedUsage, _, _ := strings.Cut(cluster.MustRunCLI("bucket", "usage"), "Traffic in ") // The console shows no traffic.
 	for _, line := range strings.Split(storedUsage, "\n")[1:] {
@@ -138,13 +148,16 @@ func fetchStateStatus(t *testing.T, consoleURL, token string) int {
 }
 
 // buildLargeStatus describes 5 pools of 200 nodes with 8 drives each. node-317 is
-// down, and node-702 has a failed drive.
+// down, and node-702 has a failed drive and a recovering one.
 func buildLargeStatus() control.ClusterStatus {
 	status := control.ClusterStatus{
 		ClusterID: "synthetic", Health: control.Degraded, ControlLeader: "node-1",
 		ProblemDetails: []control.Problem{{Severity: control.SeverityWarning, Cause: "node-317 is down", Impact: "Data is safe.", Remedy: "run `systemctl start poolstore` there"}},
-		Sets:           []control.SetStatus{{ID: 1, State: control.Degraded}},
-		Run:            &control.RunStatus{RunID: 500, Kind: clustermap.RunDecommission, Pool: "pool-1", State: control.RunFailed, TotalVersions: 60_000_000, MovedVersions: 59_999_999, FailedVersions: 1},
+		Sets: []control.SetStatus{
+			{ID: 1, Pool: "pool-1", State: control.Healthy, HasArchive: true},
+			{ID: 2, Pool: "pool-2", State: control.Degraded, HasArchive: true, RecoveryPointAgeSeconds: new(int64(12))},
+		},
+		Run: &control.RunStatus{RunID: 500, Kind: clustermap.RunDecommission, Pool: "pool-1", State: control.RunFailed, TotalVersions: 60_000_000, MovedVersions: 59_999_999, FailedVersions: 1},
 	}
 	for index := range 1000 {
 		node := control.NodeStatus{Name: fmt.Sprint("node-", index+1), Pool: fmt.Sprint("pool-", index/200+1), State: control.HealthUp}
@@ -164,6 +177,7 @@ func buildLargeStatus() control.ClusterStatus {
 	}
 	status.Pools[0].AgeSeconds = nil
 	status.Drives[701*8].State = control.HealthFailed
+	status.Drives[701*8+1].State = control.HealthRecovering
 	return status
 }
 
@@ -199,6 +213,13 @@ func openLargeConsole(t *testing.T, isLeaderLost *atomic.Bool, buckets ...admin.
 			}
 			return admin.Usage{Buckets: slices.Clone(buckets), IsExact: true}, nil
 		},
+		GetScrubStatuses: func(_ context.Context, sets []clustermap.SetID) []admin.ScrubStatus {
+			return []admin.ScrubStatus{{Set: sets[0], Pool: "pool-4", Rebuilding: true, PendingExtents: 250, TotalExtents: 1000, RepairedBytes: 3 << 30}}
+		},
+		ListBacklogs: func(context.Context) ([]admin.QueueBacklog, []clustermap.SetID) {
+			backlog := admin.BacklogInfo{Count: 1200, AgeSeconds: 90, IsFull: true, LastError: markupKey}
+			return []admin.QueueBacklog{{Kind: record.KindChange, BucketBacklog: admin.BucketBacklog{Bucket: "videos", BacklogInfo: backlog}}}, []clustermap.SetID{7}
+		},
 		SampleLatency: func(context.Context) (int64, time.Duration) { return 0, 0 },
 		Now:           time.Now,
 		ListFailures: func(context.Context, admin.FailureCursor) (admin.FailurePage, error) {
@@ -220,7 +241,10 @@ func TestConsoleShowsAThousandNodesAndKeepsKeysAsText(t *testing.T) {
 	require.NotRegexp(t, "(?i)safe to power off|Keep its nodes|`", b.readText("body"))
 	require.Equal(t, []int{998, 1, 1}, []int{b.countElements(".tile.good"), b.countElements(".tile.warning"), b.countElements(".tile.bad")})
 	require.Equal(t, 5, b.countElements(`.tile[tabindex="0"]`))
-	require.Equal(t, 9, b.countElements("#drives tbody tr"))
+	require.Equal(t, 10, b.countElements("#drives tbody tr"))
+	require.Regexp(t, `(?s)node-702:/mnt/disk1\s+75\.0%\s+rebuilding: 250 extents queued, 3\.0 GiB written`, b.readText("#rebuilds"))
+	require.Regexp(t, `(?s)pool-2\s+degraded.*12s ago.*pool-1\s+healthy.*unknown`, b.readText("#sets"))
+	require.Regexp(t, `(?s)do not answer: 7.*videos\s+second site\s+1,200 changes\s+1m30s\s+refused\s+`+regexp.QuoteMeta(markupKey), b.readText("#backlogs"))
 	require.Regexp(t, `(?s)pool-1\s.*\sunknown\s.*pool-5\s.*97\.2%`, b.readText("#pools"))
 	require.Equal(t, 1, b.countElements("#pools progress.warning"))
 	require.Contains(t, b.readText("#usage"), "unknown")
@@ -260,7 +284,7 @@ func TestConsoleIsReadableOnAPhoneInBothThemes(t *testing.T) {
 	b := openLargeConsole(t, new(atomic.Bool))
 	b.emulatePhone()
 	require.EqualValues(t, 390, b.runScript("return document.documentElement.scrollWidth"))
-	require.Less(t, b.runScript("return document.body.offsetHeight"), 8000.0)
+	require.Less(t, b.runScript("return document.body.offsetHeight"), 9000.0)
 	require.Greater(t, b.runScript(`return document.querySelector("#failures td.text").offsetWidth`), 300.0)
 	b.saveScreenshot("phone")
 	for _, theme := range []string{"light", "dark"} {
@@ -269,8 +293,10 @@ func TestConsoleIsReadableOnAPhoneInBothThemes(t *testing.T) {
 	}
 }
 
-func (b *browser) emulatePhone() {
-	b.sendDevToolsCommand("Emulation.setDeviceMetricsOverride", object{"width": 390, "height": 844, "deviceScaleFactor": 1, "mobile": true})
+func (b *browser) emulatePhone() { b.emulateScreen(390, 844) }
+
+func (b *browser) emulateScreen(width, height int) {
+	b.sendDevToolsCommand("Emulation.setDeviceMetricsOverride", object{"width": width, "height": height, "deviceScaleFactor": 1, "mobile": true})
 }
 
 // isOnScreen reports whether the centre of an element is in the viewport, and nothing covers it.
@@ -306,9 +332,22 @@ func TestConsoleSortsBucketsByTheirSizeInAllTiers(t *testing.T) {
 			{Tier: "COLD", UsageCounts: admin.UsageCounts{Bytes: coldBytes}},
 		}, UsageCounts: admin.UsageCounts{Bytes: localBytes + coldBytes}}
 	}
-	b := openLargeConsole(t, new(atomic.Bool), newBucket("clips", 300, 100), newBucket("masters", 200, 700))
+	buckets := []admin.BucketUsage{newBucket("clips", 300, 100), newBucket("masters", 200, 700)}
+	b := openLargeConsole(t, new(atomic.Bool), append(buckets, slices.Repeat([]admin.BucketUsage{newBucket("proxies", 1, 1)}, 20)...)...)
+	require.NotZero(t, b.runScript(`const box = document.querySelector("#usage .table"); box.scrollTop = 500; return box.scrollTop`))
 	require.Regexp(t, `(?s)clips\s+\(all\)[\s0]+400 B.*masters\s+\(all\)[\s0]+900 B`, b.readText("#usage"))
 	b.clickElement("#bucket-order")
 	b.waitForText("#usage", `(?s)masters.*clips`)
+	require.Zero(t, b.runScript(`return document.querySelector("#usage .table").scrollTop`))
 	b.saveScreenshot("buckets")
+}
+
+func TestChartsUseUTCAndDrawNoLineAcrossAnOutage(t *testing.T) {
+	b := openLargeConsole(t, new(atomic.Bool))
+	b.sendDevToolsCommand("Emulation.setTimezoneOverride", object{"timezoneId": "Asia/Tokyo"})
+	require.Equal(t, []any{2.0, "12:00:00 UTC"}, b.runScript(`return import("./charts.js").then(({ renderCharts }) => {
+		const samples = ["00", "02", "04", "24", "26"].map((second) => ({ time: "2027-01-01T12:00:" + second + "Z", versions_per_second: 5 }));
+		const [chart] = renderCharts({ samples });
+		return [chart.querySelectorAll("polyline").length, chart.querySelector('[text-anchor="start"]').textContent];
+	})`))
 }

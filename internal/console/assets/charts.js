@@ -1,17 +1,11 @@
-import { createElement, createStatistic } from "./elements.js";
+import { createElement, createStatistic, formatBytes } from "./elements.js";
 
 const formatCount = (count) => Math.floor(count).toLocaleString("en-US");
 const formatLatency = (seconds) => (seconds < 1 ? `${Number((1000 * seconds).toPrecision(3))} ms` : `${seconds.toFixed(1)} s`);
 
-// Rounds as display.FormatBytes does.
-function formatBytes(bytes) {
-  const exponent = Math.floor(Math.log2(Math.max(bytes, 1)) / 10);
-  const value = bytes / 1024 ** exponent;
-  return `${value.toFixed(exponent > 0 && value < 9.95 ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"][exponent]}`;
-}
-
 const PLOT = { left: 48, right: 278, top: 8, bottom: 92 };
-const MAX_GAP_MILLISECONDS = 90_000;
+// A poll takes under 5 s even while nodes are down, so a longer gap is an outage or a page that was not shown.
+const MAX_GAP_MILLISECONDS = 7000;
 
 const CHARTS = [
   { title: "Versions moved per second", field: "versions_per_second", format: formatCount, minimum: 2, tone: "busy" },
@@ -51,9 +45,10 @@ function createChart(chart, samples) {
     createLabel(PLOT.left - 6, scaleValue(value) + 3, "end", chart.format(value)),
   ]);
   const times = Object.entries({ start, end }).map(([anchor, time]) =>
-    createLabel(scaleTime(time), PLOT.bottom + 14, anchor, new Date(time).toLocaleTimeString("en-GB")));
+    createLabel(scaleTime(time), PLOT.bottom + 14, anchor, `${new Date(time).toISOString().slice(11, 19)} UTC`));
+  // The first point is repeated, so that a single point becomes a dot.
   const lines = splitAtGaps(points).flatMap((segment) => {
-    const path = segment.map((point) => `${scaleTime(point.time)},${scaleValue(point.value)}`).join(" ");
+    const path = [segment[0], ...segment].map((point) => `${scaleTime(point.time)},${scaleValue(point.value)}`).join(" ");
     const area = `${scaleTime(segment[0].time)},${PLOT.bottom} ${path} ${scaleTime(segment.at(-1).time)},${PLOT.bottom}`;
     return [createElement("polygon", { points: area }), createElement("polyline", { points: path })];
   });

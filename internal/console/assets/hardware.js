@@ -1,4 +1,4 @@
-import { createBadge, createElement, createHeading, createNote, createNotice, createSentence, createTable, getTone } from "./elements.js";
+import { createBadge, createElement, createHeading, createNote, createNotedTable, createNotice, createSentence, createTable, getTone } from "./elements.js";
 
 const MAX_DRIVE_ROWS = 50;
 // Above this, tiles omit their node's name, so that a thousand fit on one screen.
@@ -22,6 +22,10 @@ export function renderProblems(state) {
 }
 
 export const renderPools = (state) => [createHeading("Pools"), createTable("Pools", state.pools)];
+
+export const renderSets = ({ sets }) => createNotedTable("Erasure sets", sets);
+export const renderBacklogs = ({ backlogs }) => (backlogs ? createNotedTable("Backlogs", backlogs) : []);
+export const renderRebuilds = ({ rebuilds }) => (rebuilds.rows.length > 0 ? [createHeading("Rebuilds"), createTable("Rebuilds", rebuilds)] : []);
 
 export const renderUsage = ({ usage }, { isSortedBySize }) => [
   createHeading("Buckets", createElement("button", { class: "link", id: "bucket-order" }, isSortedBySize ? "Sort by name" : "Sort by size"),

@@ -1,4 +1,5 @@
-import { createBadge, createElement, createHeading, createNote, createNotice, createStatistic, createTable, getTone } from "./elements.js";
+import { formatRoute } from "./api.js";
+import { createBadge, createElement, createHeading, createNote, createNotedTable, createNotice, createStatistic, createTable, getTone } from "./elements.js";
 
 export function renderRun({ run }) {
   if (!run) return [createHeading("No move has run", createNote("Start one with `poolstore rebalance start` or `poolstore decommission start POOL`."))];
@@ -10,8 +11,7 @@ export function renderRun({ run }) {
   ];
 }
 
-export const renderFailures = ({ failures }) =>
-  (failures ? [createHeading("Failed or waiting versions", createNote(failures.note)), createTable("Failed versions", failures)] : []);
+export const renderFailures = ({ failures }) => (failures ? createNotedTable("Failed or waiting versions", failures) : []);
 
 export function renderReport({ history: { report } }) {
   if (!report) return [];
@@ -26,8 +26,10 @@ export function renderReport({ history: { report } }) {
 
 export function renderHistory({ history }) {
   if (history.rows.length === 0) return [];
-  const createLink = (text, index) => createElement("button",
-    { class: "link", "data-run": history.run_ids[index], "aria-current": history.run_ids[index] === history.reported_run, title: "Show the report" }, text);
+  const createLink = (text, index) => {
+    const run = history.run_ids[index];
+    return createElement("a", { href: formatRoute({ run }), "data-run": run, "aria-current": run === history.reported_run, title: "Show the report" }, text);
+  };
   return [
     createHeading("Runs"),
     createTable("Runs", history, createLink),

@@ -23,6 +23,8 @@ type RunStatus struct {
 	FailedVersions  int64              `json:"failed_versions"`
 	TotalBytes      int64              `json:"total_bytes"`
 	MovedBytes      int64              `json:"moved_bytes"`
+	// InFlightBytes are copied, but count as moved only once their whole version is verified and removed from its source.
+	InFlightBytes int64 `json:"in_flight_bytes,omitempty"`
 	// UnreadableVersions is a part of FailedVersions. The rest differ on their target.
 	UnreadableVersions int64 `json:"unreadable_versions"`
 	// WaitingVersions have not failed, but have made no progress for clustermap.ProgressDeadline.
