@@ -39,6 +39,13 @@ func sumBlockBytes(blocks []block) (total int64) {
 
 func (l listing) isReadable(b block) bool { return uint64(l.holders[b].CountMembers()) >= b.dataShards }
 
+func (l listing) getHighestLineage() (highest uint64) {
+	for b := range l.holders {
+		highest = max(highest, b.lineage)
+	}
+	return highest
+}
+
 // getMissingMembers returns the answering members that lack their piece of b.
 func (l listing) getMissingMembers(b block) extent.MemberSet {
 	return b.getMembers() & l.answering &^ l.holders[b]

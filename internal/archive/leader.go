@@ -197,14 +197,16 @@ func (l *leader) loadTail(ctx context.Context, generation uint64) error {
 	if err != nil {
 		return err
 	}
-	var highestLineage uint64
-	for b := range stored.holders {
-		highestLineage = max(highestLineage, b.lineage)
+	highestLineage, err := l.set.GetArchiveLineage()
+	if err != nil {
+		return err
 	}
+	highestLineage = max(highestLineage, stored.getHighestLineage())
 	found, exists := stored.findChain()
 	// An archive that is ahead of the log is from before a rollback.
 	// A checkpoint that no log block has followed may be one that its leader has given up, and is deleting.
-	if !exists || found.isTruncated || countLogBlocks(stored, found.parts[0]) == 0 ||
+	// The first checkpoint of a higher lineage may still be completed, and would then hide the chain from a restore.
+	if !exists || found.isTruncated || found.parts[0].lineage < highestLineage || countLogBlocks(stored, found.parts[0]) == 0 ||
 		found.parts[0].generation != generation || found.last.Index > l.set.Group().GetStatus().CommitIndex {
 		return l.startLineage(ctx, highestLineage)
 	}
@@ -239,6 +241,9 @@ func countLogBlocks(stored listing, checkpoint block) (count int) {
 func (l *leader) startLineage(ctx context.Context, previous uint64) error {
 	l.updateTail(func(t *tail) { *t = tail{} })
 	lineage := max(previous+1, uint64(l.config.Now().UnixMilli()))
+	if err := l.set.BeginArchiveLineage(ctx, lineage); err != nil {
+		return err
+	}
 	request, reply, err := l.writeCheckpoint(ctx, lineage)
 	if err == nil {
 		l.updateTail(func(t *tail) {

@@ -48,6 +48,14 @@ func (l *leader) repairChain(ctx context.Context, corrupt map[block]extent.Membe
 	for b, members := range corrupt {
 		stored.holders[b] &^= members
 	}
+	if before.lineage != 0 && stored.getHighestLineage() > before.lineage {
+		l.updateTail(func(t *tail) {
+			if t.lineage == before.lineage { // Otherwise this leader has begun the higher one.
+				*t = tail{} // The next write loads it again, and supersedes that lineage.
+			}
+		})
+		return 0, errors.New("the drives have a higher lineage than the archive's end")
+	}
 	found, exists := stored.findChain()
 	if before.lineage != 0 && (!exists || found.parts[0].lineage < before.lineage || found.last.Index < before.last.Index) {
 		l.logger.Warn("the archive has lost more pieces than its parity, so it needs a checkpoint")

@@ -27,7 +27,7 @@ func (l *leader) markTruncated(ctx context.Context) (isMarked bool) {
 	if found, exists := stored.findChain(); err != nil || !exists || found.isTruncated {
 		return err == nil
 	}
-	return l.drives.writeBlock(ctx, block{lineage: stored.listBlocks()[0].lineage + 1}, encodeEntries(nil)) == nil
+	return l.drives.writeBlock(ctx, block{lineage: stored.getHighestLineage() + 1}, encodeEntries(nil)) == nil
 }
 
 // waitUntilEnabled starts the archive if this node has a catalog-dir, once the set has format version 5.

@@ -33,6 +33,10 @@ func listGuardGroups() []guardGroup {
 			{"!plan.survey.Logs[node].IsBehind(archived)", "archived.Index == 0"},
 			{"Count: catalogserver.ChooseRestoreSkip()", "Count: min(catalogserver.ChooseRestoreSkip(), 0)"},
 		}},
+		{"archive", "LateCheckpointOf|UnknownHigherLineage", [][2]string{
+			{"highestLineage, err := l.set.GetArchiveLineage()", "highestLineage, err := uint64(0), error(nil)"},
+			{"stored.getHighestLineage() > before.lineage", "false"},
+		}},
 		{"archive", "ItsSSDFills", [][2]string{{"cancel(errCatalogFull)", "_ = cancel"}}},
 		{"archive", "WithFullSSDs", [][2]string{{"set == nil || !set.HasSpaceForSnapshot()", "set == nil"}}},
 		{"catalog/catalogserver", "archive FilledLogSegment", [][2]string{{"<-s.group.SegmentStarted()", "<-ctx.Done()"}}},

@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/statemachine"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/replica"
 	"github.com/poolstore/poolstore/internal/reserve"
@@ -67,6 +69,33 @@ func (s *Set) StartArchive(ctx context.Context) (err error) {
 func (s *Set) SuspendArchive(ctx context.Context) error {
 	_, err := s.propose(ctx, catalog.OpSuspendArchive, nil)
 	return err
+}
+
+// lineageProperty has the last argument of BeginArchiveLineage.
+const lineageProperty = "archive/v1/lineage"
+
+// BeginArchiveLineage must return before any block of lineage is written, so that every later leader knows of it.
+// The replica must be the leader. It needs no write quorum, because a set with few voters needs its archive most.
+func (s *Set) BeginArchiveLineage(ctx context.Context, lineage uint64) error {
+	property := catalog.Property{Name: lineageProperty, Value: strconv.AppendUint(nil, lineage, 10)}
+	_, err := catalog.ExchangeJSON[struct{}](property, func(payload []byte) ([]byte, error) {
+		entry, err := s.store.EncodeCommand(catalog.OpSetProperty, payload)
+		if err != nil {
+			return nil, err
+		}
+		return statemachine.UnpackResult(s.group.Propose(ctx, entry))
+	})
+	return err
+}
+
+// GetArchiveLineage returns the lineage of the last applied BeginArchiveLineage, or zero.
+func (s *Set) GetArchiveLineage() (uint64, error) {
+	properties, err := s.ListProperties(lineageProperty)
+	if err != nil || len(properties) == 0 {
+		return 0, err
+	}
+	lineage, _ := strconv.ParseUint(string(properties[0].Value), 10, 64) // After damage, only the drives and the clock order the lineages.
+	return lineage, nil
 }
 
 // GetDatabaseBytes returns the size of the replica's tables.
