@@ -67,7 +67,23 @@ func (s *Service) describeBucket(ctx context.Context, request describeRequest) (
 	return result, nil
 }
 
-func (s *Service) sumBacklog(ctx context.Context, bucket *clustermap.Bucket) (result Backlog) {
+// sumBacklog returns an empty backlog only after two such rounds on one map. A record escapes a round
+// if it reaches its new owner after that has answered, and leaves its source before that answers. It moves once for each handoff.
+func (s *Service) sumBacklog(ctx context.Context, bucket *clustermap.Bucket) Backlog {
+	for {
+		clusterMap := s.config.Agent.GetMap()
+		result := s.queryBacklogs(ctx, bucket)
+		if result.IsEmpty() {
+			result = s.queryBacklogs(ctx, bucket)
+		}
+		if !result.IsEmpty() || s.config.Agent.GetMap().Epoch == clusterMap.Epoch {
+			return result
+		}
+	}
+}
+
+// queryBacklogs asks each set once.
+func (s *Service) queryBacklogs(ctx context.Context, bucket *clustermap.Bucket) (result Backlog) {
 	var mutex sync.Mutex
 	var changes, resyncs catalog.Backlog
 	var group errgroup.Group
