@@ -24,6 +24,7 @@ import (
 
 var (
 	replicatedRateFlag = flag.Float64("replicated-rate", 20_000, "PUTs a second in BenchmarkReplication")
+	existingCountFlag  = flag.Int64("existing-versions", 200_000, "versions that are stored before BenchmarkReplication pairs the sites")
 	siteRoundTripFlag  = flag.Duration("site-round-trip", 80*time.Millisecond, "round trip between the sites in BenchmarkReplication")
 )
 
@@ -72,7 +73,8 @@ func (l *siteLink) copyDelayed(destination io.WriteCloser, source io.Reader) {
 // BenchmarkReplication sends PUTs of 1 KiB to two sets of 4+2, whose replica has the same shape. The lag is the age of
 // the oldest undelivered change, sampled ten times a second.
 func BenchmarkReplication(b *testing.B) {
-	const bucket, existingCount = "poolbench", 200_000
+	const bucket = "poolbench"
+	existingCount := *existingCountFlag
 	shape, link := devcluster.PoolShape{NodeCount: 12, DriveCount: 1, SetSize: 6, Parity: 2}, &siteLink{}
 	east := harness.StartConfiguredCluster(b, devcluster.Config{Directory: b.TempDir()}, 1, shape)
 	west := harness.StartConfiguredCluster(b, devcluster.Config{Directory: b.TempDir()}, 1, shape)
@@ -132,12 +134,15 @@ func BenchmarkReplication(b *testing.B) {
 	link.isDown.Store(true)
 	count = sendPuts("outage", func() {})
 	link.isDown.Store(false)
-	for backlog := count; backlog >= count; time.Sleep(20 * time.Millisecond) { // the retry delay is no part of the rate
+	getBacklog := func() int64 {
 		status, err := client.GetReplicationStatus(b.Context(), bucket)
 		require.NoError(b, err)
-		backlog = status.Backlog.ChangeCount
+		return status.Backlog.ChangeCount
 	}
-	waitForReplica("backlog", count)
+	for getBacklog() >= count*99/100 { // the retry delay is no part of the rate
+		time.Sleep(20 * time.Millisecond)
+	}
+	waitForReplica("backlog", getBacklog())
 	startTime := time.Now()
 	b.Logf("%s in %.1f s", strings.TrimSpace(east.MustRunCLI("replication", "compare", bucket)), time.Since(startTime).Seconds())
 }
