@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/wait"
@@ -52,18 +54,17 @@ type Demand map[clustermap.SetID]float64
 // Limiter paces the walk of one source set.
 type Limiter struct {
 	service *Service
-	queue   chan struct{} // held by the caller that waits for credit
+	queue   chan struct{} // held by the caller that waits for tokens
+	bucket  *rate.Limiter // of bytes; only the holder of queue uses it
 
-	mu         sync.Mutex
-	grant      shares
-	credit     float64 // bytes; negative after work that exceeded them
-	creditTime time.Time
+	mu    sync.Mutex
+	grant shares
 }
 
 // NewLimiter returns a Limiter that follows the throttle setting until ctx ends.
 // It calls getDemand several times a second.
 func (s *Service) NewLimiter(ctx context.Context, source clustermap.SetID, getDemand func() Demand) *Limiter {
-	l := &Limiter{service: s, queue: make(chan struct{}, 1), creditTime: time.Now()}
+	l := &Limiter{service: s, queue: make(chan struct{}, 1), bucket: rate.NewLimiter(0, 0)}
 	l.grant.RateShare = 1 / float64(len(s.config.View.GetMap().Sets))
 	startCtx, onStarted := context.WithTimeout(ctx, startTimeout)
 	defer onStarted()
@@ -113,7 +114,7 @@ func (l *Limiter) WaitForClients(ctx context.Context, work Work) error {
 	return l.service.config.Transport.GetLink().Admit(admission.WithClass(ctx, admission.ClassMove), int64(work.GetCost()))
 }
 
-// Wait returns when the credit is not negative, and subtracts the bytes of work. Callers proceed in order.
+// Wait returns when the bucket is not in debt, and subtracts the bytes of work. Callers proceed in order.
 func (l *Limiter) Wait(ctx context.Context, work Work) error {
 	select {
 	case l.queue <- struct{}{}:
@@ -132,18 +133,20 @@ func (l *Limiter) Wait(ctx context.Context, work Work) error {
 
 // tryCharge charges work and returns zero, or returns the time until the next attempt.
 func (l *Limiter) tryCharge(work Work) time.Duration {
-	rate := l.GetRate()
-	if math.IsInf(rate, 1) {
+	bytesPerSecond, now := l.GetRate(), time.Now()
+	if math.IsInf(bytesPerSecond, 1) {
 		return 0
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	now := time.Now()
-	l.credit, l.creditTime = min(l.credit+rate*now.Sub(l.creditTime).Seconds(), rate*maxBurst.Seconds()), now
-	if l.credit < 0 {
-		return time.Duration(min(-l.credit/rate, maxSleep.Seconds())*float64(time.Second)) + time.Microsecond
+	burstBytes := int(bytesPerSecond * maxBurst.Seconds())
+	l.bucket.SetLimitAt(now, rate.Limit(bytesPerSecond))
+	l.bucket.SetBurstAt(now, burstBytes)
+	if tokens := l.bucket.TokensAt(now); tokens < 0 {
+		return time.Duration(min(-tokens/bytesPerSecond, maxSleep.Seconds())*float64(time.Second)) + time.Microsecond
 	}
-	l.credit -= float64(work.Bytes)
+	// ReserveN refuses more than the burst. The next caller waits for the debt, so that it notices a new rate.
+	l.bucket.SetBurstAt(now, max(burstBytes, int(work.Bytes)))
+	l.bucket.ReserveN(now, int(work.Bytes))
+	l.bucket.SetBurstAt(now, burstBytes)
 	return 0
 }
 
