@@ -58,3 +58,17 @@ func NewTry[State any](state State, visit func(action string, next State)) Try[S
 		}
 	}
 }
+
+// TryFunc visits the state that change makes of the current one, if the action is enabled.
+type TryFunc[State any] func(action string, isEnabled bool, change func(*State))
+
+// NewTryFunc returns the TryFunc with which a model's VisitSuccessors calls visit.
+func NewTryFunc[State any](current State, visit func(action string, next State)) TryFunc[State] {
+	return func(action string, isEnabled bool, change func(*State)) {
+		if isEnabled {
+			next := current
+			change(&next)
+			visit(action, next)
+		}
+	}
+}

@@ -8,6 +8,8 @@ package latewrite
 import (
 	"fmt"
 	"slices"
+
+	"github.com/poolstore/poolstore/models/explorer"
 )
 
 // Rule is a part of the protocol that a test can disable.
@@ -107,17 +109,11 @@ func NewInitialState() State {
 // Model implements explorer.Model.
 type Model struct{ Disabled Rule }
 
-type tryFunc func(action string, isEnabled bool, change func(*State))
+type tryFunc = explorer.TryFunc[State]
 
 // VisitSuccessors implements explorer.Model.
 func (m Model) VisitSuccessors(s State, visit func(string, State)) {
-	try := func(action string, isEnabled bool, change func(*State)) {
-		if isEnabled {
-			next := s
-			change(&next)
-			visit(action, next)
-		}
-	}
+	try := explorer.NewTryFunc(s, visit)
 	try("the client closes", !s.hasClientClosed && s.writes[abandonedWrite].phase != phaseIdle,
 		func(n *State) { n.hasClientClosed = true })
 	for index := range uint8(writeCount) {

@@ -7,7 +7,11 @@
 // truncated, any committed prefix of its log.
 package majorityread
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"github.com/poolstore/poolstore/models/explorer"
+)
 
 // Rule is a part of the protocol that a test can disable.
 type Rule string
@@ -81,13 +85,7 @@ func (s *State) mayCommitNextEntry() bool {
 
 // VisitSuccessors implements explorer.Model.
 func (m Model) VisitSuccessors(s State, visit func(string, State)) {
-	try := func(action string, isEnabled bool, change func(*State)) {
-		if isEnabled {
-			next := s
-			change(&next)
-			visit(action, next)
-		}
-	}
+	try := explorer.NewTryFunc(s, visit)
 	try("propose the write", s.writeIndex == 0, func(n *State) { n.logLength++; n.writeIndex = n.logLength })
 	changeCount := s.countChanges(s.logLength)
 	try("propose a membership", changeCount+1 < len(voterMasks) && changeCount == s.countChanges(s.commitIndex),

@@ -6,6 +6,8 @@
 // follower may lack all but the deletes and handoffs that preceded the request; see the package majorityread.
 package sourceread
 
+import "github.com/poolstore/poolstore/models/explorer"
+
 // Rule is a part of the protocol that a test can disable.
 type Rule string
 
@@ -100,17 +102,11 @@ func NewState(isUpgrading bool) (s State) {
 // Model implements explorer.Model.
 type Model struct{ Disabled Rule }
 
-type tryFunc func(action string, isEnabled bool, change func(*State))
+type tryFunc = explorer.TryFunc[State]
 
 // VisitSuccessors implements explorer.Model.
 func (m Model) VisitSuccessors(s State, visit func(string, State)) {
-	try := func(action string, isEnabled bool, change func(*State)) {
-		if isEnabled {
-			next := s
-			change(&next)
-			visit(action, next)
-		}
-	}
+	try := explorer.NewTryFunc(s, visit)
 	if _, isAccepted := m.mergePages(&s); isAccepted {
 		return
 	}
