@@ -13,6 +13,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/peer"
 	"github.com/poolstore/poolstore/internal/progress"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
@@ -31,10 +32,10 @@ type coordinator struct {
 	// checkpointLogged is closed by the next checkpoint. It is nil unless a report of begun changes waits for that.
 	checkpointLogged chan struct{}
 
-	calls      sync.WaitGroup
-	results    chan stepResult
-	activities chan activity
-	retryTimes map[clustermap.NodeID]time.Time // of nodes whose last step failed
+	calls        sync.WaitGroup
+	results      chan stepResult
+	activities   chan activity
+	stepFailures peer.Tracker
 
 	meter         progress.Meter
 	receivedBytes int64
@@ -53,7 +54,7 @@ func (s *Service) coordinatePass(ctx context.Context, log control.ImportLog, buc
 	defer context.AfterFunc(log.GetContext(), cancel)()
 	c := &coordinator{
 		service: s, log: log, bucket: bucket, checkpoint: log.GetProgress(bucket.ID),
-		results: make(chan stepResult), activities: make(chan activity), retryTimes: map[clustermap.NodeID]time.Time{},
+		results: make(chan stepResult), activities: make(chan activity),
 	}
 	defer c.calls.Wait()
 	defer cancel()
@@ -149,7 +150,7 @@ func (c *coordinator) startSteps(ctx context.Context) error {
 func (c *coordinator) assignSteps(ctx context.Context) (steps []func(), hasLargeGrant bool) {
 	var nodes []clustermap.NodeID
 	for _, node := range c.service.config.Agent.GetMap().ListMemberNodes() {
-		if time.Now().After(c.retryTimes[node.ID]) {
+		if c.stepFailures.GetRemainingPenalty(node.ID, time.Now()) == 0 {
 			nodes = append(nodes, node.ID)
 		}
 	}
@@ -231,7 +232,7 @@ func (c *coordinator) recordResult(result stepResult) {
 			c.checkpoint.UnconfirmedDeletions += result.task.grantedDeletions
 			result.task.deferredDeletions = 0 // the next step counts those that remain
 		}
-		c.retryTimes[result.task.node] = time.Now().Add(nodeRetryDelay)
+		c.stepFailures.RecordFailure(result.task.node, nodeRetryDelay)
 		c.problem = cmp.Or(c.problem, fmt.Sprintf("a step failed: %v", result.err))
 		c.queue.releaseTask(result.task)
 		return

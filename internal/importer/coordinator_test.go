@@ -2,7 +2,6 @@ package importer
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,7 +15,6 @@ const testVersionCount = 3000
 func newTestCoordinator(checkpoint clustermap.ImportProgress) (*coordinator, *rangeTask) {
 	c := &coordinator{
 		bucket: &clustermap.Bucket{Import: &clustermap.Import{Pass: 2}}, checkpoint: checkpoint,
-		retryTimes: map[clustermap.NodeID]time.Time{},
 	}
 	c.loadCheckpoint()
 	return c, c.queue.tasks[0]

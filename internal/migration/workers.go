@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/peer"
 )
 
 const (
@@ -25,13 +26,13 @@ const (
 type workerPool struct {
 	mutex        sync.Mutex
 	workers      map[clustermap.NodeID]*workerState
+	failures     peer.Tracker
 	sourceCredit float64 // see chooseSourceSide
 }
 
 type workerState struct {
 	activeCount int
 	totalCount  int
-	penaltyEnd  time.Time
 	// secondsPerByte is a moving average over the worker's streams, valid until sampleEnd.
 	secondsPerByte float64
 	sampleEnd      time.Time
@@ -160,7 +161,7 @@ func (p *workerPool) acquireWorker(
 	}
 	node := slices.MinFunc(members, func(left, right clustermap.Member) int {
 		l, r := p.workers[left.Node], p.workers[right.Node]
-		return cmp.Or(cmp.Compare(max(0, l.penaltyEnd.Sub(now)), max(0, r.penaltyEnd.Sub(now))),
+		return cmp.Or(cmp.Compare(p.failures.GetRemainingPenalty(left.Node, now), p.failures.GetRemainingPenalty(right.Node, now)),
 			cmp.Compare(getLoad(left.Node), getLoad(right.Node)), cmp.Compare(l.totalCount, r.totalCount))
 	}).Node
 	p.workers[node].activeCount++
@@ -176,7 +177,7 @@ func (p *workerPool) releaseWorker(node clustermap.NodeID, secondsPerByte float6
 	state.activeCount--
 	switch {
 	case err != nil:
-		state.penaltyEnd = now.Add(workerPenalty)
+		p.failures.RecordFailure(node, workerPenalty)
 	case secondsPerByte > 0:
 		if now.Before(state.sampleEnd) {
 			secondsPerByte = (secondsPerByte + state.secondsPerByte) / 2

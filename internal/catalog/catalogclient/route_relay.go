@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/peer"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
@@ -39,11 +39,9 @@ type relay struct {
 
 // relayState belongs to a route.
 type relayState struct {
-	current atomic.Pointer[relay]
-	probes  singleflight.Group
-
-	mutex       sync.Mutex
-	penaltyEnds map[clustermap.NodeID]time.Time
+	current  atomic.Pointer[relay]
+	probes   singleflight.Group
+	failures peer.Tracker
 }
 
 // sendThroughRelay is send for a key operation. It reports false, and sends nothing, if the call is to be a direct one.
@@ -135,38 +133,17 @@ func (r *route) chooseRelay(clusterMap *clustermap.Map, leader clustermap.NodeID
 	if index < 0 || index >= relayCount {
 		index = int(self) % relayCount
 	}
-	r.relays.mutex.Lock()
-	defer r.relays.mutex.Unlock()
 	for offset := range nodes {
 		node := nodes[(index+offset)%len(nodes)]
-		penaltyEnd, isAvoided := r.relays.penaltyEnds[node]
-		if !isAvoided {
+		if !r.relays.failures.IsAvoidedUntilProbed(node, relayPenalty, func() error { return <-r.client.transport.PingThroughRelay(node, leader) }) {
 			return node
-		}
-		if time.Now().After(penaltyEnd) {
-			r.relays.penaltyEnds[node] = time.Now().Add(relayPenalty)
-			go r.retestRelay(node, leader)
 		}
 	}
 	return 0
 }
 
-// retestRelay stops avoiding node if leader answers a probe through it.
-func (r *route) retestRelay(node, leader clustermap.NodeID) {
-	if <-r.client.transport.PingThroughRelay(node, leader) == nil {
-		r.relays.mutex.Lock()
-		defer r.relays.mutex.Unlock()
-		delete(r.relays.penaltyEnds, node)
-	}
-}
-
 // avoidRelay also makes the next call a direct one.
 func (s *relayState) avoidRelay(node clustermap.NodeID) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.penaltyEnds == nil {
-		s.penaltyEnds = map[clustermap.NodeID]time.Time{}
-	}
-	s.penaltyEnds[node] = time.Now().Add(relayPenalty)
+	s.failures.RecordFailure(node, relayPenalty)
 	s.current.Store(nil)
 }
