@@ -69,15 +69,7 @@ func TestTargetThatIsRestoredWithTheControlVotersStops(t *testing.T) {
 
 func TestTargetThatWasCopiedDuringAControlOutageStops(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{5, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
-		c.RequireApplied(startRebalance)
-		c.RequireRunCompletes()
-		for _, path := range listPathsOwnedBy(c, 2, 300) {
-			c.Objects[path] = make([]byte, 5000)
-			require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, path, c.Objects[path]).Code)
-		}
-		c.SetThrottle(10_000)
-		c.RequireApplied(control.Request{Kind: control.KindDecommissionStart, Name: "pool-2"})
-		time.Sleep(10 * time.Second)
+		startSlowDrainOfSecondPool(c)
 		target := c.Servers[8:]
 		voters := slices.DeleteFunc(c.ListControlVoters(), func(s *nodetest.Server) bool { return slices.Contains(target, s) })
 		require.Len(t, voters, 4)

@@ -224,17 +224,22 @@ func TestDivergedPoolNeverServesAfterARestart(t *testing.T) {
 	})
 }
 
+// startSlowDrainOfSecondPool fills pool-2, and returns 10 s into a decommission of it that takes minutes.
+func startSlowDrainOfSecondPool(c *nodetest.Cluster) {
+	c.RequireApplied(startRebalance)
+	c.RequireRunCompletes()
+	for _, path := range listPathsOwnedBy(c, 2, 300) {
+		c.Objects[path] = make([]byte, 5000)
+		require.Equal(c.T, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, path, c.Objects[path]).Code)
+	}
+	c.SetThrottle(10_000)
+	c.RequireApplied(control.Request{Kind: control.KindDecommissionStart, Name: "pool-2"})
+	time.Sleep(10 * time.Second)
+}
+
 func TestRunMovesNothingIntoARestoredPoolBeforeTheControlGroupReturns(t *testing.T) {
-	nodetest.RunWithCluster(t, []int{5, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
-		c.RequireApplied(startRebalance)
-		c.RequireRunCompletes()
-		for _, path := range listPathsOwnedBy(c, 2, 300) {
-			c.Objects[path] = make([]byte, 5000)
-			require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, path, c.Objects[path]).Code)
-		}
-		c.SetThrottle(10_000)
-		c.RequireApplied(control.Request{Kind: control.KindDecommissionStart, Name: "pool-2"})
-		time.Sleep(10 * time.Second)
+	nodetest.RunWithCluster(t, []int{5, 3, 3}, func(_ *testing.T, c *nodetest.Cluster) {
+		startSlowDrainOfSecondPool(c)
 		swapDrives := clonePoolDrives(c.Servers[8:])
 		time.Sleep(time.Minute)
 		c.CrashServers(c.Servers...)

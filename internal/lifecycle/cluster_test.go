@@ -2,13 +2,11 @@ package lifecycle
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -17,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/catalog"
-	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/objects"
@@ -118,26 +115,22 @@ func (c *testCluster) holdRequests(method, host string) (release func()) {
 	return func() { close(released) }
 }
 
-type setService interface {
-	RunSet(context.Context, *catalogserver.Set)
-}
-
 // runOnLeaders runs a service on the leader of each set until stop is called or the test ends.
-func (c *testCluster) runOnLeaders(getService func(leader *catalogtest.Node) setService) (stop func()) {
-	ctx, cancel := context.WithCancel(c.t.Context())
-	var workers sync.WaitGroup
-	stop = func() { cancel(); workers.Wait() }
-	c.t.Cleanup(stop)
+func (c *testCluster) runOnLeaders(getService func(leader *catalogtest.Node) catalogtest.SetService) (stop func()) {
+	var stops []func()
 	for _, set := range c.View.GetMap().Sets {
 		leader := c.WaitForLeader(set.ID)
-		service := getService(leader)
-		workers.Go(func() { service.RunSet(ctx, leader.Set) })
+		stops = append(stops, c.StartService(getService(leader), leader.Set))
 	}
-	return stop
+	return func() {
+		for _, stop := range stops {
+			stop()
+		}
+	}
 }
 
 func (c *testCluster) startLifecycle() (stop func()) {
-	return c.runOnLeaders(func(leader *catalogtest.Node) setService {
+	return c.runOnLeaders(func(leader *catalogtest.Node) catalogtest.SetService {
 		return New(Config{
 			View: c.view, Objects: c.newObjectService(leader), Reports: leader.Client.ReportClient, Tiers: c.tiers,
 			DayLength: testDayLength, Logger: c.logger,
@@ -165,6 +158,17 @@ func (c *testCluster) putRules(rules ...clustermap.LifecycleRule) {
 
 func newTransitionRule(prefix, tierName string) clustermap.LifecycleRule {
 	return clustermap.LifecycleRule{Enabled: true, Prefix: prefix, Transitions: []clustermap.LifecycleAction{{Tier: tierName}}}
+}
+
+// listRuleOfEachKind returns, by the name of its action, a rule that applies to every key within one day.
+func listRuleOfEachKind() map[string]clustermap.LifecycleRule {
+	oneDay := clustermap.LifecycleAction{Days: 1}
+	return map[string]clustermap.LifecycleRule{
+		"expiration":            {Enabled: true, Expiration: &oneDay},
+		"noncurrent expiration": {Enabled: true, NoncurrentExpiration: &oneDay},
+		"abort":                 {Enabled: true, AbortUploadDays: &oneDay.Days},
+		"transition":            newTransitionRule("", testTier),
+	}
 }
 
 func (c *testCluster) getTarget(key string) catalog.Target {

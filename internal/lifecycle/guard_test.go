@@ -15,13 +15,7 @@ import (
 )
 
 func TestStaleNodeAppliesNoDeletedRule(t *testing.T) {
-	oneDay := clustermap.LifecycleAction{Days: 1}
-	for name, rule := range map[string]clustermap.LifecycleRule{
-		"expiration":            {Enabled: true, Expiration: &oneDay},
-		"noncurrent expiration": {Enabled: true, NoncurrentExpiration: &oneDay},
-		"abort":                 {Enabled: true, AbortUploadDays: &oneDay.Days},
-		"transition":            newTransitionRule("", testTier),
-	} {
+	for name, rule := range listRuleOfEachKind() {
 		t.Run(name, func(t *testing.T) {
 			runAtEachFormat(t, func(t *testing.T, c *testCluster) {
 				c.putRules(rule)

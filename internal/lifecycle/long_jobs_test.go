@@ -3,7 +3,6 @@ package lifecycle
 import (
 	"fmt"
 	"net/http"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -186,9 +185,7 @@ func TestBacklogOfASlowTierDelaysNoScanAndIsReadOnce(t *testing.T) {
 		// With calendar days, no periodic scan follows the first.
 		leader := c.WaitForLeader(1)
 		service := New(Config{View: c.view, Objects: c.newObjectService(leader), Reports: leader.Client.ReportClient, Tiers: c.tiers})
-		var workers sync.WaitGroup
-		t.Cleanup(workers.Wait)
-		workers.Go(func() { service.RunSet(t.Context(), leader.Set) })
+		c.StartService(service, leader.Set)
 		time.Sleep(5 * latency)
 
 		otherBucket := clustermap.Bucket{ID: 2, Name: "other", Lifecycle: []clustermap.LifecycleRule{newTransitionRule("", "OTHER")}}

@@ -95,7 +95,7 @@ func TestScrubThatOverlapsAMoveChecksEveryVersion(t *testing.T) {
 				Transport: node.Transport, View: c.View, Catalog: node.Client.WalkClient, Extents: node.Extents, Throttle: pacing,
 			})
 		}
-		c.runOnLeaders(func(leader *catalogtest.Node) setService { return walkers[leader.ID] })
+		c.runOnLeaders(func(leader *catalogtest.Node) catalogtest.SetService { return walkers[leader.ID] })
 		c.startLifecycle()
 		for index := range keyCount - 1 {
 			c.putObject(fmt.Sprint(index))

@@ -1,10 +1,8 @@
 package migration
 
 import (
-	"context"
 	"fmt"
 	"strings"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -133,11 +131,8 @@ func (f *fixture) startRun() {
 
 // startWalk runs the migration service on the set's leader until stop is called.
 func (f *fixture) startWalk(set clustermap.SetID) (stop func()) {
-	ctx, cancel := context.WithCancel(f.t.Context())
 	leader := f.WaitForLeader(set)
-	var running sync.WaitGroup
-	running.Go(func() { f.services[leader.ID].RunSet(ctx, leader.Set) })
-	return func() { cancel(); running.Wait() }
+	return f.StartService(f.services[leader.ID], leader.Set)
 }
 
 func (f *fixture) getSummary(set clustermap.SetID) clustermap.SetSummary {

@@ -2,11 +2,9 @@ package objects_test
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"sync"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -44,8 +42,6 @@ type testCluster struct {
 	faults  fault.Registry
 	metrics *prometheus.Registry
 	walkers map[clustermap.NodeID]*migration.Service
-	// startWalker has been called for the first leader of each set.
-	startWalker func(leader *catalogtest.Node)
 }
 
 func newTestCluster(t testing.TB) *testCluster {
@@ -69,24 +65,20 @@ func newTestClusterAtFormat(t testing.TB, format clustermap.FormatVersion) *test
 		})
 	}
 	c.Service = services[c.Gateway.ID]
-	ctx, cancel := context.WithCancel(t.Context())
-	var workers sync.WaitGroup
-	t.Cleanup(func() { cancel(); workers.Wait() })
-	c.startWalker = func(leader *catalogtest.Node) {
-		walker := c.walkers[leader.ID]
-		workers.Go(func() { walker.RunSet(ctx, leader.Set) })
-	}
 	for _, set := range c.View.GetMap().Sets {
 		leader := c.WaitForLeader(set.ID)
 		c.startWalker(leader)
-		workers.Go(func() {
-			lifecycle.New(lifecycle.Config{
-				View: c.View, Objects: services[leader.ID], Reports: leader.Client.ReportClient, Tiers: tiers,
-				Faults: &c.faults, Registerer: prometheus.WrapRegistererWith(prometheus.Labels{"set": fmt.Sprint(set.ID)}, c.metrics),
-			}).RunSet(ctx, leader.Set)
-		})
+		c.StartService(lifecycle.New(lifecycle.Config{
+			View: c.View, Objects: services[leader.ID], Reports: leader.Client.ReportClient, Tiers: tiers,
+			Faults: &c.faults, Registerer: prometheus.WrapRegistererWith(prometheus.Labels{"set": fmt.Sprint(set.ID)}, c.metrics),
+		}), leader.Set)
 	}
 	return c
+}
+
+// startWalker has been called for the first leader of each set.
+func (c *testCluster) startWalker(leader *catalogtest.Node) {
+	c.StartService(c.walkers[leader.ID], leader.Set)
 }
 
 func (c *testCluster) addWalker(node *catalogtest.Node) {

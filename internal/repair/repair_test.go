@@ -2,7 +2,6 @@ package repair_test
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -85,13 +84,7 @@ func (f *fixture) startRepair() {
 }
 
 func (f *fixture) runSet(service *repair.Service, set *catalogserver.Set) {
-	ctx, cancel := context.WithCancel(f.t.Context())
-	stopped := make(chan struct{})
-	go func() {
-		defer close(stopped)
-		service.RunSet(ctx, set)
-	}()
-	f.stopRepair = func() { cancel(); <-stopped }
+	f.stopRepair = f.StartService(service, set)
 	f.restartRepair = func() { f.stopRepair(); f.runSet(service, set) }
 }
 

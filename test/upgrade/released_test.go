@@ -80,18 +80,23 @@ func (c *mixedCluster) requireBucketRequests(stage string) {
 	}
 }
 
+// prepareSlowMove stores versionCount versions, adds a pool, and throttles moves so that one outlasts the restarts.
+func (c *mixedCluster) prepareSlowMove(versionCount int64) {
+	workload := bench.Mixed()
+	workload.Mix[bench.List] = 15
+	c.session = c.LoadVersions(workload, versionCount)
+	_, err := c.AddPool(c.t.Context(), harness.SmallShape)
+	require.NoError(c.t, err)
+	c.MustRunCLI("migration", "throttle", "512KiB/s")
+}
+
 func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 	t.Parallel()
 	oldBinary := buildRelease(t, lastReleasedFormat)
 	newBinary, err := os.Executable()
 	require.NoError(t, err)
 	c := startMixedCluster(t, oldBinary)
-	workload := bench.Mixed()
-	workload.Mix[bench.List] = 15
-	c.session = c.LoadVersions(workload, 20000)
-	_, err = c.AddPool(t.Context(), harness.SmallShape)
-	require.NoError(t, err)
-	c.MustRunCLI("migration", "throttle", "512KiB/s")
+	c.prepareSlowMove(20000)
 	traffic := c.session.StartTraffic(t.Context(), bench.TrafficOptions{Rate: 200})
 	stopChanges := c.startSettingsChanges()
 	var halves [2][]*devcluster.Node // each has a majority of one pool and a minority of the other

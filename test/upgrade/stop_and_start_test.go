@@ -18,7 +18,6 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/devcluster"
-	"github.com/poolstore/poolstore/test/harness"
 )
 
 // hashDriveFiles returns the SHA-256 of every file on the first drive of a stopped node.
@@ -63,12 +62,7 @@ func checkStopAndStartUpgrade(t *testing.T, releasedFormat clustermap.FormatVers
 	newBinary, err := os.Executable()
 	require.NoError(t, err)
 	c := startMixedCluster(t, oldBinary)
-	workload := bench.Mixed()
-	workload.Mix[bench.List] = 15
-	c.session = c.LoadVersions(workload, 10000)
-	_, err = c.AddPool(t.Context(), harness.SmallShape)
-	require.NoError(t, err)
-	c.MustRunCLI("migration", "throttle", "512KiB/s")
+	c.prepareSlowMove(10000)
 	c.MustRunCLI("decommission", "start", "pool-1")
 	traffic := c.session.StartTraffic(t.Context(), bench.TrafficOptions{Rate: 200})
 	c.requireRollingUpgradeRefused(oldBinary, newBinary)

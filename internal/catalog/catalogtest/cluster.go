@@ -3,6 +3,8 @@
 package catalogtest
 
 import (
+	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -176,6 +178,21 @@ func (c *Cluster) WaitForLeader(set clustermap.SetID) *Node {
 	}
 	c.test.Fatalf("set %d has no leader after one minute", set)
 	return nil
+}
+
+// SetService is background work that runs while a node leads a set.
+type SetService interface {
+	RunSet(context.Context, *catalogserver.Set)
+}
+
+// StartService runs service on set until stop is called or the test ends. stop waits for it.
+func (c *Cluster) StartService(service SetService, set *catalogserver.Set) (stop func()) {
+	ctx, cancel := context.WithCancel(c.test.Context())
+	var running sync.WaitGroup
+	running.Go(func() { service.RunSet(ctx, set) })
+	stop = func() { cancel(); running.Wait() }
+	c.test.Cleanup(stop)
+	return stop
 }
 
 // UpdateSettings applies a new revision in every set.
