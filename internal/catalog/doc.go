@@ -18,8 +18,9 @@
 //
 //   - Only the owner of a slot changes its keys. Ownership, the run and the
 //     settings are checked at apply, never against a node's copy of the map.
-//   - Sources are read first and the owner last, so a record that moves meanwhile
-//     is seen at least once. An unreachable source is an error, never "not found".
+//   - The owner and its sources are read at the same time. An owner that was read before the position behind a
+//     source's last removal is read again, so a record that moves meanwhile is seen at least once (models/sourceread).
+//     An unreachable source is an error, never "not found".
 //   - A tombstone stays until its slot has no sources.
 //   - A client request is applied at most once.
 //   - A record references only extents of its own set that are not dropped.

@@ -1,5 +1,3 @@
-// Package replica runs a state machine on a Raft group. The control group and
-// the catalog of every erasure set use it.
 package replica
 
 import (

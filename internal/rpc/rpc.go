@@ -1,5 +1,9 @@
 // Package rpc carries all node-to-node traffic: multiplexed requests and one-way
 // messages over mutually authenticated connections that are dialled on demand.
+//
+// The protocols above it rely on two properties. An error that matches ErrNotSent proves that the peer has not
+// received the request, whereas after ErrConnectionLost it may have executed it. And all peers admit the same one
+// process for a node ID, as incarnation.go argues, so that a copy of a node cannot vote beside its original.
 package rpc
 
 import (
