@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/codec"
@@ -27,8 +26,8 @@ const (
 )
 
 const (
-	// MaxMirroredVersions bounds one message, and so the time for which it holds the log.
-	MaxMirroredVersions = 256
+	// MaxMirroredVersions bounds one message, and so the time for which it holds the log. A key gains at most so many versions in a round trip.
+	MaxMirroredVersions = 1024
 	// MaxMessageAge is how long after its read a MirrorVersions can be applied. It has to cover the transfer of the largest body.
 	MaxMessageAge = 24 * time.Hour
 	// MaxClockLead bounds how far a message's ReadTime may be in the future. It exceeds what a signature's time may be.
@@ -156,7 +155,7 @@ func (m *MirrorVersions) Encode() []byte {
 func DecodeMirrorVersions(payload []byte) (m MirrorVersions, err error) {
 	r := codec.NewReader(payload)
 	m = MirrorVersions{Link: r.Uint64(), Position: record.ReadSequence(r), ReadTime: r.Varint(), Anchor: r.String(), IsUpdate: r.Bool(), IsLocal: r.Bool()}
-	ids := idSet{m.Anchor}
+	ids := idSet{m.Anchor: true}
 	for r.Len() > 0 && r.Err() == nil {
 		version := MirroredVersion{HasBody: r.Bool()}
 		if version.Value, err = record.ParseNewValue(r.Bytes()); err != nil {
@@ -178,13 +177,13 @@ func DecodeMirrorVersions(payload []byte) (m MirrorVersions, err error) {
 }
 
 // idSet holds the IDs of one message. A key operation may write each record only once.
-type idSet []string
+type idSet map[string]bool
 
-func (s *idSet) addID(r *codec.Reader, id string) {
-	if id == "" || len(id) > record.MaxForeignIDBytes || len(*s) > MaxMirroredVersions || slices.Contains(*s, id) {
+func (s idSet) addID(r *codec.Reader, id string) {
+	if id == "" || len(id) > record.MaxForeignIDBytes || len(s) > MaxMirroredVersions || s[id] {
 		r.Failf("version ID %.100q is empty, too long or repeated, or the message has more than %d", id, MaxMirroredVersions)
 	}
-	*s = append(*s, id)
+	s[id] = true
 }
 
 // MirrorDeletes permanently deletes versions at a replica. An ID never returns within a link, so it is valid at any time.
@@ -209,10 +208,11 @@ func (m *MirrorDeletes) Encode() []byte {
 // DecodeMirrorDeletes decodes and checks what MirrorDeletes.Encode wrote.
 func DecodeMirrorDeletes(payload []byte) (MirrorDeletes, error) {
 	r := codec.NewReader(payload)
-	m, ids := MirrorDeletes{Link: r.Uint64(), Position: record.ReadSequence(r), IsQuarantined: r.Bool()}, idSet{""}
+	m, ids := MirrorDeletes{Link: r.Uint64(), Position: record.ReadSequence(r), IsQuarantined: r.Bool()}, idSet{"": true}
 	for r.Len() > 0 && r.Err() == nil {
-		ids.addID(r, r.String())
+		id := r.String()
+		ids.addID(r, id)
+		m.IDs = append(m.IDs, id)
 	}
-	m.IDs = ids[1:]
 	return m, r.Finish()
 }

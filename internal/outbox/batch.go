@@ -1,7 +1,7 @@
 package outbox
 
 import (
-	"sync"
+	"sync/atomic"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 )
@@ -11,40 +11,47 @@ type Batch struct {
 	Target  string
 	Records []catalog.OutboxRecord
 
-	runner         *runner
-	mutex          sync.Mutex
-	isAcknowledged []bool
-	detachedCount  int // zero while the batch holds its request slot
+	runner        *runner
+	isSettled     []atomic.Bool // acknowledged or postponed
+	hasProgress   atomic.Bool
+	detachedCount int // zero while the batch holds its request slot
 }
 
 // Acknowledge finishes one of Records, whatever Send returns.
 func (b *Batch) Acknowledge(index int) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if !b.isAcknowledged[index] {
-		b.isAcknowledged[index] = true
+	if b.settleRecord(index) {
+		b.hasProgress.Store(true)
 		b.runner.finishAcknowledged(b.Records[index : index+1])
 	}
 }
 
-// FreeSlot lets another batch start while the remaining records take long, unless too many do.
-func (b *Batch) FreeSlot() {
-	r, remainingCount := b.runner, len(b.listRemaining())
+// Postpone leaves one of Records to a later batch, whatever Send returns. That is no failure.
+func (b *Batch) Postpone(index int) {
+	if b.settleRecord(index) {
+		b.runner.releaseClaims(b.Records[index : index+1])
+	}
+}
+
+// settleRecord returns false if the record is settled already.
+func (b *Batch) settleRecord(index int) bool { return !b.isSettled[index].Swap(true) }
+
+// FreeSlot lets another batch start while the remaining records take long. It returns false if too many do.
+func (b *Batch) FreeSlot() bool {
+	r := b.runner
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if b.detachedCount == 0 && remainingCount > 0 && r.detachedCount < maxDetachedRecords {
+	if b.detachedCount == 0 && r.detachedCount < maxDetachedRecords {
 		b.detachedCount, r.detachedCount = len(b.Records), r.detachedCount+len(b.Records)
 		r.requestCount--
 		sendSignal(r.dispatchSignal)
 	}
+	return b.detachedCount > 0
 }
 
 func (b *Batch) listRemaining() []catalog.OutboxRecord {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
 	remaining := make([]catalog.OutboxRecord, 0, len(b.Records))
 	for index, stored := range b.Records {
-		if !b.isAcknowledged[index] {
+		if !b.isSettled[index].Load() {
 			remaining = append(remaining, stored)
 		}
 	}

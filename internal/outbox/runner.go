@@ -3,6 +3,7 @@ package outbox
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -220,14 +221,16 @@ func (r *runner) deliverBatch(b *plannedBatch) {
 	}
 	r.queueFinish(sorted.dropped)
 	r.metrics.dropped.Add(float64(len(sorted.dropped)))
-	sent := &Batch{Target: r.target, Records: sorted.pending, runner: r, isAcknowledged: make([]bool, len(sorted.pending))}
+	sent := &Batch{Target: r.target, Records: sorted.pending, runner: r, isSettled: make([]atomic.Bool, len(sorted.pending))}
 	defer sent.endBatch()
 	if len(sent.Records) == 0 {
 		return
 	}
 	err := r.sender.Send(r.ctx, sent)
 	remaining := sent.listRemaining()
-	r.recordResult(b, isScanned, len(remaining) < len(sent.Records), err)
+	if hasProgress := sent.hasProgress.Load(); hasProgress || len(remaining) > 0 { // A postponed batch says nothing about the target.
+		r.recordResult(b, isScanned, hasProgress, err)
+	}
 	if err == nil {
 		r.finishAcknowledged(remaining)
 	} else {

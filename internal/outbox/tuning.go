@@ -12,8 +12,8 @@ const (
 	// maxUnfinishedRecords stops the deliveries while their removals fail, because each would be repeated.
 	maxUnfinishedRecords = 16384
 
-	// maxDetachedRecords bounds those that wait for, or are in, long transfers.
-	maxDetachedRecords = 16384
+	// maxDetachedRecords bounds the batches that have freed their slots to about 16 MB.
+	maxDetachedRecords = 65536
 
 	// The delay after a failed request doubles between these, so a target that has returned waits at most ten seconds.
 	minRetryDelay = 100 * time.Millisecond

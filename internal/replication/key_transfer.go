@@ -155,7 +155,9 @@ type page struct {
 	from, oldest record.Sequence
 	limit        int
 	isBelowSpan  bool // so its older versions are sent only if the replica lacks the anchor
-	attemptCount int
+	// followsMissing means that the replica has lacked the anchor, and so needs every body of the page.
+	followsMissing bool
+	attemptCount   int
 }
 
 // sendSpan sends the span's present versions, and before them each older one down to a version that the replica has.
@@ -175,10 +177,10 @@ func (t *keyTransfer) sendSpan(s span) error {
 			// The next read of top has every version above the older page, also those that are written meanwhile.
 			// The replica may hold any of them already, below those that the older page has moved up.
 			older.oldest, top.oldest, top.limit = top.oldest, getSuccessor(read.anchor.Sequence), older.limit
-			stack = t.pushPage(stack, older)
+			stack = append(stack, older)
 			continue
 		}
-		err = t.sendPage(read, s.isUpdate)
+		err = t.sendPage(read, s.isUpdate, top.followsMissing)
 		isAnchorMissing := errors.Is(err, catalog.ErrAnchorMissing) && read.anchor != nil
 		switch top.attemptCount++; {
 		case err == nil:
@@ -188,20 +190,13 @@ func (t *keyTransfer) sendSpan(s span) error {
 		case top.attemptCount == maxPageAttempts:
 			return err
 		case isAnchorMissing:
-			older.isBelowSpan = true
-			stack = t.pushPage(stack, older)
+			older.isBelowSpan, top.followsMissing = true, true
+			stack = append(stack, older)
 		case !matchesAny(err, catalog.ErrAnchorMissing, catalog.ErrStaleMessage, objects.ErrDeletedDuringRead):
 			return err
 		}
 	}
 	return nil
-}
-
-func (t *keyTransfer) pushPage(stack []page, older page) []page {
-	if older.limit == catalog.MaxMirroredVersions {
-		t.worker.isSlow.Store(true)
-	}
-	return append(stack, older)
 }
 
 func matchesAny(err error, targets ...error) bool {
@@ -241,12 +236,12 @@ func (t *keyTransfer) readPage(p *page) (*pageRead, error) {
 }
 
 // sendPage sends the records of a page, and then the bodies from the first version that the replica lacks.
-func (t *keyTransfer) sendPage(read *pageRead, isUpdate bool) error {
+func (t *keyTransfer) sendPage(read *pageRead, isUpdate, areMissing bool) error {
 	request := catalog.MirrorVersions{Link: t.link, Position: read.position, ReadTime: read.readTime, IsUpdate: isUpdate}
 	if read.anchor != nil {
 		request.Anchor = read.anchor.VersionID()
 	}
-	for versions, areMissing := read.versions, false; len(versions) > 0; {
+	for versions := read.versions; len(versions) > 0; {
 		request.Versions = t.selectVersions(versions, areMissing)
 		count, err := t.sendVersions(&request, versions)
 		switch {
@@ -341,7 +336,7 @@ func describeReadError(version *catalog.Version, err error) error {
 }
 
 func (t *keyTransfer) streamVersion(m *message, version *catalog.Version) (int, error) {
-	t.worker.isSlow.Store(true)
+	t.worker.isStreaming.Store(true)
 	if err := t.streamSlots.Acquire(t.ctx, 1); err != nil {
 		return 0, err
 	}

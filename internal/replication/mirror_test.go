@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/fault"
@@ -97,7 +98,7 @@ func TestMirrorFollowsMovesAtBothSites(t *testing.T) {
 
 func TestNullVersionsAndLongHistoriesAreCopiedOnce(t *testing.T) {
 	runWithSites(t, []int{3}, func(t *testing.T, east, west *site) {
-		const path, versionCount, bodyBytes = "/plain/key", 700, 2000
+		const path, versionCount, bodyBytes = "/plain/key", catalog.MaxMirroredVersions * 5 / 2, 2000
 		for _, s := range []*site{east, west} {
 			s.requireSuccess(http.MethodPut, "/plain", "")
 		}

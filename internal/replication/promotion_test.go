@@ -214,8 +214,8 @@ func (s *site) loseVersion(path string) {
 func TestDifferencesBlockAPromotionUntilTheyAreRepaired(t *testing.T) {
 	runWithReplica(t, []int{3}, func(t *testing.T, east, west *site) {
 		var lost, updated string
-		for index := range 1200 {
-			if path := east.putVersion(fmt.Sprint("key-", index%1100), ""); index == 99 {
+		for index := range 4200 { // more than one step of a comparison
+			if path := east.putVersion(fmt.Sprint("key-", index%4100), ""); index == 99 {
 				lost = path
 			} else if index == 50 {
 				updated = path
@@ -227,12 +227,12 @@ func TestDifferencesBlockAPromotionUntilTheyAreRepaired(t *testing.T) {
 		east.requireSuccess(http.MethodPut, updated+"&tagging", fmt.Sprintf(tagging, 1))
 		east.waitUntilSynchronized(bucketName)
 		result := east.compareSites(bucketName)
-		require.EqualValues(t, 1100, result.KeyCount)
+		require.EqualValues(t, 4100, result.KeyCount)
 		require.Equal(t, []replication.Difference{{Key: "key-99", OnlyAtPrimary: []string{lost[strings.Index(lost, "=")+1:]}}}, result.Differences)
 		_, err := west.promote(false)
 		require.ErrorContains(t, err, "1 keys differ")
 		require.NoError(t, east.connectAdmin().RepairReplication(t.Context(), bucketName))
-		east.requireMirrored(bucketName, 1200)
+		east.requireMirrored(bucketName, 4200)
 		west.requirePromotion(false)
 	})
 }

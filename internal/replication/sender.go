@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -49,8 +48,8 @@ type keyWorkerID struct {
 // keyWorker sends one key's changes, one exchange at a time. Those that arrive meanwhile share the next,
 // so a key that changes a thousand times a second needs no more round trips than any other.
 type keyWorker struct {
-	waiting []keyChange // guarded by Service.mutex
-	isSlow  atomic.Bool // it streams a body, or sends a long history
+	waiting     []keyChange // guarded by Service.mutex
+	isStreaming atomic.Bool
 }
 
 // keyChange is one record of a batch.
@@ -66,30 +65,52 @@ type changeResult struct {
 	err   error
 }
 
-// Send implements outbox.Sender.
+// Send implements outbox.Sender. Some keys of most batches need several round trips, and the next batch does not wait for those.
 func (s sender) Send(ctx context.Context, batch *outbox.Batch) (err error) {
-	results, workers := make(chan changeResult, len(batch.Records)), make([]*keyWorker, len(batch.Records))
-	s.submitChanges(ctx, batch.Records, workers, results)
+	results := make(chan changeResult, len(batch.Records))
+	workers, remainingCounts := s.submitChanges(ctx, batch.Records, results), map[*keyWorker]int{}
+	for index, w := range workers {
+		if w == nil {
+			batch.Postpone(index)
+		} else {
+			remainingCounts[w]++
+		}
+	}
 	ticker := time.NewTicker(slowCheckInterval)
 	defer ticker.Stop()
-	for remainingCount := len(batch.Records); remainingCount > 0; {
+	for stragglerCount, isDetached := len(batch.Records)/stragglerRatio, false; len(remainingCounts) > 0; {
+		if !isDetached && len(remainingCounts) <= stragglerCount {
+			isDetached = batch.FreeSlot()
+		}
 		select {
 		case result := <-results:
-			if remainingCount, workers[result.index] = remainingCount-1, nil; result.err == nil {
+			if w := workers[result.index]; remainingCounts[w] > 1 {
+				remainingCounts[w]--
+			} else {
+				delete(remainingCounts, w)
+			}
+			if err = cmp.Or(err, result.err); result.err == nil {
 				batch.Acknowledge(result.index)
 			}
-			err = cmp.Or(err, result.err)
 		case <-ticker.C:
-			if !slices.ContainsFunc(workers, func(w *keyWorker) bool { return w != nil && !w.isSlow.Load() }) {
-				batch.FreeSlot()
-			}
+			stragglerCount = len(batch.Records)/stragglerRatio + countStreaming(remainingCounts)
 		}
 	}
 	return err
 }
 
-// submitChanges gives each of records to its key's worker, which it stores in workers.
-func (s *Service) submitChanges(ctx context.Context, records []catalog.OutboxRecord, workers []*keyWorker, results chan<- changeResult) {
+func countStreaming(workers map[*keyWorker]int) (count int) {
+	for w := range workers {
+		if w.isStreaming.Load() {
+			count++
+		}
+	}
+	return count
+}
+
+// submitChanges returns the worker to which it has given each of records, or nil if that has enough for its next exchange.
+func (s *Service) submitChanges(ctx context.Context, records []catalog.OutboxRecord, results chan<- changeResult) []*keyWorker {
+	workers := make([]*keyWorker, len(records))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for index := range records {
@@ -105,8 +126,11 @@ func (s *Service) submitChanges(ctx context.Context, records []catalog.OutboxRec
 			s.keyWorkers[id] = w
 			go s.runKeyWorker(id, string(stored.Key.OutboxTarget()), w)
 		}
-		workers[index], w.waiting = w, append(w.waiting, keyChange{change, stored.Key.Sequence(), index, results})
+		if len(w.waiting) < maxWaitingChanges {
+			workers[index], w.waiting = w, append(w.waiting, keyChange{change, stored.Key.Sequence(), index, results})
+		}
 	}
+	return workers
 }
 
 func (s *Service) runKeyWorker(id keyWorkerID, bucketName string, w *keyWorker) {
@@ -119,7 +143,7 @@ func (s *Service) runKeyWorker(id keyWorkerID, bucketName string, w *keyWorker) 
 			return
 		}
 		s.mutex.Unlock()
-		w.isSlow.Store(false)
+		w.isStreaming.Store(false)
 		errs := s.sendChanges(id, bucketName, w, changes)
 		for index, change := range changes {
 			if errs[index] != nil {

@@ -3,14 +3,15 @@ package replication
 import (
 	"time"
 
+	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/outbox"
 )
 
 var (
-	// changeLimits keep 2,048 keys of a set in progress, which is 17,000 a second over a round trip of 80 ms.
-	changeLimits = outbox.Limits{BatchSize: 128, Concurrency: 16}
+	// changeLimits start 3,072 changes of a set in each round trip, which is 30,000 a second over 80 ms, and about what a replica's set applies.
+	changeLimits = outbox.Limits{BatchSize: 128, Concurrency: 24}
 	// resyncLimits leave most of the link and of the replica to new changes.
-	resyncLimits = outbox.Limits{BatchSize: 64, Concurrency: 8}
+	resyncLimits = outbox.Limits{BatchSize: 128, Concurrency: 8}
 )
 
 const (
@@ -44,7 +45,11 @@ const (
 
 	// maxPageAttempts bounds the reads of one page of a key that is changing. The outbox then retries later.
 	maxPageAttempts = 5
-	// slowCheckInterval is how soon a batch frees its slot once it waits only for long transfers.
+	// A batch frees its slot once it waits for at most one key in stragglerRatio of its records, apart from those that stream a body.
+	stragglerRatio = 4
+	// maxWaitingChanges fill a key's next message. Later ones are postponed, so that one key's backlog cannot take every slot.
+	maxWaitingChanges = catalog.MaxMirroredVersions
+	// slowCheckInterval is how soon a batch notices the keys that stream a body.
 	slowCheckInterval = 100 * time.Millisecond
 
 	// probeInterval bounds how long an old primary takes writes after it can reach a promoted site. It grows beyond probedBuckets.
@@ -53,7 +58,8 @@ const (
 	// reportDelay keeps a restart of the other site out of `status`.
 	reportDelay = 30 * time.Second
 	// listedVersions is the size of a listing's page, which bounds the keys of one step of a scan or a comparison.
-	listedVersions = 1000
+	// Their names fit maxRequestBytes as JSON.
+	listedVersions = 4000
 	// keyConcurrency is the number of keys that such a step reads at once.
 	keyConcurrency = 64
 	// checkpointInterval bounds the work that a new coordinator of a scan repeats.
