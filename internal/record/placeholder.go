@@ -35,7 +35,7 @@ func NewPlaceholder(corrupt Value, fields PlaceholderFields) Value {
 		// The walk checks BodyCRC against the body, so a wrong one cannot pass unnoticed.
 		summary := corrupt.DecodeSummary()
 		salvaged.Immutable = Immutable{
-			ModTime: fields.Now, Marker: corrupt.IsMarker() && corrupt.storedSize == 0,
+			ModTime: fields.Now, Marker: corrupt.IsMarker() && corrupt.StoredSize() == 0,
 			Size: corrupt.PlainSize(), BodyCRC: summary.BodyCRC, Transform: summary.Transform,
 		}
 	}

@@ -1,6 +1,10 @@
 package record
 
-import "github.com/poolstore/poolstore/internal/codec"
+import (
+	"encoding/binary"
+
+	"github.com/poolstore/poolstore/internal/codec"
+)
 
 // A body has plain bytes, which clients send and get, and stored bytes, which extents and tiers hold. They are the
 // same unless the gateway has transformed them, as encryption does. Whatever only copies or verifies a body uses
@@ -37,18 +41,25 @@ func (i *Immutable) GetPlainCRC() uint64 {
 func (v Value) IsTransformed() bool { return v.hasFlag(flagTransformed) }
 
 // StoredSize returns the length of the body in extents or a tier.
-func (v Value) StoredSize() int64 { return v.storedSize }
+func (v Value) StoredSize() int64 {
+	section := v.getImmutableSection()
+	if len(section) == 0 {
+		return 0
+	}
+	size, _ := binary.Uvarint(section[digestBytes+modTimeBytes:]) // ParseValue has checked it.
+	return int64(size)
+}
 
 // PlainSize returns the size of the body that clients see.
 func (v Value) PlainSize() int64 {
 	if !v.IsLive() || !v.IsTransformed() {
-		return v.storedSize
+		return v.StoredSize()
 	}
 	size, _ := v.readSizes(codec.NewReader(v.getImmutableSection()[digestBytes+modTimeBytes:]))
 	return size
 }
 
-// appendSizes puts the stored size first, so that ParseValue finds it at one position in every record.
+// appendSizes puts the stored size first, so that StoredSize finds it at one position in every record.
 func appendSizes(dst []byte, immutable *Immutable) []byte {
 	dst = codec.AppendUvarint(dst, immutable.GetStoredSize())
 	if immutable.IsTransformed() {

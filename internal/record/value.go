@@ -49,13 +49,12 @@ const (
 //
 // Each digest is computed when its section is first encoded and is then copied
 // with it, so it covers every later hop, log and table.
+//
+// The compiler keeps a struct in registers only up to four words. With a fifth, each inlined method copies it.
 type Value struct {
-	data           []byte
-	storedSize     int64
-	immutableStart uint32
-	immutableEnd   uint32
-	mutableStart   uint32
-	locationStart  uint32
+	data          []byte
+	immutableEnd  uint32
+	locationStart uint32
 }
 
 // ParseValue checks the structure of data. It does not check digests: see IsIntact.
@@ -67,17 +66,15 @@ func ParseValue(data []byte) (Value, error) {
 	if flags&^knownFlags != 0 {
 		reader.Failf("unknown record flags %#x", flags)
 	}
-	value := Value{data, 0, headerBytes, headerBytes, headerBytes, headerBytes}
+	value := Value{data, headerBytes, headerBytes}
 	if flags&flagTombstone == 0 {
 		immutable := reader.Bytes()
 		value.immutableEnd = uint32(len(data) - reader.Len())
-		value.immutableStart = value.immutableEnd - uint32(len(immutable))
 		mutable := reader.Bytes()
 		value.locationStart = uint32(len(data) - reader.Len())
-		value.mutableStart = value.locationStart - uint32(len(mutable))
 		fields := codec.NewReader(immutable)
 		fields.Raw(digestBytes + modTimeBytes)
-		value.storedSize = fields.Size()
+		fields.Size()
 		if fields.Err() != nil || len(mutable) > 0 && len(mutable) <= digestBytes {
 			reader.Failf("record sections of %d and %d bytes are truncated", len(immutable), len(mutable))
 		}
@@ -139,7 +136,7 @@ func (v Value) Slot() clustermap.Slot { return clustermap.Slot(binary.BigEndian.
 // NeedsBody reports whether a body for v must exist in the extents of some set.
 func (v Value) NeedsBody() bool {
 	flags := v.getMutableFlags()
-	return v.storedSize > 0 && flags&(flagTiered|flagRestored) != flagTiered && flags&flagBodyLost == 0
+	return flags&(flagTiered|flagRestored) != flagTiered && flags&flagBodyLost == 0 && v.StoredSize() > 0
 }
 
 // HasLocation reports whether v points into extents. A value that needs a body and
@@ -193,10 +190,10 @@ func (v Value) IsIntact() bool {
 // hasLostMutableSection detects a section whose length was damaged to zero. An empty section has no
 // digest, and the bytes of the lost one may parse as ranges, but their lengths do not add up to the size.
 func (v Value) hasLostMutableSection() bool {
-	if v.mutableStart != v.locationStart || len(v.data)-int(v.locationStart) < minMutableSectionBytes {
+	if len(v.data)-int(v.locationStart) < minMutableSectionBytes || len(v.getMutableSection()) > 0 {
 		return false
 	}
-	remainingBytes := v.storedSize
+	remainingBytes := v.StoredSize()
 	for reader := codec.NewReader(v.data[v.locationStart:]); reader.Len() > 0; {
 		remainingBytes -= readRange(reader).Length
 	}
@@ -215,10 +212,10 @@ func (v Value) ComputeMutableDigest() uint64 { return xxh3.Hash(v.getMutableSect
 // Tally returns what the record adds to the counters of the set that stores it.
 func (v Value) Tally(kind Kind) (tally clustermap.Tally) {
 	if v.HasLocation() {
-		tally.Bytes = v.storedSize
+		tally.Bytes = v.StoredSize()
 	}
 	// A revision without its body is counted by the set that holds the body.
-	if kind != KindVersion || !v.IsLive() || v.NeedsBody() && !v.HasLocation() {
+	if kind != KindVersion || !v.IsLive() || !v.HasLocation() && v.NeedsBody() {
 		return tally
 	}
 	tally.Versions = 1
@@ -232,14 +229,24 @@ func (v Value) Tally(kind Kind) (tally clustermap.Tally) {
 }
 
 func (v Value) hasFlag(flag byte) bool      { return v.Exists() && v.data[1]&flag != 0 }
-func (v Value) getImmutableSection() []byte { return v.data[v.immutableStart:v.immutableEnd] }
-func (v Value) getMutableSection() []byte   { return v.data[v.mutableStart:v.locationStart] }
+func (v Value) getImmutableSection() []byte { return v.getSection(headerBytes, v.immutableEnd) }
+func (v Value) getMutableSection() []byte   { return v.getSection(v.immutableEnd, v.locationStart) }
+
+// getSection returns the section whose length starts at lengthStart. A tombstone and the zero Value have none.
+func (v Value) getSection(lengthStart, end uint32) []byte {
+	for start := lengthStart; start < end; start++ {
+		if v.data[start] < 0x80 {
+			return v.data[start+1 : end]
+		}
+	}
+	return nil
+}
 
 func (v Value) getMutableFlags() byte {
-	if v.mutableStart == v.locationStart {
-		return 0
+	if section := v.getMutableSection(); len(section) > 0 {
+		return section[digestBytes]
 	}
-	return v.data[v.mutableStart+digestBytes]
+	return 0
 }
 
 // hashSection hashes a section's fields, seeded with the value's header.
