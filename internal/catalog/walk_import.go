@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 
 	"github.com/klauspost/compress/s2"
@@ -30,7 +29,10 @@ func ReadWalkEntries(r *codec.Reader, fence Fence) []WalkEntry {
 	for i := range entries {
 		key := record.Key(r.Bytes())
 		value, err := record.ParseValue(r.Bytes())
-		if err := errors.Join(err, key.Validate()); err != nil {
+		if err == nil {
+			err = key.Validate()
+		}
+		if err != nil {
 			r.Failf("walk entry %d: %v", i, err)
 			return nil
 		}

@@ -186,7 +186,14 @@ func (r *Reader) Count() int {
 }
 
 // Bytes reads a length-prefixed byte string.
-func (r *Reader) Bytes() []byte { return r.Raw(r.Count()) }
+func (r *Reader) Bytes() []byte {
+	if data := r.data; len(data) > 0 && data[0] < 0x80 && int(data[0]) < len(data) { // most keys and records
+		end := 1 + int(data[0])
+		r.data = data[end:]
+		return data[1:end:end]
+	}
+	return r.Raw(r.Count())
+}
 
 // String reads a length-prefixed string.
 func (r *Reader) String() string { return string(r.Bytes()) }

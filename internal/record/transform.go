@@ -1,10 +1,6 @@
 package record
 
-import (
-	"encoding/binary"
-
-	"github.com/poolstore/poolstore/internal/codec"
-)
+import "github.com/poolstore/poolstore/internal/codec"
 
 // A body has plain bytes, which clients send and get, and stored bytes, which extents and tiers hold. They are the
 // same unless the gateway has transformed them, as encryption does. Whatever only copies or verifies a body uses
@@ -42,11 +38,7 @@ func (v Value) IsTransformed() bool { return v.hasFlag(flagTransformed) }
 
 // StoredSize returns the length of the body in extents or a tier.
 func (v Value) StoredSize() int64 {
-	section := v.getImmutableSection()
-	if len(section) == 0 {
-		return 0
-	}
-	size, _ := binary.Uvarint(section[digestBytes+modTimeBytes:]) // ParseValue has checked it.
+	size, _ := decodeUvarint(v.getImmutableSection(), digestBytes+modTimeBytes)
 	return int64(size)
 }
 

@@ -2,6 +2,7 @@ package record
 
 import (
 	"encoding/binary"
+	"fmt"
 
 	"github.com/zeebo/xxh3"
 
@@ -58,34 +59,52 @@ type Value struct {
 }
 
 // ParseValue checks the structure of data. It does not check digests: see IsIntact.
+// It uses offsets and no codec.Reader, which halves its time, because a move parses each record about 20 times.
 func ParseValue(data []byte) (Value, error) {
-	reader := codec.NewReader(data)
-	reader.ExpectVersion("record", valueFormatVersion)
-	flags := reader.Byte()
-	reader.Uint16()
-	if flags&^knownFlags != 0 {
-		reader.Failf("unknown record flags %#x", flags)
+	if len(data) < headerBytes || data[0] != valueFormatVersion || data[1]&^knownFlags != 0 {
+		reader := codec.NewReader(data)
+		reader.ExpectVersion("record", valueFormatVersion)
+		reader.Failf("record of %d bytes is truncated, or has unknown record flags %#x", len(data), reader.Byte())
+		return Value{}, reader.Err()
 	}
-	value := Value{data, headerBytes, headerBytes}
-	if flags&flagTombstone == 0 {
-		immutable := reader.Bytes()
-		value.immutableEnd = uint32(len(data) - reader.Len())
-		mutable := reader.Bytes()
-		value.locationStart = uint32(len(data) - reader.Len())
-		fields := codec.NewReader(immutable)
-		fields.Raw(digestBytes + modTimeBytes)
-		fields.Size()
-		if fields.Err() != nil || len(mutable) > 0 && len(mutable) <= digestBytes {
-			reader.Failf("record sections of %d and %d bytes are truncated", len(immutable), len(mutable))
+	if data[1]&flagTombstone != 0 && len(data) == headerBytes {
+		return Value{data, headerBytes, headerBytes}, nil
+	}
+	immutableBytes, immutableStart := decodeSize(data, headerBytes)
+	mutableBytes, mutableStart := decodeSize(data, immutableStart+immutableBytes)
+	_, sizeEnd := decodeSize(data, immutableStart+digestBytes+modTimeBytes)
+	end := mutableStart + mutableBytes
+	for end < int64(len(data)) {
+		_, end = decodeUvarint(data, end)
+		_, end = decodeSize(data, end)
+		_, end = decodeSize(data, end)
+	}
+	if data[1]&flagTombstone != 0 || end != int64(len(data)) || sizeEnd > immutableStart+immutableBytes ||
+		mutableBytes > 0 && mutableBytes <= digestBytes {
+		return Value{}, fmt.Errorf("%w: record of %d bytes with flags %#x has truncated sections of %d and %d bytes, or invalid ranges",
+			codec.ErrMalformed, len(data), data[1], immutableBytes, mutableBytes)
+	}
+	return Value{data, uint32(immutableStart + immutableBytes), uint32(mutableStart + mutableBytes)}, nil
+}
+
+// decodeUvarint returns the uvarint at offset, and the offset after it. That exceeds len(data) if there is no valid one.
+func decodeUvarint(data []byte, offset int64) (value uint64, end int64) {
+	for shift := uint(0); offset < int64(len(data)) && (shift < 63 || data[offset] < 2); shift += 7 {
+		next := data[offset]
+		if value, offset = value|uint64(next&0x7f)<<(shift&63), offset+1; next < 0x80 {
+			return value, offset
 		}
-		for reader.Len() > 0 {
-			readRange(reader)
-		}
 	}
-	if err := reader.Finish(); err != nil {
-		return Value{}, err
+	return 0, int64(len(data)) + 1
+}
+
+// decodeSize is decodeUvarint with the limit of codec.Reader.Size.
+func decodeSize(data []byte, offset int64) (size, end int64) {
+	value, end := decodeUvarint(data, offset)
+	if value >= 1<<62 {
+		return 0, int64(len(data)) + 1
 	}
-	return value, nil
+	return int64(value), end
 }
 
 // NewTombstone returns the tombstone of a record in slot.
@@ -148,8 +167,11 @@ func (v Value) Location() Location { return v.AppendRanges(nil) }
 
 // AppendRanges appends the ranges of Location to dst.
 func (v Value) AppendRanges(dst Location) Location {
-	for reader := codec.NewReader(v.data[v.locationStart:]); reader.Len() > 0; {
-		dst = append(dst, readRange(reader))
+	for next := int64(v.locationStart); next < int64(len(v.data)); {
+		extent, offsetStart := decodeUvarint(v.data, next)
+		offset, lengthStart := decodeUvarint(v.data, offsetStart)
+		length, end := decodeUvarint(v.data, lengthStart)
+		dst, next = append(dst, Range{ExtentID(extent), int64(offset), int64(length)}), end
 	}
 	return dst
 }

@@ -379,7 +379,7 @@ func listGuardGroups() []guardGroup {
 		}},
 		{"control/internal/controlstate", "usage CountedOnce", [][2]string{{"last.Sequence >= batch.Sequence", "false"}}},
 		{"record", "Unknown", [][2]string{
-			{"flags&^knownFlags != 0", "false"},
+			{"data[1]&^knownFlags != 0", "false"},
 			{"byte(knownMutableFlags)", "byte(knownMutableFlags|255)"},
 		}},
 		{"codec", "", [][2]string{
