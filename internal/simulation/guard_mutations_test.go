@@ -198,6 +198,16 @@ func listGuardGroups() []guardGroup {
 			{"record.KindVersion && value.IsTombstone() && value.IsIntact()", "record.KindVersion && value.IsIntact()"},
 			{"return b.Compare(a) }); isDeleted", "return a.Compare(b) }); isDeleted"},
 		}},
+		{"catalog/statemachine", "BulkWrite", [][2]string{
+			{"a.check(a.batch.indexSpan(key, key))", ""},
+			{"a.check(a.batch.indexSpan(lower, upper))", ""},
+			{"r.check(r.batch.indexSpan(key, key))", ""},
+			{"r.check(r.batch.indexSpan(lower, upper))", ""},
+			{"b.db.NewBatch(), position-1", "b.db.NewBatch(), position"},
+			{"joined.Apply(b.indexed, nil), joined.Apply(b.unindexed, nil)", "joined.Apply(b.unindexed, nil), joined.Apply(b.indexed, nil)"},
+			{"return position < l.forgottenPosition", "return false"},
+			{"t.spans.mayHaveWritten(afterPosition, key, key)", "false"},
+		}},
 		{"catalog/statemachine", "UnreadRemoval", [][2]string{
 			{"a.state.checkRun(u.fence.Run), ", ""},
 			{"a.recordSpanChange(bound.Slots, lower, upper)", ""},

@@ -35,6 +35,8 @@ type applyContext struct {
 	spanChanges      []spanChange // by ascending position
 	entryIndex       uint64       // of the present command
 	rangeDeleteCount int          // since the last call of flushRangeDeletes that flushed
+	// isBulk is set by a command that writes many records in key order. It changes only the command's cost.
+	isBulk bool
 
 	// Buffers that are reused between commands.
 	commandReader   codec.Reader
@@ -52,7 +54,7 @@ type commandResult struct {
 
 func newApplyContext(s *Store, loaded progress, cancelled map[uint64]uint64) applyContext {
 	return applyContext{
-		reader:    reader{store: s, writes: &writeTracker{loadedPosition: loaded.position, removals: &s.removals}},
+		reader:    reader{store: s, writes: &writeTracker{loadedPosition: loaded.position}},
 		progress:  loaded,
 		changes:   newCounterChanges(),
 		cancelled: cancelled,
@@ -67,8 +69,8 @@ func (s *Store) Apply(commands []replica.Command, lastIndex uint64) (err error) 
 		return context.Cause(s.health)
 	}
 	a := &s.applier
-	a.batch, a.state = s.db.NewIndexedBatch(), s.state.Load()
-	defer func() { err = errors.Join(err, a.batch.Close()) }()
+	a.beginBatch()
+	defer func() { err = errors.Join(err, a.batch.close()) }()
 	var yielder wait.Yielder
 	mayYield := !isUrgent(commands)
 	for i := range commands {
@@ -104,6 +106,11 @@ func (s *Store) Apply(commands []replica.Command, lastIndex uint64) (err error) 
 	return a.commit(isCheckpoint)
 }
 
+func (a *applyContext) beginBatch() {
+	a.batch = &writeBatch{db: a.store.db, indexed: a.store.db.NewIndexedBatch(), spans: &a.writes.spans}
+	a.state = a.store.state.Load()
+}
+
 // isUrgent reports whether a proposer waits for commands, or they are a backlog.
 func isUrgent(commands []replica.Command) bool {
 	const backlogBytes = 512 << 10
@@ -123,6 +130,7 @@ func (a *applyContext) applyCommand(data []byte) (reply []byte, err error) {
 		return nil, err
 	}
 	a.advancePosition()
+	a.isBulk = false
 	if operation.keyWrite != nil {
 		a.store.keyWriteIndex.Store(a.entryIndex)
 		reply, err = a.applyKeyWrite(operation, r)
@@ -144,7 +152,7 @@ func (a *applyContext) advancePosition() {
 
 func (a *applyContext) commit(isCheckpoint bool) error {
 	a.store.history.Store(a.history)
-	if err := a.batch.Commit(pebble.NoSync); err != nil {
+	if err := a.batch.commit(); err != nil {
 		return err
 	}
 	a.store.counters.publish(&a.changes, isCheckpoint)
@@ -177,28 +185,32 @@ func (a *applyContext) updateState(update func(*setState)) {
 
 // set, setJSON, delete and deleteRange write keys without any accounting.
 func (a *applyContext) set(key, value []byte) {
-	a.recordWrite(key)
-	a.check(a.batch.Set(key, value, nil))
+	a.check(a.beginWrite(key).Set(key, value, nil))
 }
 
-func (a *applyContext) recordWrite(key []byte) {
-	a.writes.recordWrite(key, a.position)
+// beginWrite records a write of key, and returns the batch that takes it.
+func (a *applyContext) beginWrite(key []byte) *pebble.Batch {
 	delete(a.outbox.fresh, string(key))
+	if a.isBulk && key[0] < record.PartitionCount {
+		return a.batch.getBulkBatch(key, a.position)
+	}
+	a.writes.recordWrite(key, a.position)
+	a.check(a.batch.indexSpan(key, key))
+	return a.batch.indexed
 }
 
 func (a *applyContext) delete(key []byte) {
-	a.recordWrite(key)
-	a.check(a.batch.Delete(key, nil))
+	a.check(a.beginWrite(key).Delete(key, nil))
 }
 
 func (a *applyContext) deleteRange(lower, upper []byte) {
+	a.check(a.batch.indexSpan(lower, upper))
 	a.writes.recordRangeDelete(lower, upper, a.position)
-	a.logRemoval(lower, upper)
 	a.rangeDeleteCount++
 	if len(lower) == 0 || lower[0] < record.PartitionCount {
 		a.outbox.fresh = nil
 	}
-	a.check(a.batch.DeleteRange(lower, upper, nil))
+	a.check(a.batch.indexed.DeleteRange(lower, upper, nil))
 }
 
 func (a *applyContext) setJSON(key []byte, value any) {
@@ -234,8 +246,6 @@ func (a *applyContext) deleteRecord(key record.Key, previous record.Value) {
 func (a *applyContext) accountRecord(key record.Key, previous, value record.Value) {
 	a.countRecord(key, previous, -1)
 	a.countRecord(key, value, 1)
-	a.countUsage(key, previous, -1)
-	a.countUsage(key, value, 1)
 	if key.Kind().IsOutbox() {
 		a.countOutboxRecord(key, previous, value)
 	}

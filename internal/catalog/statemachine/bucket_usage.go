@@ -42,13 +42,6 @@ type usageEntry struct {
 	isChanged bool
 }
 
-// countUsage adds a record to its bucket's usage if sign is 1, and subtracts it if sign is -1.
-func (a *applyContext) countUsage(key record.Key, value record.Value, sign int64) {
-	if value.Exists() && hasUsage(key.Kind()) {
-		addRecordUsage(a.editUsage(key.Bucket()), key.Kind(), value, a.getTally(key, value), sign)
-	}
-}
-
 func hasUsage(kind record.Kind) bool { return kind == record.KindVersion || kind == record.KindPart }
 
 // editUsage returns the usage of a bucket, and marks it as changed by the present command.

@@ -26,7 +26,7 @@ type counters struct {
 
 // counterChanges holds the new values of the counters that a batch has changed.
 type counterChanges struct {
-	slots   changeList[clustermap.Slot, catalog.SlotCounters]
+	slots   changeList[uint32, catalog.SlotCounters]       // by slot, in a type for which maps have a fast path
 	extents changeList[record.ExtentID, extent.Descriptor] // a zero descriptor means dropped
 	// previousExtents has, in the order of extents, the descriptors from before the batch.
 	previousExtents []extent.Descriptor
@@ -59,7 +59,7 @@ func (l *changeList[Key, Value]) reset() {
 }
 
 func newCounterChanges() (changes counterChanges) {
-	changes.slots.indexes = map[clustermap.Slot]int{}
+	changes.slots.indexes = map[uint32]int{}
 	changes.extents.indexes = map[record.ExtentID]int{}
 	return changes
 }
@@ -105,7 +105,7 @@ func (c *counters) publish(changes *counterChanges, isCheckpoint bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for i, slot := range changes.slots.keys {
-		c.setSlot(slot, changes.slots.values[i])
+		c.setSlot(clustermap.Slot(slot), changes.slots.values[i])
 	}
 	for i, id := range changes.extents.keys {
 		c.dirtyExtents[id] = changes.extents.values[i]
@@ -150,7 +150,7 @@ func (c *counters) load(r *reader) {
 
 // getSlotCounters returns a slot's counters, this batch included.
 func (a *applyContext) getSlotCounters(slot clustermap.Slot) catalog.SlotCounters {
-	if changed := a.changes.slots.find(slot); changed != nil {
+	if changed := a.changes.slots.find(uint32(slot)); changed != nil {
 		return *changed
 	}
 	return a.store.counters.getSlot(slot)
@@ -158,10 +158,10 @@ func (a *applyContext) getSlotCounters(slot clustermap.Slot) catalog.SlotCounter
 
 // editSlotCounters returns the batch's copy of a slot's counters. It is valid until the next call.
 func (a *applyContext) editSlotCounters(slot clustermap.Slot) *catalog.SlotCounters {
-	if changed := a.changes.slots.find(slot); changed != nil {
+	if changed := a.changes.slots.find(uint32(slot)); changed != nil {
 		return changed
 	}
-	return a.changes.slots.insert(slot, a.store.counters.getSlot(slot))
+	return a.changes.slots.insert(uint32(slot), a.store.counters.getSlot(slot))
 }
 
 // sumSlots returns the sum of the counters of slots, this batch included.
@@ -172,12 +172,12 @@ func (a *applyContext) sumSlots(slots clustermap.SlotRange) (sum catalog.SlotCou
 	return sum
 }
 
-// countRecord adds a record to the counters if sign is 1, and subtracts it if sign is -1.
+// countRecord adds a record to the counters and to its bucket's usage if sign is 1, and subtracts it if sign is -1.
 func (a *applyContext) countRecord(key record.Key, value record.Value, sign int64) {
 	if !value.Exists() {
 		return
 	}
-	slot := a.editSlotCounters(value.Slot())
+	tally, slot := a.getTally(key, value), a.editSlotCounters(value.Slot())
 	slot.Records += sign
 	if value.IsTiered() {
 		a.countTierRecord(value.TierName(), sign)
@@ -186,9 +186,12 @@ func (a *applyContext) countRecord(key record.Key, value record.Value, sign int6
 	case value.IsTombstone():
 		slot.Tombstones += sign
 	case sign > 0:
-		slot.Add(a.getTally(key, value))
+		slot.Add(tally)
 	default:
-		slot.Subtract(a.getTally(key, value))
+		slot.Subtract(tally)
+	}
+	if hasUsage(key.Kind()) {
+		addRecordUsage(a.editUsage(key.Bucket()), key.Kind(), value, tally, sign)
 	}
 	a.ranges = value.AppendRanges(a.ranges[:0])
 	a.countReferences(key, a.ranges, sign)
@@ -224,7 +227,7 @@ func (a *applyContext) writeCounters() (isCheckpoint bool) {
 		entry = codec.AppendUvarint(entry, extents.values[i].LiveBytes)
 	}
 	for i, slot := range slots.keys {
-		entry = catalog.AppendSlotCounters(entry, slot, &slots.values[i])
+		entry = catalog.AppendSlotCounters(entry, clustermap.Slot(slot), &slots.values[i])
 	}
 	a.set(encodeNumberedKey(prefixCounterJournal, a.position), entry)
 	a.journalBytes += int64(len(entry))
@@ -234,7 +237,7 @@ func (a *applyContext) writeCounters() (isCheckpoint bool) {
 func (a *applyContext) writeCheckpoint() {
 	dirtyPartitions := a.store.counters.dirtyPartitions
 	for _, slot := range a.changes.slots.keys {
-		dirtyPartitions[record.GetPartition(slot)] = true
+		dirtyPartitions[record.GetPartition(clustermap.Slot(slot))] = true
 	}
 	var data []byte
 	for partition := range record.Partition(record.PartitionCount) {

@@ -139,8 +139,7 @@ func (a *applyContext) deleteFreshRecord(key record.Key, slot *catalog.SlotState
 	if isFresh = isFresh && key.Sequence().Epoch == slot.Epoch; isFresh {
 		a.recordKeyChange(value.Slot(), key)
 		a.accountRecord(key, value, record.Value{})
-		a.recordWrite(key)
-		a.check(a.batch.SingleDelete(key, nil))
+		a.check(a.beginWrite(key).SingleDelete(key, nil))
 	}
 	return isFresh
 }

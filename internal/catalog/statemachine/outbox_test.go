@@ -84,9 +84,9 @@ func TestOutboxFinishLeavesNoValueAndUsuallyNoTombstone(t *testing.T) {
 		stored := s.listOutbox()[0]
 		if isRewritten { // as the repair of a record does
 			a := &s.applier
-			a.batch = s.db.NewIndexedBatch()
+			a.beginBatch()
 			a.set(stored.Key, a.getStored(stored.Key).Bytes())
-			require.NoError(t, errors.Join(a.batch.Commit(pebble.NoSync), a.batch.Close()))
+			require.NoError(t, errors.Join(a.batch.commit(), a.batch.close()))
 		}
 		require.NoError(t, s.applyCommand(catalog.OpFinishOutbox, stored.AppendTo(nil)))
 		require.NoError(t, s.db.Flush())

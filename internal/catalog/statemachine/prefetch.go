@@ -68,8 +68,8 @@ func (p *prefetch) findCurrentValue(key []byte, writes *writeTracker) (value []b
 type writeTracker struct {
 	loadedPosition uint64 // of the last restart or restore
 	byKeyHash      [writeTrackerSlots]uint64
-	// A walk deletes ranges of records many times a second, so those are tracked by key, in removals.
-	removals *removalLog
+	// spans has the range deletes and bulk writes of records, of which a walk makes many a second.
+	spans spanLog
 	// byFirstByte has the last range delete among the other keys.
 	byFirstByte [256]uint64
 }
@@ -79,6 +79,9 @@ func (t *writeTracker) recordWrite(key []byte, position uint64) {
 }
 
 func (t *writeTracker) recordRangeDelete(lower, upper []byte, position uint64) {
+	if lower[0] < record.PartitionCount {
+		t.spans.addSpan(position, lower, upper)
+	}
 	for first := max(int(lower[0]), record.PartitionCount); first <= int(upper[0]); first++ {
 		t.byFirstByte[first] = position
 	}
@@ -87,5 +90,5 @@ func (t *writeTracker) recordRangeDelete(lower, upper []byte, position uint64) {
 func (t *writeTracker) mayHaveWritten(key []byte, afterPosition uint64) bool {
 	return max(t.loadedPosition, t.byFirstByte[key[0]],
 		t.byKeyHash[xxh3.Hash(key)%writeTrackerSlots]) > afterPosition ||
-		t.removals.mayHaveRemoved(afterPosition, key, record.GetSuccessor(key))
+		t.spans.mayHaveWritten(afterPosition, key, key)
 }

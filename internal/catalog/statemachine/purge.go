@@ -19,7 +19,8 @@ func applyPurgeTombstones(a *applyContext, slots clustermap.SlotRange) (hasMore 
 	purgedCount := 0
 	a.scan(lower, upper, func(indexKey, _ []byte) bool {
 		slot, key := decodeTombstoneIndexKey(indexKey)
-		a.countRecord(key, record.NewTombstone(slot), -1)
+		counters := a.editSlotCounters(slot)
+		counters.Records, counters.Tombstones = counters.Records-1, counters.Tombstones-1
 		a.delete(key)
 		purgedCount++
 		if purgedCount == purgeBatchSize {

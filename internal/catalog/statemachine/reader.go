@@ -22,7 +22,7 @@ type reader struct {
 	history *removalHistory
 	err     error
 
-	batch     *pebble.Batch    // set during Apply
+	batch     *writeBatch      // set during Apply
 	base      *pebble.Iterator // set in a view
 	baseInUse bool
 
@@ -101,7 +101,8 @@ func (r *reader) openIterator(lower, upper []byte) *pebble.Iterator {
 	var iterator *pebble.Iterator
 	var err error
 	if r.batch != nil {
-		iterator, err = r.batch.NewIter(options)
+		r.check(r.batch.indexSpan(lower, upper))
+		iterator, err = r.batch.indexed.NewIter(options)
 	} else {
 		iterator, err = r.base.Clone(pebble.CloneOptions{IterOptions: options})
 	}
@@ -136,7 +137,8 @@ func (r *reader) get(key []byte) []byte {
 
 func (r *reader) getFromDatabase(key []byte) (value []byte) {
 	if r.batch != nil {
-		stored, closer, err := r.batch.Get(key)
+		r.check(r.batch.indexSpan(key, key))
+		stored, closer, err := r.batch.indexed.Get(key)
 		if err == nil {
 			value, err = bytes.Clone(stored), closer.Close()
 		}

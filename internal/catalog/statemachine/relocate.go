@@ -18,6 +18,7 @@ func decodeRelocations(payload []byte) (relocations []catalog.Relocation, err er
 }
 
 func applyRelocate(a *applyContext, relocations []catalog.Relocation) (reply []byte, err error) {
+	a.isBulk = true
 	for _, relocation := range relocations {
 		stored := a.getStored(relocation.Key)
 		matches := stored.HasLocation() && slices.Equal(stored.Location(), relocation.Old) &&

@@ -69,7 +69,9 @@ func (a *applyContext) recordRemoval(bound catalog.ReceiptBound, lower, upper []
 		history.bounds = history.bounds.AddBound(bound)
 		a.set(encodeReceiptBoundsKey(), history.bounds.AppendTo(nil))
 	}
-	if partition := record.GetPartition(bound.Slots.First); !a.state.hasSlot(partition.Slots(), catalog.SlotOwned) {
+	partition := record.GetPartition(bound.Slots.First)
+	if first := history.firstKeys[partition]; !a.state.hasSlot(partition.Slots(), catalog.SlotOwned) &&
+		(first == nil || bytes.Compare(lower, first) <= 0) { // Otherwise the first record is still there.
 		history.firstKeys = map[record.Partition][]byte{}
 		maps.Copy(history.firstKeys, a.history.firstKeys)
 		history.firstKeys[partition] = a.findFirstKey(partition)

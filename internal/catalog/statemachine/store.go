@@ -58,7 +58,6 @@ type Store struct {
 	history       atomic.Pointer[removalHistory]
 	reportedIndex atomic.Uint64 // the last result of Flush
 	readerGaps    gapCache
-	removals      removalLog
 	results       resultIndex
 	positions     positionHistory
 
@@ -224,7 +223,6 @@ func (s *Store) load() error {
 	}
 	s.readerGaps.clear()
 	s.history.Store(s.applier.history)
-	s.removals.reset(loaded.position)
 	s.positions.resetEntries(loaded)
 	s.positionSkips.Store(&state.PositionSkips)
 	s.appliedIndex.Store(loaded.appliedIndex)

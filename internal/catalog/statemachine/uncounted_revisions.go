@@ -34,14 +34,12 @@ func (a *applyContext) getTally(key record.Key, value record.Value) clustermap.T
 // setUncounted adds value, which the set stores under key, to the index or removes it, and corrects the counters.
 func (a *applyContext) setUncounted(key record.Key, value record.Value, isUncounted bool) {
 	a.countRecord(key, value, -1)
-	a.countUsage(key, value, -1)
 	if isUncounted {
 		a.set(encodeUncountedKey(key), []byte{1})
 	} else {
 		a.delete(encodeUncountedKey(key))
 	}
 	a.countRecord(key, value, 1)
-	a.countUsage(key, value, 1)
 }
 
 // indexRevision follows a key operation's write of a record.

@@ -46,6 +46,7 @@ func applyImport(a *applyContext, command importCommand) ([]byte, error) {
 		}
 	}
 	var received clustermap.Tally
+	a.isBulk = true
 	a.joinStored(entries, func(entry *catalog.WalkEntry, stored record.Value) {
 		// The entry is the first operand, so the location that was just verified replaces
 		// that of an earlier attempt. After a conflict, the stored record stays, and its
@@ -65,9 +66,11 @@ func applyImport(a *applyContext, command importCommand) ([]byte, error) {
 			a.queueRemoteDelete(entry.Key, entry.Value, stored)
 		}
 	})
-	if a.getWalkReport().IsReceivedCounted {
-		a.updateWalkReport(func(report *clustermap.WalkReport) { report.Received.Add(received) })
-	}
+	a.updateWalkReport(func(report *clustermap.WalkReport) {
+		if report.IsReceivedCounted {
+			report.Received.Add(received)
+		}
+	})
 	return nil, nil
 }
 

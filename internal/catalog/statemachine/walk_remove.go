@@ -88,6 +88,7 @@ func applyRemove(a *applyContext, command removeCommand) ([]byte, error) {
 		return nil, err
 	}
 	account := removalAccount{targetDigest: command.targetDigest}
+	a.isBulk = true
 	for i, entry := range entries {
 		if command.outcomes[i] == catalog.OutcomeKeep {
 			continue

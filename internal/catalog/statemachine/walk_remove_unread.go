@@ -163,6 +163,7 @@ func applyUnreadRemoval(a *applyContext, u unreadRemoval) ([]byte, error) {
 	if u.isRange {
 		a.deleteRange(u.lower, u.upper)
 	}
+	a.isBulk = true
 	for _, key := range u.deletedKeys {
 		a.delete(key)
 	}
