@@ -133,10 +133,14 @@ func newPhaseCommand() *cobra.Command {
 				return err
 			}
 			alternation.PauseCommand, alternation.ResumeCommand = strings.Fields(pauseCommand), strings.Fields(resumeCommand)
+			// Both only explain the result, and the move reports any cause of their failure.
+			sets, _ := cli.ListSets(command.Context())
+			plan, _ := cli.PlanMove(command.Context(), move)
 			phase, err := alternation.RunMove(command.Context(), cli, move)
 			if len(phase.Samples) == 0 {
 				return err
 			}
+			phase.Sets, phase.PredictedSeconds = sets, plan.EstimatedSeconds
 			return errors.Join(err, output.publishReport(command, &report.Document{Phases: []report.Phase{phase}}))
 		},
 	}

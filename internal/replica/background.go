@@ -105,13 +105,17 @@ func (a *applier) recordClientDelay(batches []*proposalBatch) {
 
 // registerGateMetrics exports the state of the gate with the lowest rate among the sets that the node leads.
 func (h *Host) registerGateMetrics(registerer prometheus.Registerer) {
-	getStatistics := func() (lowest admission.Statistics) {
+	type gateState struct {
+		admission.Statistics
+		unitSeconds float64
+	}
+	getStatistics := func() (lowest gateState) {
 		h.mutex.RLock()
 		defer h.mutex.RUnlock()
 		for id, g := range h.groups {
 			s := g.gate.GetStatistics()
 			if s.Rate /= g.costs.getRelativeTime(); id != ControlGroup && g.IsLeader() && (lowest.Rate == 0 || s.Rate < lowest.Rate) {
-				lowest = s
+				lowest = gateState{s, referenceUnitTime.Seconds() * g.costs.getRelativeTime()}
 			}
 		}
 		return lowest
@@ -125,4 +129,8 @@ func (h *Host) registerGateMetrics(registerer prometheus.Registerer) {
 		Name: "poolstore_raft_queue_delay_seconds",
 		Help: "Recent excess of that set's commits over an uncontended one, while it held background work back.",
 	}, func() float64 { return getStatistics().Delay.Seconds() })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "poolstore_raft_background_record_seconds",
+		Help: "Recent time in which that set's leader applied one record of background work.",
+	}, func() float64 { return getStatistics().unitSeconds })
 }

@@ -97,6 +97,12 @@ print_node_usage() {
     "$(awk '/^Vm(HWM|RSS)/ {printf "%s %d MiB ", $1, $2 / 1024}' "$process/status")"
 }
 
+start_profile() {
+  is_running "node-$1" || return 0
+  start_process "profile-$1" curl --silent --show-error --fail --output "$RESULT_DIRECTORY/node-$1-$(date +%s).pprof" \
+    --config <(echo "user = $POOLSTORE_ACCESS_KEY:$POOLSTORE_SECRET_KEY") "http://$(print_endpoint "$1")/_poolstore/debug/pprof/profile?seconds=10"
+}
+
 # for_local_nodes FIRST_POOL LAST_POOL FUNCTION
 for_local_nodes() {
   local node
@@ -111,6 +117,7 @@ run_server_step() {
   start-new) for_local_nodes $((POOLS + 1)) $((POOLS + 1)) start_node ;;
   stop-retired) for_local_nodes 1 1 kill_node ;;
   usage) for_local_nodes 1 $((POOLS + 1)) print_node_usage | tee -a "$RESULT_DIRECTORY/usage.txt" ;;
+  profile) for_local_nodes 1 $((POOLS + 1)) start_profile ;;
   watch) start_watch ;;
   stop-watch) stop_process watch TERM ;;
   stop) stop_process watch TERM && for_local_nodes 1 $((POOLS + 1)) kill_node ;;
@@ -178,7 +185,7 @@ run_client_step() {
   esac
 }
 
-steps="start init load transition snapshot watch traffic start-new add-pool route-to-new rebalance decommission route-from-retired stop-retired stop-traffic stop-watch audit status usage stop"
+steps="start init load transition snapshot watch traffic start-new add-pool route-to-new rebalance decommission route-from-retired stop-retired stop-traffic stop-watch audit status usage profile stop"
 [[ " $steps " == *" $step "* ]] || fail "unknown step $step, expected one of: $steps"
 tier_flags=()
 ((${#TIER_HOSTS[@]} == 0)) || tier_flags=(--tier COLD)

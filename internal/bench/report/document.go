@@ -46,6 +46,15 @@ type Progress struct {
 	Bytes    int64     `json:"bytes"`
 	Forecast *Forecast `json:"forecast,omitempty"` // nil if the store gives none
 	Flows    []Flow    `json:"flows,omitempty"`    // in at most one sample a second
+	// Limit is the kind of resource that the store's status named as the move's limit, and the pool that has it.
+	Limit string `json:"limit,omitempty"`
+}
+
+// Set is an erasure set, with the names that the samples of its nodes have.
+type Set struct {
+	ID    int      `json:"id"`
+	Pool  string   `json:"pool"`
+	Nodes []string `json:"nodes"`
 }
 
 // Flow is the work that one set had left to move to another.
@@ -74,6 +83,7 @@ type Phase struct {
 	// PredictedSeconds is the estimate of a dry run just before the start; zero if there was none.
 	PredictedSeconds float64    `json:"predicted_seconds,omitempty"`
 	Samples          []Progress `json:"samples"`
+	Sets             []Set      `json:"sets,omitempty"` // at the start
 	Cost             *Cost      `json:"cost,omitempty"`
 	Pauses           []Interval `json:"pauses,omitempty"`
 	HasFailed        bool       `json:"has_failed,omitempty"`

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/poolstore/poolstore/internal/queuewait"
 )
@@ -11,6 +12,11 @@ import (
 // Keys of NodeSample.Counters. The others are the names of the node's Prometheus counters.
 const (
 	MachineCPUSeconds = "machine_cpu_seconds"
+	KernelCPUSeconds  = "machine_kernel_seconds" // a part of MachineCPUSeconds
+	IdleCPUSeconds    = "machine_idle_seconds"
+	CPUWaitSeconds    = "machine_cpu_wait_seconds" // in which some task was runnable and had no core
+	IOWaitSeconds     = "machine_io_wait_seconds"  // in which some task waited for a disk
+	Retransmissions   = "machine_tcp_retransmissions"
 	StolenCPUSeconds  = "machine_stolen_seconds"
 	SentBytes         = "machine_sent_bytes"
 	ReceivedBytes     = "machine_received_bytes"
@@ -28,6 +34,11 @@ type NodeSample struct {
 	Gauges      map[string]float64 `json:"gauges"`
 	Queues      map[string]Waits   `json:"queues"`
 	MemoryBytes float64            `json:"memory_bytes"`
+}
+
+// TrimScheme returns the host:port of an endpoint that may be a URL.
+func TrimScheme(endpoint string) string {
+	return strings.TrimSuffix(strings.TrimPrefix(strings.TrimPrefix(endpoint, "http://"), "https://"), "/")
 }
 
 // Subtract turns two readings of totals into the sample between them.

@@ -122,6 +122,9 @@ func (c *CLI) GetMoveStatus(ctx context.Context, move Move) (MoveStatus, error) 
 			Versions: flow.RemainingVersions, Bytes: flow.RemainingBytes,
 		})
 	}
+	if run.Limit != nil {
+		status.Limit = strings.TrimSpace(run.Limit.Pool + " " + run.Limit.Resource)
+	}
 	if run.Retrying {
 		status.State = "stalled"
 	}
@@ -144,6 +147,25 @@ func (c *CLI) GetStatus(ctx context.Context) (control.ClusterStatus, error) {
 		return control.ClusterStatus{}, err
 	}
 	return client.GetStatus(ctx)
+}
+
+// ListSets returns the sets of the pools that are not retired, with the host:port of each member's S3 endpoint.
+func (c *CLI) ListSets(ctx context.Context) (sets []report.Set, err error) {
+	status, err := c.GetStatus(ctx)
+	endpoints := map[string]string{}
+	for _, node := range status.Nodes {
+		endpoints[node.Name] = report.TrimScheme(node.Endpoint)
+	}
+	for _, set := range status.Sets {
+		var nodes []string
+		for _, drive := range status.Drives {
+			if drive.Set == set.ID {
+				nodes = append(nodes, endpoints[drive.Node])
+			}
+		}
+		sets = append(sets, report.Set{ID: int(set.ID), Pool: set.Pool, Nodes: nodes})
+	}
+	return sets, err
 }
 
 // Poolstore is a local cluster of poolstore processes.

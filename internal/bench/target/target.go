@@ -73,6 +73,7 @@ type MoveStatus struct {
 	TotalVersions  int64 // 0 if the store does not report it
 	Forecast       *report.Forecast
 	Flows          []report.Flow
+	Limit          string // see report.Progress
 }
 
 // Mover starts and observes moves. StartMove may return errors.ErrUnsupported.
@@ -147,7 +148,7 @@ func WaitForMove(ctx context.Context, mover Mover, move Move) ([]report.Progress
 		}
 		samples = append(samples, report.Progress{
 			Time: time.Now(), Versions: status.MovedVersions, Bytes: status.MovedBytes,
-			Forecast: status.Forecast, Flows: status.Flows,
+			Forecast: status.Forecast, Flows: status.Flows, Limit: status.Limit,
 		})
 		switch status.State {
 		case "completed":

@@ -27,6 +27,18 @@ func readMachineCounters(diskPath string) map[string]float64 {
 		cpu := stat.CPUTotal
 		counters[report.MachineCPUSeconds] = cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ
 		counters[report.StolenCPUSeconds] = cpu.Steal
+		counters[report.KernelCPUSeconds] = cpu.System + cpu.IRQ + cpu.SoftIRQ
+		counters[report.IdleCPUSeconds] = cpu.Idle + cpu.Iowait
+	}
+	for resource, counter := range map[string]string{"cpu": report.CPUWaitSeconds, "io": report.IOWaitSeconds} {
+		if pressure, err := proc.PSIStatsForResource(resource); err == nil && pressure.Some != nil {
+			counters[counter] = float64(pressure.Some.Total) / 1e6
+		}
+	}
+	if self, err := proc.Self(); err == nil {
+		if snmp, err := self.Snmp(); err == nil && snmp.RetransSegs != nil {
+			counters[report.Retransmissions] = *snmp.RetransSegs
+		}
 	}
 	// A sum would count the traffic of a bond or a tunnel twice.
 	var busiest procfs.NetDevLine
