@@ -12,6 +12,7 @@ of writing; [docs/](../docs) describes the current product.
 | [budgets](budgets.md) | Budgets for links and capped volumes |
 | [cache-size](cache-size.md) | The default size of the catalog cache |
 | [change-feed](change-feed.md) | Events and the second site, on one outbox |
+| [replication-round-trips](replication-round-trips.md) | A replication backlog waited for round trips |
 | [even-voters](even-voters.md) | 2m+2 voters, so that a set starts with m absent |
 | [installation](installation.md) | Installation that converges |
 | [log-admission](log-admission.md) | Admitting a set's background entries by their cost |

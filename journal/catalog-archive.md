@@ -56,3 +56,14 @@ With 32,000 records for each extent, the loader's leases expire, and repair repo
 - The recovery point in `status` is the catalog's. The bound on staged bodies is a timer, and nothing reports its age.
 - A crash during the load of the checkpoint repeats that load.
 - A log entry must contain all that it applies. One that refers to a file needs that file in the block too.
+
+## A deposed leader's lineage
+
+A reader found that a leader's writer can complete the first checkpoint of a lineage after the next leader has listed the drives. If that leader continued the old lineage, or had
+a slower clock, a restore took the late checkpoint and lost all that followed, while `status` showed a fresh recovery point.
+
+| Option | Verdict |
+|---|---|
+| Order lineages by generation and term | Rejected: after a rollback, the present term can be lower than an archived one. |
+| Start a new lineage when a repair lists a higher one | Taken for lineages that the log cannot know, but alone it leaves ten minutes between listings. |
+| **Commit the lineage before its first block** | Taken. A deposed leader cannot commit it, and each later leader starts above it. It is a property, so it needed no opcode. |

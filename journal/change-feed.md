@@ -39,7 +39,7 @@ That is no clear pass. The phases without a rule had become slower meanwhile, fo
 | Copying back to a primary | By a promotion without the comparison, whose scan runs in the other direction. A primary that took mirrored versions would have had to reorder its history under its clients' writes. |
 | Settings | `site sync` runs the operators' own commands at the other site, one for each difference. Nothing is copied continuously. |
 
-### Speed: the target is missed
+### Speed of the first version
 
 The target is a p99 lag under 5 s at 20,000 small writes a second. One run of `BenchmarkReplication`: two sets of 4+2 at each site, all on 32 cores, with a round trip of 80 ms.
 
@@ -50,8 +50,7 @@ The target is a p99 lag under 5 s at 20,000 small writes a second. One run of `B
 | 400,000 existing versions, and a backlog of 200,000 | 8,100 and 7,800 a second |
 | `replication compare` of 1.2 million versions | unknown: the run's time limit ended it |
 
-A backlog drains slower than those writes arrive, so that rate cannot be sustained. Nothing was profiled or tuned. The first suspects are `changeLimits`, whose 2,048 keys of a set
-wait for the slowest of each batch, and the outbox's scan, which reads one batch at a time.
+A backlog drains slower than those writes arrive, so that rate cannot be sustained. [Round trips](replication-round-trips.md) has the cause and the present figures.
 
 ### What the tests and a review found
 
@@ -64,6 +63,8 @@ wait for the slowest of each batch, and the outbox's scan, which reads one batch
 - A lost reply to the first step of a promotion left the primary without writes. The step now resumes them.
 - A bucket's manager could name any empty bucket of the other site, and reach it with the site's admin key. Changing replication now needs an unscoped admin key.
 - A primary could replace a retained body at the replica, by sending the version out of order with another body and a matching CRC, or by planting its ID in the quarantine. Both now take only the replica's own copy.
+- The status called a backlog empty if its changes reached their new owner after that had answered, and left their source before that answered. A promotion without the comparison
+  then quarantined them. It now needs two empty rounds on one map. `TestBacklogCountsTheChangesThatMoveBetweenTwoAnswers`.
 - A version whose time was after the start of a scan showed `COMPLETED`, although a set might not have logged it. All versions are now `PENDING` during a scan.
 
 ### Not done
@@ -76,4 +77,4 @@ wait for the slowest of each batch, and the outbox's scan, which reads one batch
 | A transformed body is refused. Encryption must send it over TLS and transform it again, and wrap `Site.SecretKey` and `Target.Token`. | |
 | A site's key is a full admin key. | A permission for the routes between sites alone. |
 | During a move at the replica, a message reads its sources once or twice for each version, in turn. | Read a key's aliases as one page. |
-| `ObjectRestore:Delete` has no test, and no test runs the hourly sweep of fences on a cluster. MinIO's replication was not measured. | |
+| `ObjectRestore:Delete` has no test, and no test runs the hourly sweep of fences on a cluster. | |
