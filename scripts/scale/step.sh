@@ -97,12 +97,6 @@ print_node_usage() {
     "$(awk '/^Vm(HWM|RSS)/ {printf "%s %d MiB ", $1, $2 / 1024}' "$process/status")"
 }
 
-start_profile() {
-  is_running "node-$1" || return 0
-  start_process "profile-$1" curl --silent --show-error --fail --output "$RESULT_DIRECTORY/node-$1-$(date +%s).pprof" \
-    --config <(echo "user = $POOLSTORE_ACCESS_KEY:$POOLSTORE_SECRET_KEY") "http://$(print_endpoint "$1")/_poolstore/debug/pprof/profile?seconds=10"
-}
-
 # for_local_nodes FIRST_POOL LAST_POOL FUNCTION
 for_local_nodes() {
   local node
@@ -117,7 +111,6 @@ run_server_step() {
   start-new) for_local_nodes $((POOLS + 1)) $((POOLS + 1)) start_node ;;
   stop-retired) for_local_nodes 1 1 kill_node ;;
   usage) for_local_nodes 1 $((POOLS + 1)) print_node_usage | tee -a "$RESULT_DIRECTORY/usage.txt" ;;
-  profile) for_local_nodes 1 $((POOLS + 1)) start_profile ;;
   watch) start_watch ;;
   stop-watch) stop_process watch TERM ;;
   stop) stop_process watch TERM && for_local_nodes 1 $((POOLS + 1)) kill_node ;;
@@ -163,6 +156,16 @@ run_operator_step() {
   esac
 }
 
+# start_profiles CLIENT_INDEX fetches this client's share of the profiles. On a server, starting curl would delay a capped disk's reads.
+start_profiles() {
+  local node
+  for ((node = $1; node < (POOLS + 1) * POOL_NODES; node += ${#CLIENT_HOSTS[@]})); do
+    start_process "profile-$node" curl --silent --show-error --fail --output "$RESULT_DIRECTORY/node-$node-$(date +%s).pprof" \
+      --config <(echo "user = $POOLSTORE_ACCESS_KEY:$POOLSTORE_SECRET_KEY") \
+      "http://$(get_host "$node"):$(get_port "$node")/_poolstore/debug/pprof/profile?seconds=10"
+  done
+}
+
 run_client_step() {
   local endpoint_file=$RESULT_DIRECTORY/endpoints.txt output=$RESULT_DIRECTORY/$step-$1.json.gz
   local flags=(--record "$DATA_DIRECTORY/record" --shard "$1" --connections "$CONNECTIONS" --endpoint-file "$endpoint_file")
@@ -174,6 +177,7 @@ run_client_step() {
     poolbench load "${flags[@]}" --output "$output" \
       --workload "$WORKLOAD" --versions $(((VERSIONS - 1) / ${#CLIENT_HOSTS[@]} + 1)) "${tier_flags[@]}" "${LOAD_FLAGS[@]}"
     ;;
+  profile) start_profiles "$1" ;;
   snapshot) poolbench snapshot "${flags[@]}" ;;
   traffic)
     start_process traffic poolbench run "${flags[@]}" --output "$output" \

@@ -77,7 +77,7 @@ func (d *Document) String() string {
 	}
 	for _, phase := range d.Phases {
 		formatCost(&text, &phase)
-		text.WriteString(phase.formatTenths())
+		text.WriteString(phase.formatTenths() + d.formatBreakdown(&phase))
 	}
 	var rates strings.Builder
 	for index, phase := range d.Phases {
