@@ -13,7 +13,7 @@ import (
 //   - In a rebalance, a slot's first Diversion names its home: the set for which the plan has destined it.
 //     Its data moves only to that set, so nothing moves twice. Until it returns there, every source keeps its part.
 //   - A set has no Diversion of a slot that it owns.
-//   - A set diverts only to sets with more than twice its room, so slots cannot oscillate.
+//   - A set diverts only to sets without a recent refusal. They have more than twice its room, unless it refuses writes. So slots cannot oscillate.
 
 const (
 	// In a run, sets fill and empty on purpose, so one diverts only this close to its reserve.
@@ -101,9 +101,9 @@ func (m *Map) keepDivertedSlotsOnSources(measured Measurements) {
 // setHeadroom is the space of a set in units of the margin below which it diverts its slots.
 type setHeadroom struct {
 	SetSpace
-	marginBytes    float64
-	catalogMargins float64
-	isRefusing     bool
+	marginBytes            float64
+	catalogMargins         float64
+	isRefusing, hasRefused bool
 }
 
 // getMargins returns the room that is left after the set has received incomingBytes.
@@ -116,10 +116,8 @@ func (r setHeadroom) isLow() bool { return r.isRefusing || r.getMargins(0) < 1 }
 // canReceiveFrom also requires an absolute difference, so that two full sets do not trade slots over a few bytes.
 func (r setHeadroom) canReceiveFrom(donor setHeadroom) bool {
 	const maxMinDifference = 0.2
-	if donor.isRefusing && !r.isLow() && r.AvailableBytes > 2*donor.AvailableBytes {
-		return true // a body needs bytes, whatever share of the capacity they are
-	}
-	return r.getMargins(0) > 2*donor.getMargins(0)+min(maxMinDifference, minMarginBytes/r.marginBytes)
+	return !r.hasRefused && (donor.isRefusing && !r.isLow() ||
+		r.getMargins(0) > 2*donor.getMargins(0)+min(maxMinDifference, minMarginBytes/r.marginBytes))
 }
 
 // measureHeadroom returns the room of the available sets that may own slots.
@@ -131,7 +129,7 @@ func (m *Map) measureHeadroom(measured Measurements) map[SetID]setHeadroom {
 		}
 		capacity := float64(max(space.CapacityBytes, 1))
 		headroom := setHeadroom{SetSpace: space, marginBytes: fullFraction * capacity, catalogMargins: math.Inf(1),
-			isRefusing: set == measured.RefusingSet}
+			isRefusing: set == measured.RefusingSet, hasRefused: measured.RecentRefusals[set]}
 		if m.Run != nil {
 			headroom.marginBytes = min(headroom.marginBytes, max(minRunMarginFraction*capacity, minMarginBytes))
 		}

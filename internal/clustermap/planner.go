@@ -26,8 +26,11 @@ type Measurements struct {
 	// CatalogSpace is the bytes that each set's catalog has for new records. A missing set has enough.
 	CatalogSpace map[SetID]int64
 	Unavailable  map[SetID]bool // the sets that do not answer
-	// RefusingSet, if not zero, has just refused a body, which may be larger than any margin.
+	// RefusingSet, if not zero, has just refused a write. That outranks its measurements: the body may be larger than
+	// any margin, or the set may lack a resource that is not measured.
 	RefusingSet SetID
+	// RecentRefusals has the sets that have lately done so. They receive no slots.
+	RecentRefusals map[SetID]bool
 	// Speeds only serves to estimate a run's duration.
 	Speeds map[NodeID]NodeSpeeds
 }

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -23,9 +23,9 @@ const minDiversionWait = 3 * time.Second
 // diversionTimeout covers an election, and the new leader's polls of a node that has stopped answering.
 const diversionTimeout = electionTimeout
 
-// returnDelay keeps slots from oscillating when a set refuses for a reason that the measurements do not
-// show, such as a full staging directory. It is longer than the retries of any request.
-const returnDelay = 15 * time.Second
+// refusalLifetime is how long a set that has refused a write receives no slots. That keeps them from oscillating if
+// the measurements do not show the cause, such as a full staging directory. It is longer than the retries of any request.
+const refusalLifetime = 15 * time.Second
 
 // slotDiverter keeps writes going to sets with room. The rules are those of clustermap.Diversion.
 type slotDiverter struct {
@@ -33,7 +33,7 @@ type slotDiverter struct {
 	monitor        *healthMonitor
 	maps           *mapChanger
 	diversionCalls singleflight.Group
-	refusalTime    atomic.Pointer[time.Time] // of the last set that refused a write
+	refusalTimes   sync.Map // the time.Time of the last refusal, by clustermap.SetID
 }
 
 // DivertFullSets makes the leader measure the drives and divert the slots of full
@@ -56,12 +56,12 @@ func (a *Agent) IsClusterFull() bool { return a.isClusterFull.Load() }
 
 func (d *slotDiverter) handleDivertFullSets(_ context.Context, refusing clustermap.SetID) (struct{}, error) {
 	_, err, _ := d.diversionCalls.Do(fmt.Sprint(refusing), func() (any, error) {
-		d.refusalTime.Store(new(time.Now()))
 		for attempt, startTime := 1, time.Now(); ; attempt++ {
 			waitForSignal(d.ctx, nil, diversionDelay)
 			d.monitor.pollNodes(d.ctx)
 			isSettled := func() bool { return d.getState().IsOwnershipSettled() }
 			d.monitor.observed.waitUntil(d.ctx, deliveryTimeout, isSettled)
+			d.refusalTimes.Store(refusing, time.Now())
 			isStale, err := d.tryUpdateDiversions(refusing)
 			if d.ctx.Err() != nil { // handleOnLeader reports errInterrupted, and the gateway asks the next leader
 				return nil, d.ctx.Err()
@@ -75,9 +75,19 @@ func (d *slotDiverter) handleDivertFullSets(_ context.Context, refusing clusterm
 }
 
 // updateDiversions diverts the slots of full sets, or else returns slots to sets that have room again.
-func (d *slotDiverter) updateDiversions(refusing clustermap.SetID) error {
-	_, err := d.tryUpdateDiversions(refusing)
+func (d *slotDiverter) updateDiversions() error {
+	_, err := d.tryUpdateDiversions(0)
 	return err
+}
+
+func (d *slotDiverter) findRecentRefusals() map[clustermap.SetID]bool {
+	sets := map[clustermap.SetID]bool{}
+	for set, refusalTime := range d.refusalTimes.Range {
+		if time.Since(refusalTime.(time.Time)) <= refusalLifetime {
+			sets[set.(clustermap.SetID)] = true
+		}
+	}
+	return sets
 }
 
 // tryUpdateDiversions changes nothing, and reports isStale, if another change of the map is under way,
@@ -85,7 +95,7 @@ func (d *slotDiverter) updateDiversions(refusing clustermap.SetID) error {
 func (d *slotDiverter) tryUpdateDiversions(refusing clustermap.SetID) (isStale bool, err error) {
 	snapshot := d.monitor.takeSnapshot(0)
 	measured := snapshot.MeasureSpace()
-	measured.RefusingSet = refusing
+	measured.RefusingSet, measured.RecentRefusals = refusing, d.findRecentRefusals()
 	hasUnavailableSet := slices.Contains(slices.Collect(maps.Values(measured.Unavailable)), true)
 	if hasUnavailableSet && slices.ContainsFunc(snapshot.Map.ListLiveSets(), d.maps.needsAlignment) {
 		return true, nil // checkSealable could withhold the seal, and the slots would have no owner.
@@ -99,8 +109,7 @@ func (d *slotDiverter) tryUpdateDiversions(refusing clustermap.SetID) (isStale b
 	err = d.maps.changeMapAutomatically(controlstate.KindFullSetHandoff, func(change *controlstate.MapChange) bool {
 		isStale = d.getState().Map != snapshot.Map
 		sets := change.Map.DivertFullSets(measured)
-		refusalTime := d.refusalTime.Load()
-		if len(sets) == 0 && (refusalTime == nil || time.Since(*refusalTime) > returnDelay) {
+		if len(sets) == 0 && len(measured.RecentRefusals) == 0 {
 			sets, change.Operation.Kind = change.Map.ReturnDivertedSlots(measured), controlstate.KindSlotReturn
 		}
 		change.Operation.Subject = d.monitor.describeSets(change.Map, sets)

@@ -21,7 +21,7 @@ func (c *coordinator) runMaintenanceLoop() {
 		c.logBackgroundError("rebuild the handoffs", c.maps.rebuildHandoffs())
 		c.logBackgroundError("align the slots of overridden sets", c.maps.alignOverriddenSets())
 		c.logBackgroundError("raise the format version", c.maps.raiseLoggedFormat())
-		c.logBackgroundError("update diversions", c.diverter.updateDiversions(0))
+		c.logBackgroundError("update diversions", c.diverter.updateDiversions())
 		c.monitor.checkSetsWithSwappedDrives()
 		for _, decision := range decisions {
 			c.logBackgroundError(string(decision.Kind), c.maps.applyDecision(decision))

@@ -95,7 +95,7 @@ func (r *runSupervisor) endRunIfFinished() error {
 		return nil
 	case policy.RunStepCheckBalance:
 		if r.isAwaitingFreedSpace(s) {
-			return r.diverter.updateDiversions(0)
+			return r.diverter.updateDiversions()
 		}
 		if err := r.correctRebalance(s.Map); err != nil {
 			return err

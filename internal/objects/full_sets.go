@@ -16,8 +16,8 @@ import (
 // retryOnFullSet repeats store for as long as it fails in a full set that has then handed target off.
 func (s *Service) retryOnFullSet(target catalog.Target, store func() error) error {
 	for {
-		_, owner := s.GetOwner(target.Bucket, target.Key)
-		if err := store(); !s.hasLeftFullSet(target, owner, err) {
+		assignment := s.getAssignment(target)
+		if err := store(); !s.hasLeftFullSet(target, assignment, err) {
 			return err
 		}
 	}
@@ -28,13 +28,19 @@ func IsFull(err error) bool {
 	return errors.Is(err, catalog.ErrFull) || errors.Is(err, extent.ErrNoSpace)
 }
 
-// hasLeftFullSet reports whether err says that owner is full, and the key now has another owner.
-func (s *Service) hasLeftFullSet(target catalog.Target, owner clustermap.SetID, err error) bool {
-	if !IsFull(err) || s.divertFullSets == nil || s.divertFullSets(owner) != nil {
-		return false
+func (s *Service) getAssignment(target catalog.Target) clustermap.Assignment {
+	clusterMap := s.view.GetMap()
+	return clusterMap.GetAssignment(clusterMap.HashSlot(target.Bucket, target.Key))
+}
+
+// hasLeftFullSet reports whether err says that a set is full, and the key has changed its owner since assignment.
+// After a change during the write, the refusal may be another set's, so it causes no diversion.
+func (s *Service) hasLeftFullSet(target catalog.Target, assignment clustermap.Assignment, err error) bool {
+	hasLeft := func() bool {
+		current := s.getAssignment(target)
+		return current.Owner != assignment.Owner || current.Epoch != assignment.Epoch
 	}
-	_, currentOwner := s.GetOwner(target.Bucket, target.Key)
-	return currentOwner != owner
+	return IsFull(err) && (hasLeft() || s.divertFullSets != nil && s.divertFullSets(assignment.Owner) == nil && hasLeft())
 }
 
 // CreateUpload is the catalog's operation, repeated if a full set hands the key off.

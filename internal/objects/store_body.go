@@ -108,16 +108,17 @@ func (s *Service) bufferAndStore(ctx context.Context, target catalog.Target, sou
 }
 
 func (s *Service) streamAndCommit(ctx context.Context, target catalog.Target, source io.Reader, size int64, commit func(storedBody) error) error {
-	_, owner := s.GetOwner(target.Bucket, target.Key)
+	assignment := s.getAssignment(target)
 	writer, body, err := s.writeExtent(ctx, target, storedBody{}, source, size)
-	if s.hasLeftFullSet(target, owner, err) { // source is consumed, so the client must send it again
-		err = fmt.Errorf("%w: set %d became full during the upload and has handed the key to another set", catalog.ErrUnavailable, owner)
+	if s.hasLeftFullSet(target, assignment, err) { // source is consumed, so the client must send it again
+		err = fmt.Errorf("%w: set %d became full during the upload and has handed the key to another set", catalog.ErrUnavailable, assignment.Owner)
 	}
 	// An open writer keeps its extent, and so its pool, readable until the record is committed.
 	defer func() { writer.Close() }()
 	for attempt := 1; err == nil; attempt++ {
+		assignment = s.getAssignment(target)
 		err = commit(body)
-		if !isBodyRejected(err) && !s.hasLeftFullSet(target, body.Set, err) {
+		if !isBodyRejected(err) && !s.hasLeftFullSet(target, assignment, err) {
 			return err
 		}
 		if attempt == maxStoreAttempts {

@@ -204,7 +204,7 @@ func (r *Reserve) classifySpace(free freeSpace, target int64, demand Demand) Spa
 		return Space{Level: LevelExhausted}
 	case usableBytes+demand.TransientBytes < wholeBytes/2 || usableInodes < r.fileCount/2:
 		return Space{Level: LevelCritical}
-	case spareBytes < 0 || usableInodes <= r.fileCount+free.marginInodes:
+	case spareBytes <= 0 || usableInodes <= r.fileCount+free.marginInodes:
 		return Space{Level: LevelFull}
 	}
 	r.wholeBytes = r.heldBytes

@@ -25,7 +25,8 @@ const (
 // Space is the result of one measurement. The zero value refuses nothing.
 type Space struct {
 	Level Level
-	// AvailableBytes is the room for new data above the reserve, rounded down to a MiB.
+	// AvailableBytes is the room for new data above the reserve, rounded up to a MiB.
+	// So zero means that the filesystem is full, or not measured yet.
 	AvailableBytes int64
 	// HasBacklog means that writes and deletes must slow down, or their compaction will not fit.
 	HasBacklog bool
@@ -39,7 +40,7 @@ const (
 
 // Encode packs s into one integer.
 func (s Space) Encode() uint64 {
-	encoded := uint64(s.AvailableBytes>>20)<<levelBits | uint64(s.Level)
+	encoded := uint64((s.AvailableBytes+1<<20-1)>>20)<<levelBits | uint64(s.Level)
 	if s.HasBacklog {
 		encoded |= backlogBit
 	}

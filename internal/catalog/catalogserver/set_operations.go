@@ -146,6 +146,9 @@ func (s *Set) GetSummary() clustermap.SetSummary {
 	summary.Load = s.load.summarizeWindows(time.Now())
 	summary.Walk, summary.WalkActivity = s.describeWalk()
 	space := s.group.GetVoterSpace()
+	if space == (reserve.Space{}) { // A new leader has not heard from its voters yet, and stores the same records.
+		space.AvailableBytes = s.GetLocalSpace().AvailableBytes
+	}
 	summary.CatalogFull, summary.CatalogAvailableBytes = space.Level >= reserve.LevelFull, space.AvailableBytes
 	return summary
 }
