@@ -34,7 +34,8 @@ func (o *operation) String() string {
 
 // checkHistory applies every check.
 func checkHistory(h *history, requiredFaults []string) violations {
-	return slices.Concat(checkCommands(h), checkAudit(h.operations), checkOperations(h.operations), checkAvailability(h), checkCoverage(h, requiredFaults))
+	return slices.Concat(checkCommands(h), checkAudit(h.operations), checkOperations(h.operations), checkAvailability(h), checkCoverage(h, requiredFaults),
+		checkAccess(h.operations), checkExits(h.marks), checkNotifications(h))
 }
 
 // checkOperations applies every check of single replies and of one key's history.
@@ -66,6 +67,9 @@ func checkKey(operations []*operation) violations {
 	if len(operations) > 0 && isExpiringKey(operations[0].Key) {
 		return append(found, checkExpiration(operations)...)
 	}
+	if len(operations) > 0 && hasLongHistory(operations[0].Key) {
+		return append(found, checkLongHistory(operations)...)
+	}
 	return slices.Concat(found, checkListings(operations), checkLinearizability(operations), checkRestores(operations))
 }
 
@@ -79,7 +83,7 @@ func groupByKey(operations []*operation) map[string][]*operation {
 				byKey[listed.Key] = nil
 			}
 		}
-		if !o.isListing() && o.Kind != kindUploadStep && (!o.isUnknown() || o.mayHaveApplied()) {
+		if !o.isListing() && o.Kind != kindUploadStep && !o.isProbe() && (!o.isUnknown() || o.mayHaveApplied()) {
 			byKey[o.Key] = append(byKey[o.Key], o)
 		}
 	}
@@ -110,7 +114,7 @@ func checkStatuses(operations []*operation) (found violations) {
 	}
 	for _, o := range operations {
 		isValid := o.isUnknown() || o.isSuccess() && (o.Error == "" || o.Kind == kindGet) || slices.Contains(expectedCodes[o.Status], o.Error)
-		isValid = isValid || o.Kind == kindDeleteVersion && o.Error == "AccessDenied" || // the model decides
+		isValid = isValid || o.isProbe() || o.Kind == kindDeleteVersion && o.Error == "AccessDenied" || // the model decides
 			o.Kind == kindRestore && (o.Error == "InvalidObjectState" || o.Error == "RestoreAlreadyInProgress")
 		if !isValid {
 			found.addf("unexpected-status", o.Key, "%s", o)
@@ -128,7 +132,10 @@ func checkStatuses(operations []*operation) (found violations) {
 func checkAudit(operations []*operation) (found violations) {
 	var lastWriteTime int64
 	listings := map[string]*operation{}
-	isRead := map[[2]string]bool{}
+	isRead, bucketNames := map[[2]string]bool{}, listBucketNames()
+	if slices.ContainsFunc(operations, func(o *operation) bool { return hasLongHistory(o.Key) }) {
+		bucketNames = append(bucketNames, historiesBucket)
+	}
 	for _, o := range operations {
 		switch {
 		case o.isWrite():
@@ -136,13 +143,14 @@ func checkAudit(operations []*operation) (found violations) {
 		case !o.IsAudit:
 		case !o.isSuccess() || o.Error != "":
 			found.addf("audit-failed", o.Key, "%s", o)
+		case o.IsReplica:
 		case o.Kind == kindListVersions:
 			listings[o.Key] = o
 		case o.Kind == kindGet:
 			isRead[[2]string{o.Key, o.VersionID}] = true
 		}
 	}
-	for _, bucket := range listBucketNames() {
+	for _, bucket := range bucketNames {
 		listing := listings[bucket+"/"]
 		if listing == nil || listing.Start < lastWriteTime {
 			found.addf("audit-missing", "", "bucket %s was not listed after the last write", bucket)

@@ -12,6 +12,7 @@ import (
 	"net/http/httptrace"
 	"net/url"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +32,9 @@ type client struct {
 	signer      *v4.Signer
 	transport   *http.Transport
 	recorder    *recorder
+	isReplica   bool
+	// requestGate makes the recorded requests wait while it is locked.
+	requestGate sync.RWMutex
 }
 
 func newClient(endpoints []string, accessKey, secretKey string, recorder *recorder) *client {
@@ -64,6 +68,9 @@ type request struct {
 // sendRequest sends r to o.Endpoint and stores the status, the error and the version headers in o.
 // It returns the reply's headers and as much of its body as arrived.
 func (c *client) sendRequest(o *operation, r request) (http.Header, []byte) {
+	c.requestGate.RLock()
+	defer c.requestGate.RUnlock()
+	o.IsReplica = c.isReplica
 	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
 	defer cancel()
 	var isConnected atomic.Bool
@@ -124,7 +131,7 @@ func (c *client) signAndSend(ctx context.Context, endpoint string, r request) (*
 // describeError omits addresses, so that equal causes have equal text.
 func describeError(err error) string {
 	if networkError, ok := errors.AsType[*net.OpError](err); ok {
-		return networkError.Err.Error()
+		return describeError(networkError.Err)
 	}
 	return err.Error()
 }

@@ -36,6 +36,8 @@ const (
 	kindListVersions  = "list-versions"
 	kindListLatest    = "list-latest"
 	kindUploadStep    = "upload-step" // CreateMultipartUpload or UploadPart
+	kindAllowed       = "allowed"     // a request that the present key and policy allow
+	kindDenied        = "denied"      // one that they deny
 )
 
 const (
@@ -78,6 +80,7 @@ type operation struct {
 	Key         string // BUCKET/KEY, or BUCKET/PREFIX for a listing
 	Start, End  int64
 	IsAudit     bool    `json:",omitempty"`
+	IsReplica   bool    `json:",omitempty"` // sent to the second site
 	IsBatched   bool    `json:",omitempty"` // one key of a DeleteObjects request
 	Versioning  string  `json:",omitempty"`
 	VersionID   string  `json:",omitempty"`
@@ -107,6 +110,7 @@ func (o *operation) isUnknown() bool {
 func (o *operation) isUpload() bool {
 	return o.Kind == kindPut || o.Kind == kindMultipart || o.Kind == kindCopy
 }
+func (o *operation) isProbe() bool   { return o.Kind == kindAllowed || o.Kind == kindDenied }
 func (o *operation) isListing() bool { return o.Kind == kindListVersions || o.Kind == kindListLatest }
 func (o *operation) isWrite() bool {
 	return o.isUpload() || o.Kind == kindDelete || o.Kind == kindDeleteVersion || o.isUpdate()
@@ -168,6 +172,9 @@ type event struct {
 	Operation *operation  `json:",omitempty"`
 	Command   *command    `json:",omitempty"`
 	Outage    *outageMark `json:",omitempty"`
+
+	Notification *notification `json:",omitempty"`
+	WatchTime    int64         `json:",omitempty"` // from then on, watchedBuckets send events
 }
 
 // history holds all events, each kind in order of its start time.
@@ -175,6 +182,9 @@ type history struct {
 	operations []*operation
 	commands   []*command
 	marks      []*outageMark
+
+	notifications []*notification
+	watchTime     int64
 	// requiresAvailableSets means that `node check` has allowed every fault, so no set may have stopped serving.
 	requiresAvailableSets bool
 }
@@ -196,10 +206,15 @@ func newRecorder(directory string) (*recorder, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &recorder{file: file, compressor: gzip.NewWriter(file)}, nil
+	compressor, err := gzip.NewWriterLevel(file, gzip.BestSpeed)
+	return &recorder{file: file, compressor: compressor}, err
 }
 
+// appendEvent does nothing if r is nil.
 func (r *recorder) appendEvent(e event) {
+	if r == nil {
+		return
+	}
 	line, err := json.Marshal(e)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -252,6 +267,10 @@ func (h *history) readFile(path string) (err error) {
 			h.commands = append(h.commands, e.Command)
 		case e.Outage != nil:
 			h.marks = append(h.marks, e.Outage)
+		case e.Notification != nil:
+			h.notifications = append(h.notifications, e.Notification)
+		case e.WatchTime != 0:
+			h.watchTime = e.WatchTime
 		}
 	}
 }

@@ -2,7 +2,7 @@
 // and get back, and checks that history against the guarantees in docs/guarantees.md.
 //
 // It knows poolstore only through S3 and the CLI, and shares no code with the
-// server or with poolbench. It injects no faults: see node.sh and run-local.sh.
+// server or with poolbench. Only `stress` injects faults itself: see also node.sh and run-local.sh.
 package main
 
 import (
@@ -106,7 +106,7 @@ func main() {
 	}
 	check.Flags().StringSliceVar(&o.requiredFaults, "faults", nil, "faults that must have begun while versions were moving, in every phase")
 	check.Flags().BoolVar(&o.requiresAvailableSets, "require-available-sets", false, "excuse a failed request only by a fault of its own node")
-	root.AddCommand(record, wait, pause, audit, auditTier, scrub, check, fill, importAll, compare)
+	root.AddCommand(record, wait, pause, audit, auditTier, scrub, check, fill, importAll, compare, newStressCommand(&o.outputDirectory))
 	if root.Execute() != nil {
 		os.Exit(1)
 	}

@@ -138,7 +138,7 @@ func (o operator) executeCommand(c *command) *command {
 	output, err := process.Output()
 	c.End, c.ExitCode, c.Output = getTime(), process.ProcessState.ExitCode(), strings.Join(strings.Fields(string(output)), " ")
 	o.client.recorder.appendEvent(event{Command: c})
-	if err != nil {
+	if err != nil && !strings.HasPrefix(c.Line, "node check") {
 		log.Printf("%s: %v after %d ms: %.400s", c.Line, err, (c.End-c.Start)/1000, c.Output)
 	} else if c.isStart() || c.isStop() {
 		log.Printf("%s: done after %d ms", c.Line, (c.End-c.Start)/1000)

@@ -12,7 +12,11 @@ import (
 	"time"
 )
 
-const examplesPerRule = 5
+const (
+	examplesPerRule = 5
+	// maxEvidenceCount keeps long histories out of evidence.txt.
+	maxEvidenceCount = 2000
+)
 
 // runCheck prints the counts and the violations of the history in directory.
 // It writes timeline.txt, and evidence.txt with the operations on each violating key.
@@ -35,7 +39,10 @@ func runCheck(directory string, requiredFaults []string, requiresAvailableSets b
 		}
 		evidence = fmt.Appendf(evidence, "\n%s %s: %s\n", v.rule, v.key, v.detail)
 		slices.SortFunc(byKey[v.key], compareStartTimes)
-		for _, o := range byKey[v.key] {
+		for _, o := range byKey[v.key][:min(len(byKey[v.key]), maxEvidenceCount)] {
+			if len(o.Entries) > maxEvidenceCount {
+				continue
+			}
 			evidence = fmt.Appendln(evidence, o)
 		}
 	}
@@ -102,6 +109,9 @@ func printCounts(h *history) {
 				totals["acknowledged bytes"] += o.Sent.Size
 			}
 		}
+	}
+	if h.watchTime != 0 {
+		totals["events"] = int64(len(h.notifications))
 	}
 	outages, commandCounts, movedCounts := h.listOutages(), map[string]int64{}, map[int64]versionCounts{}
 	for _, c := range h.commands {

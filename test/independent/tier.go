@@ -103,7 +103,7 @@ func checkRestores(operations []*operation) (found violations) {
 		if o.Kind == kindRestore && o.isSuccess() {
 			isAccepted[o.VersionID] = true
 		}
-		if o.Kind == kindGet && o.IsAudit && o.isSuccess() && isAccepted[o.VersionID] && o.IsRestored == isRestoredBriefly(o.VersionID) {
+		if o.Kind == kindGet && o.IsAudit && !o.IsReplica && o.isSuccess() && isAccepted[o.VersionID] && o.IsRestored == isRestoredBriefly(o.VersionID) {
 			found.addf("restore", o.Key, "after a restore (brief: %t): %s", isRestoredBriefly(o.VersionID), o)
 		}
 	}

@@ -64,6 +64,8 @@ type workload struct {
 	keys        []*keyState
 	stage       int
 	lastWriteID atomic.Uint64
+	// multipartDelay precedes each multipart upload. Those are most of the bytes.
+	multipartDelay time.Duration
 }
 
 func newWorkload(c *client, prefixCount int) *workload {
@@ -174,6 +176,7 @@ func (w *workload) runLoad(ctx context.Context, operationsPerSecond int) {
 		burst.Wait()
 	})
 	startWorkers(multipartWorkerCount, 1, func() {
+		time.Sleep(w.multipartDelay)
 		key := w.chooseKey()
 		w.executeOperation(key, w.buildOperation(key, kindMultipart, w.client.chooseEndpoint()))
 	})
@@ -225,7 +228,7 @@ func (w *workload) listNeighbours(key *keyState) {
 // uploadInParallel sends multipart uploads whose equal parts are in flight together, and reads each while it is still staged.
 func (w *workload) uploadInParallel(ctx context.Context) {
 	const partCount, interval = 4, 2 * time.Second
-	for limiter := rate.NewLimiter(rate.Every(interval), 1); limiter.Wait(ctx) == nil; {
+	for limiter := rate.NewLimiter(rate.Every(interval+w.multipartDelay), 1); limiter.Wait(ctx) == nil; {
 		key := w.chooseKey()
 		o := w.buildOperation(key, kindMultipart, w.client.chooseEndpoint())
 		if o.Kind != kindMultipart {
