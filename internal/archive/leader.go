@@ -307,6 +307,7 @@ func (l *leader) writeCheckpoint(ctx context.Context, lineage uint64) (request w
 	case <-ctx.Done():
 		return request, reply, ctx.Err()
 	}
+	defer l.set.Group().KeepLeadership()()
 	if err := l.deleteUnfinishedCheckpoints(ctx); err != nil {
 		return request, reply, err
 	}

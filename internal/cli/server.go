@@ -204,6 +204,11 @@ func runServer(ctx context.Context, options *serverOptions) error {
 	if err != nil {
 		return err
 	}
+	if _, isLoopback := findInterface(options.AdvertiseHost); !isLoopback { // On one machine, no node has less steal.
+		var stealMeter governor.StealMeter
+		go stealMeter.Run(ctx)
+		config.GetStealShares = stealMeter.GetShares
+	}
 	started, err := node.Start(config)
 	if err != nil {
 		return errors.Join(err, listener.Close())

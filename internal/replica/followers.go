@@ -23,6 +23,7 @@ type follower struct {
 	matchIndex  uint64
 	isFitToLead bool
 	isStarved   bool
+	steal       stealReport
 	space       reserve.Space
 	hasSpace    bool // space has been reported
 	contactTime time.Time
@@ -63,7 +64,7 @@ func (t *followerTracker) recordResponse(m *raftpb.Message, now time.Time) {
 	}
 	f.contactTick = min(t.tickCount, f.dialledTick+1) // a late heartbeat can take the next one's dialled response
 	if m.GetType() == raftpb.MsgHeartbeatResp {
-		f.isFitToLead, f.isStarved = m.GetIndex() == 1, m.GetLogTerm() == 1
+		f.isFitToLead, f.isStarved, f.steal = m.GetIndex() == 1, m.GetLogTerm() == 1, decodeStealReport(m.GetLogTerm())
 		f.space, f.hasSpace = reserve.DecodeSpace(m.GetRejectHint()), true
 	} else if !m.GetReject() {
 		f.matchIndex = max(f.matchIndex, m.GetIndex())

@@ -56,6 +56,7 @@ type Group struct {
 	heartbeatSender   atomic.Uint64                     // the last one while the replica was polling
 	isResumed         atomic.Bool                       // as in recovery.Evidence
 	missingMark       atomic.Pointer[missingMarkReport] // until the supervisor has taken it
+	longWorkCount     atomic.Int32                      // see KeepLeadership
 	coldStartIndex    atomic.Uint64
 	hasRestoredDrives atomic.Bool
 	commitIndex       atomic.Uint64

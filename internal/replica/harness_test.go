@@ -165,6 +165,7 @@ type testCluster struct {
 	isWitnessDown        atomic.Bool
 	observeApply         atomic.Pointer[func([]Command)]
 	processorCount       int // of the nodes that start later
+	stealShares          atomic.Pointer[map[nodeID]float64]
 	getApplyDuration     atomic.Pointer[func([]Command) time.Duration]
 	onWitnessQuery       atomic.Pointer[func(nodeID)]
 	wrapNextSnapshot     atomic.Pointer[func(io.Reader) io.Reader]
@@ -215,6 +216,12 @@ func (c *testCluster) start(nodes ...nodeID) {
 	}
 	for _, node := range nodes {
 		config := HostConfig{ProcessorCount: c.processorCount, Transport: c.network.GetTransport(node)}
+		config.GetStealShares = func() (recent, peak float64) {
+			if shares := c.stealShares.Load(); shares != nil {
+				return (*shares)[node], (*shares)[node]
+			}
+			return 0, 0
+		}
 		if *logFlag {
 			config.Logger = slog.New(slog.NewTextHandler(c.test.Output(),
 				&slog.HandlerOptions{Level: slog.LevelDebug})).With("node", node)

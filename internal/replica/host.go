@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -38,6 +39,8 @@ type Host struct {
 	starvation starvationMonitor
 
 	processorCount int
+	getStealShares func() (recent, peak float64) // may be nil
+	ledSetCount    atomic.Int32
 
 	mutex  sync.RWMutex
 	groups map[GroupID]*Group
@@ -79,7 +82,7 @@ func NewHost(config HostConfig) *Host {
 		metrics:        newMetrics(config.Registerer),
 		groups:         make(map[GroupID]*Group),
 		forks:          make(map[GroupID]recovery.Fork),
-		processorCount: config.ProcessorCount, isDriveLost: config.IsDriveLost,
+		processorCount: config.ProcessorCount, getStealShares: config.GetStealShares, isDriveLost: config.IsDriveLost,
 	}
 	if h.logger == nil {
 		h.logger = slog.New(slog.DiscardHandler)

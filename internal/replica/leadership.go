@@ -26,6 +26,7 @@ type leadership struct {
 	transferTarget   uint64
 	transferStarted  bool
 	transferDeadline time.Time
+	stealTime        time.Time // since when a voter has had much less steal, or zero
 }
 
 // updateLeader handles a change of Raft's role or leader.
@@ -38,6 +39,7 @@ func (l *raftLoop) updateLeader(state *raft.SoftState) {
 	if old := l.leadership; old != nil {
 		l.leadership, l.followers = nil, followerTracker{state: l.state}
 		l.pacing.endLeadership()
+		l.countLeadership(-1)
 		l.resetElectionTimer(electionTimeout)
 		if old.cancel != nil {
 			old.cancel()
@@ -54,8 +56,15 @@ func (l *raftLoop) updateLeader(state *raft.SoftState) {
 			references:   payloadReferences{},
 		}
 		l.group.proposals.setTerm(l.state.term)
+		l.countLeadership(1)
 		l.group.host.metrics.elections.Inc()
 		l.group.logger.Info("replica became leader", "term", l.state.term)
+	}
+}
+
+func (l *raftLoop) countLeadership(change int32) {
+	if l.group.config.ID != ControlGroup {
+		l.group.host.ledSetCount.Add(change)
 	}
 }
 
@@ -75,6 +84,8 @@ func (l *raftLoop) advanceLeadership() time.Time {
 	case (l.wasImpairedWithin(2*heartbeatInterval) || l.group.isLocallyFull()) &&
 		l.followers.tickCount > minTicksBeforeStarvedTransfer:
 		l.startOptionalTransfer(l.followers.findBestVoter(l.now))
+	default:
+		l.avoidSteal()
 	}
 	l.advanceTransfer()
 	if isTickDue {
@@ -160,7 +171,7 @@ func (l *raftLoop) startTransfer(id uint64) bool {
 	}
 	if s := l.leadership; s.transferTarget == 0 {
 		l.group.logger.Info("transferring leadership", "to", getNode(id), "stalled", l.detectStall(), "impaired",
-			l.wasImpairedWithin(2*heartbeatInterval))
+			l.wasImpairedWithin(2*heartbeatInterval), "steal_percent", l.group.host.getRecentSteal())
 		s.transferTarget, s.transferStarted, s.transferDeadline = id, false, l.now.Add(transferTimeout)
 	}
 	return true

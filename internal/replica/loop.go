@@ -48,6 +48,7 @@ type raftLoop struct {
 	stalls  stallDetector
 	slowLog slowLogDetector
 
+	hasLeftForSteal     bool
 	dialledResponseTime time.Time // see isDialledResponse
 	publishedMembership membership
 }

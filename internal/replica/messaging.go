@@ -38,8 +38,10 @@ func (l *raftLoop) sendMessage(m *raftpb.Message) {
 		if l.isFitToLead() {
 			m.Index = new(uint64(1))
 		}
-		if l.wasImpairedWithin(stallCooldown) {
+		if l.wasImpairedWithin(stallCooldown) || l.isAvoidingLeadership() {
 			m.LogTerm = new(uint64(1))
+		} else {
+			m.LogTerm = new(l.group.host.buildStealReport().encode())
 		}
 		if l.now.Sub(l.dialledResponseTime) >= heartbeatInterval/2 {
 			l.dialledResponseTime, m.Commit = l.now, new(uint64(1))

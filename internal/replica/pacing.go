@@ -77,6 +77,11 @@ func (p *pacing) getReadDueTime(now time.Time) time.Time {
 	return p.reads.GetNextTime(max(minReadInterval, p.entries.GetLoadInterval(now)))
 }
 
+// isServingClients reports whether the recent entries or rounds of reads each had several requests.
+func (p *pacing) isServingClients(now time.Time) bool {
+	return p.entries.IsBusy(now) || p.reads.IsBusy(now)
+}
+
 // admitUrgentRead reports whether a round of heartbeats may start before it is due.
 func (p *pacing) admitUrgentRead(now time.Time) bool {
 	if p.urgentReads == nil {

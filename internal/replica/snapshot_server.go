@@ -129,6 +129,7 @@ func (g *Group) startSnapshotSession(replicaID uint64, snapshot Snapshot) uint64
 	g.goroutines.Go(func() {
 		defer g.snapshots.CompareAndDelete(replicaID, session)
 		defer session.cancel()
+		defer g.KeepLeadership()()
 		if err := errors.Join(session.stream(snapshot), snapshot.Close()); err != nil && session.ctx.Err() == nil {
 			g.Fail(fmt.Errorf("read a snapshot: %w", err))
 		}

@@ -15,6 +15,8 @@ const (
 	// With 4 rounds, p99 was a quarter higher on machines with CPU time to spare, and with 1 on saturated ones.
 	roundsPerInterval = 2
 	maxPacingInterval = 15 * time.Millisecond
+	// maxBusyInterval exceeds a round on a machine that is being paused.
+	maxBusyInterval = 500 * time.Millisecond
 	// Batches of largeBatchSize requests are largeBatchInterval apart on any network.
 	// That interval starts to grow at mediumBatchSize, so it does not slow a few concurrent clients.
 	mediumBatchSize    = 16
@@ -72,6 +74,11 @@ func (p *Pacer) GetLastTime() time.Time { return p.lastTime }
 
 // IsLoaded reports whether batches are paced at the full interval.
 func (p *Pacer) IsLoaded() bool { return p.getLoad() == 1 }
+
+// IsBusy reports whether batches hold several requests, and the last one has just started.
+func (p *Pacer) IsBusy(now time.Time) bool {
+	return p.meanBatchSize >= minPacedBatchSize && now.Sub(p.lastTime) < maxBusyInterval
+}
 
 // getLoad returns the share of the full interval that applies.
 func (p *Pacer) getLoad() float64 {
