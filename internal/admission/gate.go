@@ -47,7 +47,8 @@ type Resource struct {
 	Name string
 	// QueuedCost is the background work that the resource's queue should hold.
 	QueuedCost float64
-	// UnseenDelay is added to the measured delay, for a cost of the work that no sample shows. It so bounds the rate.
+	// UnseenDelay is added to the measured delay, for a cost of the work that no sample shows. It so bounds the rate,
+	// which starts at that bound, and need not approach a hard limit slowly.
 	UnseenDelay time.Duration
 	// MinRate is the floor: the cost per second that is admitted however long the delay is.
 	MinRate float64
@@ -100,7 +101,11 @@ type Statistics struct {
 
 // NewGate returns the Gate of a resource that has no clients yet.
 func NewGate(resource Resource) *Gate {
-	return &Gate{resource: resource, nodeState: &nodeState{}, maxGrowth: maxStepGrowth, rate: initialRateFactor * resource.MinRate}
+	rate := initialRateFactor * resource.MinRate
+	if resource.UnseenDelay > 0 {
+		rate = resource.QueuedCost / resource.UnseenDelay.Seconds()
+	}
+	return &Gate{resource: resource, nodeState: &nodeState{}, maxGrowth: maxStepGrowth, rate: rate}
 }
 
 // NewSibling returns the Gate of another resource of the same node. The two have the same clients.
@@ -241,7 +246,7 @@ func (g *Gate) endDueStep(now time.Time) {
 func (g *Gate) adjustRate() {
 	delay := g.delaySum / time.Duration(max(g.sampleCount, 1))
 	factor := math.Pow(g.rate*(delay+g.resource.UnseenDelay).Seconds()/g.resource.QueuedCost, -stepGain)
-	if g.maxGrowth = min(g.maxGrowth+growthRecovery, maxStepGrowth); factor < stallFactor {
+	if g.maxGrowth = min(g.maxGrowth+growthRecovery, maxStepGrowth); factor < stallFactor && g.resource.UnseenDelay == 0 {
 		g.maxGrowth = 0
 	}
 	if g.admittedCost < minUsedShare*g.rate*stepInterval.Seconds() {

@@ -59,6 +59,21 @@ func TestUnseenDelayBoundsTheRateOfAResourceWithoutDelay(t *testing.T) {
 	})
 }
 
+func TestBoundedRateStartsAtItsBoundAndRecoversFromStalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		resource := testResource
+		resource.UnseenDelay = 4 * time.Millisecond
+		gate, startTime := NewGate(resource), time.Now()
+		require.InEpsilon(t, 500, gate.GetStatistics().Rate, 0.02)
+		require.Greater(t, runGate(gate, func() time.Duration {
+			if time.Since(startTime)%(5*time.Second) < 2*stepInterval {
+				return 50 * time.Millisecond
+			}
+			return 0
+		}, ClassMove)[ClassMove], 430.0)
+	})
+}
+
 func TestGateFindsTheCapacityAndKeepsTheQueueShort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const serviceTime = time.Millisecond

@@ -110,7 +110,7 @@ func TestBackgroundCommandsYieldToClients(t *testing.T) {
 
 		_, admittedCount := runMixedLoad(c, admission.ClassMove, 2)
 		require.Greater(t, admittedCount, int64(minBackgroundRate/MaxBackgroundCost))
-		require.Less(t, admittedCount, backgroundCount/4, "the gate starts near its floor")
+		require.InEpsilon(t, queuedBackgroundCost/unseenDelay.Seconds(), admittedCount*MaxBackgroundCost, 0.25, "the gate starts at its bound")
 	})
 }
 
