@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
@@ -78,4 +79,23 @@ func TestOnlyRepeatedLongPausesAreStarvation(t *testing.T) {
 		}
 		require.Equal(t, test.expected, monitor.wasStarvedSince(time.Time{}), name)
 	}
+}
+
+func TestTransferWaitsUntilTheSuccessorHasAppliedAMembershipChange(t *testing.T) {
+	runCluster(t, 4, 4, func(t *testing.T, c *testCluster) {
+		time.Sleep(time.Second) // until the followers have reported that they are fit to lead
+		c.getApplyDuration.Store(new(func([]Command) time.Duration { return 20 * time.Millisecond }))
+		leader := c.getReplica(1)
+		_, err := queryLoop(t.Context(), leader.Group, func(l *raftLoop, reply func(bool)) {
+			next := l.state.membership
+			next.Version++
+			reply(l.proposeMembership(raftpb.ConfChangeUpdateNode, l.state.id, next))
+		})
+		require.NoError(t, err)
+		time.Sleep(15 * time.Millisecond)
+		startTime := time.Now()
+		require.NoError(t, leader.Resign(t.Context()))
+		require.False(t, leader.IsLeader())
+		require.Less(t, time.Since(startTime), 100*time.Millisecond)
+	})
 }

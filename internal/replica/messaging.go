@@ -110,11 +110,28 @@ func (l *raftLoop) receiveMessage(m *raftpb.Message) {
 			l.step(vote)
 		}
 	case raftpb.MsgTimeoutNow:
-		if l.mayCampaign() {
-			l.step(m)
-		}
+		l.receiveTransfer(m)
 	case raftpb.MsgPreVoteResp, raftpb.MsgReadIndex, raftpb.MsgReadIndexResp:
 		l.step(m)
+	}
+}
+
+// receiveTransfer repeats m after the applier has caught up, because Raft ignores it before a committed
+// membership change is applied, and the leader holds its proposals until the transfer times out.
+func (l *raftLoop) receiveTransfer(m *raftpb.Message) {
+	if !l.mayCampaign() {
+		return
+	}
+	l.step(m)
+	if deadline := l.now.Add(transferTimeout); l.raft.BasicStatus().GetTerm() == m.GetTerm() && l.dispatchedIndex > l.storage.appliedIndex {
+		l.group.applier.tasks.push(applyTask{exclusive: func() error {
+			l.group.events.push(func() {
+				if l.now.Before(deadline) && !l.recovery.polling && l.mayCampaign() {
+					l.step(m)
+				}
+			})
+			return nil
+		}})
 	}
 }
 
