@@ -48,7 +48,7 @@ type Resource struct {
 	// QueuedCost is the background work that the resource's queue should hold.
 	QueuedCost float64
 	// UnseenDelay is added to the measured delay, for a cost of the work that no sample shows. It so bounds the rate,
-	// which starts at that bound, and need not approach a hard limit slowly.
+	// which starts where the clients' delay puts it, and need not approach a hard limit slowly.
 	UnseenDelay time.Duration
 	// MinRate is the floor: the cost per second that is admitted however long the delay is.
 	MinRate float64
@@ -119,10 +119,11 @@ func (g *Gate) NewSibling(resource Resource) *Gate {
 func (g *Gate) RecordDelay(delay time.Duration) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	// The delay says nothing about a rate that is not being used.
 	if g.endDueStep(time.Now()); !g.stepStart.IsZero() {
 		g.delaySum += max(delay, 0)
 		g.sampleCount++
+	} else if unseen := g.resource.UnseenDelay; unseen > 0 { // The delay says nothing about an unused rate without a bound.
+		g.rate = max(g.rate+stepGain*(g.resource.QueuedCost/(max(delay, 0)+unseen).Seconds()-g.rate), g.resource.MinRate)
 	}
 }
 

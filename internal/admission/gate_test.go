@@ -59,12 +59,16 @@ func TestUnseenDelayBoundsTheRateOfAResourceWithoutDelay(t *testing.T) {
 	})
 }
 
-func TestBoundedRateStartsAtItsBoundAndRecoversFromStalls(t *testing.T) {
+func TestBoundedRateNeedsNoSlowStartAndRecoversFromStalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		resource := testResource
 		resource.UnseenDelay = 4 * time.Millisecond
 		gate, startTime := NewGate(resource), time.Now()
 		require.InEpsilon(t, 500, gate.GetStatistics().Rate, 0.02)
+		for range 50 {
+			gate.RecordDelay(resource.UnseenDelay)
+		}
+		require.InEpsilon(t, 250, gate.GetStatistics().Rate, 0.02, "no work has waited yet")
 		require.Greater(t, runGate(gate, func() time.Duration {
 			if time.Since(startTime)%(5*time.Second) < 2*stepInterval {
 				return 50 * time.Millisecond

@@ -16,7 +16,7 @@ import (
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
-// startClients writes to each of sets over a network whose jitter keeps their logs' gates at the floor, 4,000 records a second.
+// startClients writes to each of sets over a network whose jitter holds their logs' gates back.
 func (f *fixture) startClients(sets ...clustermap.SetID) (stop func()) {
 	f.Network.SetConditions(rpctest.Conditions{Delay: time.Millisecond, Jitter: 20 * time.Millisecond})
 	ctx, cancel := context.WithCancel(f.t.Context())
@@ -89,7 +89,9 @@ func TestTargetWithMoreWorkTakesItFaster(t *testing.T) {
 		for set := range clustermap.SetID(4) {
 			defer f.startWalk(set + 1)()
 		}
-		time.Sleep(3 * time.Second)
+		for f.getSummary(1).Walk.Moved.Versions < 15_000 {
+			time.Sleep(10 * time.Millisecond)
+		}
 		t.Log(f.getSummary(1).Walk.Moved.Versions, f.getSummary(2).Walk.Moved.Versions)
 		require.Greater(t, f.getSummary(1).Walk.Moved.Versions, 2*f.getSummary(2).Walk.Moved.Versions)
 	})
