@@ -46,26 +46,58 @@ func (w *walk) isDense(r *slotRange) bool {
 
 // dispatchDense returns when all records of a dense range are in flight. They follow those of the previous range in key
 // order, which closes isNext. It calls onCopiesDispatched when the last copy is in flight.
+//
+// While there are clients the logs limit a move, and they would be idle while a flow's first bodies are copied. So those ranges
+// move in stages of consecutive keys, and the bodies of each stage are copied while the records of the one before it move.
 func (w *walk) dispatchDense(r *slotRange, isNext <-chan struct{}, onCopiesDispatched func()) error {
 	onCopiesDispatched = sync.OnceFunc(onCopiesDispatched)
 	defer onCopiesDispatched()
 	hasEarlierCopies, err := w.loadSavedCopies(r)
-	var headEnd record.Key
-	if err == nil && !hasEarlierCopies {
-		headEnd, err = w.findHeadEnd(r)
-	}
 	if err != nil {
 		return err
 	}
-	var copying sync.WaitGroup
-	w.runInGroup(&copying, func() error { return w.copyBodiesAhead(r, headEnd, onCopiesDispatched) })
-	if <-isNext; headEnd != nil {
-		if err := w.dispatchInKeyOrder(r, nil, headEnd, nil); err != nil {
+	stages := stagePlan{remainingCount: w.set.CountRecords(r.Slots), precedingCount: r.precedingCount, minCount: w.limits.StageRecords}
+	var after record.Key
+	if w.set.CountBytes(r.Slots) > maxStagedBytes || !w.hasClients() {
+		stages.minCount = stages.remainingCount
+	} else if !hasEarlierCopies {
+		var recordCount int64
+		if after, recordCount, err = w.dispatchFirstBatch(r); err != nil {
+			return err
+		}
+		stages.remainingCount -= recordCount
+	}
+	stageEnds := make(chan record.Key)
+	go func(after record.Key) {
+		defer close(stageEnds)
+		for isLast := false; !isLast && w.ctx.Err() == nil; {
+			after = w.copyStage(r, after, &stages, onCopiesDispatched)
+			isLast = after == nil
+			stageEnds <- after
+		}
+	}(after)
+	<-isNext
+	for through := range stageEnds {
+		if err := w.dispatchInKeyOrder(r, after, through, r.copies); err != nil {
 			w.cancel(err)
 		}
+		after = through
 	}
-	copying.Wait()
-	return w.dispatchInKeyOrder(r, headEnd, nil, r.copies)
+	return nil
+}
+
+// stagePlan divides the records of a dense range into stages.
+type stagePlan struct{ remainingCount, precedingCount, minCount int64 }
+
+// takeStage returns the number of records in the next stage. Each stage reads all extents of the range. So it is as long
+// as all that precedes it in its flow, which takes the logs at least as long as its own copies take the links.
+func (p *stagePlan) takeStage() (recordCount int64, isLast bool) {
+	recordCount = max(p.minCount, p.precedingCount)
+	if isLast = p.remainingCount < recordCount+recordCount/2; isLast {
+		recordCount = p.remainingCount
+	}
+	p.remainingCount, p.precedingCount = p.remainingCount-recordCount, p.precedingCount+recordCount
+	return recordCount, isLast
 }
 
 // loadSavedCopies sets r.copies to those that an earlier walk of the run has saved, and reports whether there are any.
@@ -85,36 +117,34 @@ func (w *walk) loadSavedCopies(r *slotRange) (hasCopies bool, err error) {
 	return hasCopies, err
 }
 
-// findHeadEnd returns the last key of the records that do not wait for the saved copies, or nil. Their batches copy
-// their own bodies. While there are clients the logs limit a move, and no earlier range keeps them busy during a flow's first copies.
-func (w *walk) findHeadEnd(r *slotRange) (last record.Key, err error) {
-	recordCount := w.set.CountRecords(r.Slots)
-	if r != r.target.ranges[0] || !w.hasClients() || recordCount > maxRecordsWithHead {
-		return nil, nil
-	}
-	remainingCount := min(recordCount/recordsPerHeadRecord, maxHeadRecords)
-	err = w.set.ScanRecords(r.Slots, nil, func(key record.Key, _ record.Value) bool {
-		last, remainingCount = append(last[:0], key...), remainingCount-1
-		return remainingCount > 0
-	})
-	return last, err
-}
-
-// copyBodiesAhead returns when the bodies of the records after headEnd, which may be nil, are in r.copies.
-func (w *walk) copyBodiesAhead(r *slotRange, headEnd record.Key, onDispatched func()) error {
-	c := &copyCutter{walk: w, slotRange: r, uncutBytes: w.set.CountBytes(r.Slots)}
+// copyStage adds the bodies of the next stage, which follows the key after, to r.copies. It returns the stage's last key,
+// or nil for the last stage, during which it calls onLastDispatched. An error ends the walk.
+func (w *walk) copyStage(r *slotRange, after record.Key, stages *stagePlan, onLastDispatched func()) (through record.Key) {
+	recordCount, isLast := stages.takeStage()
+	meanBytes := w.set.CountBytes(r.Slots) / max(w.set.CountRecords(r.Slots), 1)
+	c := &copyCutter{walk: w, slotRange: r, uncutBytes: recordCount * meanBytes}
 	finder := &referenceFinder{
-		walk: w, slotRange: r, after: headEnd, limitBytes: w.getScanBytes(rangesPerTarget), appendReferences: appendSmallBodyReference,
+		walk: w, slotRange: r, after: after, limitBytes: w.getScanBytes(rangesPerTarget), appendReferences: appendSmallBodyReference,
 	}
-	err := finder.visitReferences(c.addReferences)
+	if !isLast {
+		finder.maxRecordCount = recordCount
+	}
+	visitReferences := finder.visitScannedReferences
+	if isLast && recordCount*typicalReferenceBytes > maxScansPerStage*int64(finder.limitBytes) {
+		visitReferences = finder.visitReferences
+	}
+	err := visitReferences(c.addReferences)
 	if err == nil {
 		err = c.startCopy()
 	}
-	if onDispatched(); err != nil {
+	if err != nil {
 		w.cancel(err)
 	}
+	if finder.through == nil {
+		onLastDispatched()
+	}
 	c.copies.Wait()
-	return err
+	return finder.through
 }
 
 // appendSmallBodyReference leaves out a body of several ranges, whose CRC no one stretch could check.

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -78,7 +79,7 @@ func TestDenseRangeCopiesEachLiveBodyOnceAndAheadOfItsRecord(t *testing.T) {
 				live = append(live, version)
 			}
 		}
-		time.Sleep(3 * time.Second) // With clients, the range would have a head.
+		time.Sleep(3 * time.Second) // With clients, the range would have a first batch.
 		f.HandOff(catalogtest.GetAllSlots(), 2)
 		f.startRun()
 		f.copyAheadOnly()
@@ -113,12 +114,58 @@ func TestLogsDoNotWaitForTheFirstCopiesWhileThereAreClients(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		movedCount := f.getSummary(1).Walk.Moved.Versions
 		close(isReleased)
-		require.EqualValues(t, denseVersionCount/recordsPerHeadRecord, movedCount)
+		require.EqualValues(t, denseVersionCount/recordsPerFirstBatchRecord, movedCount)
 		time.Sleep(10 * time.Second)
 		require.True(t, f.getSummary(1).Walk.Finished)
 		require.EqualValues(t, denseTotalBytes, f.sumCopiedBytes())
 		f.requireStoredIn(2, versions...)
 	})
+}
+
+func TestRecordsOfAStageMoveWhileTheNextIsCopied(t *testing.T) {
+	const stageRecords = denseVersionCount / 5
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		versions := f.putDenseRange()
+		f.HandOff(record.GetPartition(0).Slots(), 2)
+		defer f.startClients()()
+		var mayCopyLaterStages atomic.Bool
+		var copyCount atomic.Int64
+		for id, service := range f.services {
+			service.limits.StageRecords, service.limits.ScanBytes = stageRecords, maxScanBytes
+			f.Nodes[id].Transport.Handle(methodCopyAhead, func(ctx context.Context, from clustermap.NodeID, request []byte) ([]byte, error) {
+				for isLater := copyCount.Add(1) > 1; isLater && !mayCopyLaterStages.Load(); {
+					time.Sleep(time.Second)
+				}
+				return service.handleCopyAhead(ctx, from, request)
+			})
+		}
+		f.startRun()
+		defer f.startWalk(1)()
+		time.Sleep(10 * time.Second)
+		movedCount := f.getSummary(1).Walk.Moved.Versions
+		mayCopyLaterStages.Store(true)
+		require.EqualValues(t, denseVersionCount/recordsPerFirstBatchRecord+stageRecords, movedCount)
+		time.Sleep(10 * time.Second)
+		require.True(t, f.getSummary(1).Walk.Finished)
+		require.EqualValues(t, denseTotalBytes, f.sumCopiedBytes())
+		f.requireStoredIn(2, versions...)
+		f.requireReferencedBytes(2, denseTotalBytes)
+	})
+}
+
+func TestStagesGrowWithTheirFlow(t *testing.T) {
+	for plan, expected := range map[stagePlan][]int64{
+		{remainingCount: 149, minCount: 100}:                      {149},
+		{remainingCount: 900, minCount: 100}:                      {100, 100, 200, 500},
+		{remainingCount: 900, precedingCount: 300, minCount: 100}: {300, 600},
+		{remainingCount: 900, precedingCount: 700, minCount: 100}: {900},
+	} {
+		var counts []int64
+		for count, isLast := int64(0), false; !isLast; counts = append(counts, count) {
+			count, isLast = plan.takeStage()
+		}
+		require.Equal(t, expected, counts)
+	}
 }
 
 func TestSavedCopiesCountAsProgress(t *testing.T) {
@@ -271,7 +318,7 @@ func TestVerdictOnABodyThatIsCopiedAhead(t *testing.T) {
 			f.reduceLimits()
 			keys := f.listRangeKeys(100)
 			versions := f.putExtent(packedExtent{keys: keys, bodyBytes: 100, damagedKey: keys[40]})
-			time.Sleep(3 * time.Second) // With clients, the range would have a head.
+			time.Sleep(3 * time.Second) // With clients, the range would have a first batch.
 			f.HandOff(catalogtest.GetAllSlots(), 2)
 			f.startRun()
 			require.EqualValues(t, 1, f.finishWalk(1).UnreadableVersions)

@@ -23,7 +23,9 @@ func (w *walk) moveToTarget(t *target) {
 	// Key order takes one range at a time, so that the catalogs work on neighbouring keys.
 	lastInKeyOrder := make(chan struct{})
 	close(lastInKeyOrder)
+	var precedingCount int64
 	for _, r := range t.ranges {
+		r.precedingCount, precedingCount = precedingCount, precedingCount+w.set.CountRecords(r.Slots)
 		// The holders return when the walk ends, and every range must then leave w.borders.
 		_ = openSlots.Acquire(context.Background(), 1)
 		var dispatch func() error
@@ -47,7 +49,11 @@ func (w *walk) moveToTarget(t *target) {
 					return w.dispatchDense(r, previous, func() { scanSlots.Release(rangesPerTarget) })
 				}
 				<-previous
-				return w.dispatchInKeyOrder(r, nil, nil, nil)
+				after, _, err := w.dispatchFirstBatch(r)
+				if err != nil {
+					return err
+				}
+				return w.dispatchInKeyOrder(r, after, nil, nil)
 			}
 		}
 		w.runInGroup(&ranges, func() error {
@@ -77,31 +83,44 @@ func (w *walk) hasLargeBodies(slots clustermap.SlotRange) bool {
 	return w.set.CountBytes(slots) > w.limits.LargeBodyBytes*w.set.CountRecords(slots)
 }
 
+// dispatchFirstBatch starts a short batch if r is the first range of a flow with clients, whose whole batches and copies take
+// seconds. It writes one extent, since each costs the target's drives a sync. A later run may have to rewrite that extent.
+func (w *walk) dispatchFirstBatch(r *slotRange) (last record.Key, recordCount int64, err error) {
+	rangeCount := w.set.CountRecords(r.Slots)
+	if r != r.target.ranges[0] || rangeCount <= w.limits.DenseRecords/2 || !w.hasClients() {
+		return nil, 0, nil
+	}
+	limit := w.chooseBatchLimit(r.target, false)
+	limit.records = min(rangeCount/recordsPerFirstBatchRecord, maxFirstBatchRecords)
+	b, err := readBatch(w.set, r.Fence, nil, nil, limit.hasSpace)
+	if b == nil {
+		return nil, 0, err
+	}
+	return b.last, b.work.Records, w.startInKeyOrder(r, b, limit, nil)
+}
+
 // dispatchInKeyOrder returns when the records in (after, through] are in flight. A nil key is no bound, and saved may be nil.
 func (w *walk) dispatchInKeyOrder(r *slotRange, after, through record.Key, saved *savedCopies) error {
 	for unreadCount := w.set.CountRecords(r.Slots); unreadCount > 0 && w.ctx.Err() == nil; {
 		limit := w.chooseBatchLimit(r.target, false)
-		// A whole batch takes a paced worker seconds. The first one is short, and writes one extent, since
-		// each costs the target's drives a sync. A later run may have to rewrite that extent.
-		isFirst := after == nil && r == r.target.ranges[0] && unreadCount > maxBatchRecords && w.hasClients() && saved == nil
-		if isFirst {
-			limit.records = firstBatchRecords
-		}
 		b, err := readBatch(w.set, r.Fence, after, through, limit.hasSpace)
 		if b == nil {
 			return err
 		}
-		if !isFirst {
-			b.groupSlots = w.groupSlots
-		}
-		after, unreadCount = b.last, unreadCount-b.work.Records
-		if b.work.Records == 1 && limit.needsSegments(b.getBodyBytes()) {
-			w.startLargeBody(r, b)
-		} else if err := w.startBatch(r, b, nil, saved); err != nil {
+		b.groupSlots, after, unreadCount = w.groupSlots, b.last, unreadCount-b.work.Records
+		if err := w.startInKeyOrder(r, b, limit, saved); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (w *walk) startInKeyOrder(r *slotRange, b *batch, limit batchLimit, saved *savedCopies) error {
+	if b.work.Records == 1 && limit.needsSegments(b.getBodyBytes()) {
+		w.startLargeBody(r, b)
+		return nil
+	}
+	return w.startBatch(r, b, nil, saved)
 }
 
 // divideEvenly returns the size of equal parts of totalBytes that is nearest to partBytes.

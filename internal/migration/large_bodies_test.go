@@ -54,7 +54,7 @@ func (f *fixture) listRangeKeys(count int) (keys []string) {
 
 func (f *fixture) reduceLimits() {
 	for _, service := range f.services {
-		service.limits = Limits{BatchShardBytes: 150_000, PartBytes: 100_000, LargeBodyBytes: largeBodyBytes, ScanBytes: 2800, DenseRecords: 50}
+		service.limits = Limits{BatchShardBytes: 150_000, PartBytes: 100_000, LargeBodyBytes: largeBodyBytes, ScanBytes: 2800, DenseRecords: 50, StageRecords: minStageRecords}
 	}
 }
 

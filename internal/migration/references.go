@@ -68,8 +68,11 @@ func compareReferences(a, b reference) int {
 type referenceFinder struct {
 	*walk
 	slotRange  *slotRange
-	after      record.Key // if not nil, the records up to it are left out
 	limitBytes int
+	// The scans cover the keys in (after, through], where nil is no bound. If maxRecordCount is not zero,
+	// the first scan sets through after so many records of the range.
+	after, through record.Key
+	maxRecordCount int64
 	// appendReferences appends those of a record that has a location. It sets Range, bodyCRC and isPart.
 	appendReferences func(dst []reference, value record.Value, location record.Location) []reference
 
@@ -96,6 +99,11 @@ func (f *referenceFinder) visitReferences(visit func([]reference) error) error {
 			return err
 		}
 	}
+	return f.visitScannedReferences(visit)
+}
+
+// visitScannedReferences is visitReferences for the extents that are not in isListed.
+func (f *referenceFinder) visitScannedReferences(visit func([]reference) error) error {
 	for cursor, isLast := (reference{}), false; !isLast; {
 		var found []reference
 		var err error
@@ -264,12 +272,19 @@ func (f *referenceFinder) scanReferences(cursor reference) (found []reference, i
 	var bound reference // unless isLast, the references above it are left to a later scan
 	isLast, keptBytes := true, 0
 	if len(f.isListed) == 0 {
-		found = make([]reference, 0, min(int(f.set.CountRecords(f.slotRange.Slots)), 2*f.limitBytes/typicalReferenceBytes))
+		found = make([]reference, 0, min(int(cmp.Or(f.maxRecordCount, f.set.CountRecords(f.slotRange.Slots))), 2*f.limitBytes/typicalReferenceBytes))
 	}
 	isSelected := func(next *reference) bool {
 		return !f.isListed[next.Extent] && compareReferences(*next, cursor) > 0 && (isLast || compareReferences(*next, bound) <= 0)
 	}
-	err = f.scanPartition(f.slotRange.Slots, nil, func(key record.Key, value record.Value) {
+	var recordCount int64
+	err = f.scanPartition(f.slotRange.Slots, f.after, nil, func(key record.Key, value record.Value) bool {
+		if f.through != nil && bytes.Compare(key, f.through) > 0 {
+			return false
+		}
+		if recordCount++; recordCount == f.maxRecordCount && f.through == nil {
+			f.through = bytes.Clone(key)
+		}
 		location = value.AppendRanges(location[:0])
 		previousCount := len(found)
 		found = f.describeRecord(found, key, value, location, isSelected)
@@ -277,6 +292,7 @@ func (f *referenceFinder) scanReferences(cursor reference) (found []reference, i
 			found, keptBytes = trimReferences(found, keptBytes, f.limitBytes)
 			bound, isLast = found[len(found)-1], false
 		}
+		return true
 	})
 	slices.SortFunc(found, compareReferences)
 	return found, isLast, err
@@ -292,14 +308,17 @@ func trimReferences(references []reference, totalBytes, limitBytes int) ([]refer
 	return slices.Delete(references, count, len(references)), totalBytes
 }
 
-// scanPartition visits the records of slots in paced steps. afterStep may be nil, and may block.
-func (w *walk) scanPartition(slots clustermap.SlotRange, afterStep func() error, visit func(record.Key, record.Value)) error {
+// scanPartition visits the records of slots that follow the key after in paced steps, until visit returns false.
+// after and afterStep may be nil, and afterStep may block.
+func (w *walk) scanPartition(
+	slots clustermap.SlotRange, after record.Key, afterStep func() error, visit func(record.Key, record.Value) bool,
+) error {
 	partition := record.GetPartition(slots.First).Slots()
-	for after, count := record.Key(nil), repair.RecordsPerScanStep; count == repair.RecordsPerScanStep; {
+	for count := repair.RecordsPerScanStep; count == repair.RecordsPerScanStep; {
 		count = 0
 		err := w.set.ScanRecords(partition, after, func(key record.Key, value record.Value) bool {
-			if slots.Contains(value.Slot()) {
-				visit(key, value)
+			if slots.Contains(value.Slot()) && !visit(key, value) {
+				return false
 			}
 			if count++; count == repair.RecordsPerScanStep {
 				after = bytes.Clone(key)

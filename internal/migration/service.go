@@ -114,7 +114,7 @@ type Service struct {
 type Limits struct {
 	BatchShardBytes, PartBytes, LargeBodyBytes int64
 	ScanBytes                                  int
-	DenseRecords                               int64
+	DenseRecords, StageRecords                 int64
 }
 
 // New registers the package's handlers on the transport.
@@ -134,7 +134,7 @@ func New(config Config) *Service {
 	s := &Service{
 		config:     config,
 		metrics:    newMetrics(config.Registerer),
-		limits:     cmp.Or(config.Limits, Limits{maxBatchShardBytes, maxPartBytes, largeBodyBytes, maxScanBytes, minDenseRecords}),
+		limits:     cmp.Or(config.Limits, Limits{maxBatchShardBytes, maxPartBytes, largeBodyBytes, maxScanBytes, minDenseRecords, minStageRecords}),
 		gate:       pauseGate{view: config.View, now: config.Now},
 		batchSlots: semaphore.NewWeighted(maxBatchesPerNode),
 		copySlots:  semaphore.NewWeighted(int64(maxCopiesPerNode + config.DriveCount/drivesPerFurtherStream*copySlotsPerStream)),

@@ -87,16 +87,17 @@ func (w *walk) dispatchBodiless(r *slotRange) error {
 		}
 		return w.startBatch(r, b, nil, nil)
 	}
-	err := w.scanPartition(r.Slots, func() error {
+	err := w.scanPartition(r.Slots, nil, func() error {
 		if len(keys) == 0 || size.encodedBytes < maxBatchEncodedBytes/2 && w.chooseBatchLimit(r.target, false).hasSpace(size, recordSize{}) {
 			return nil
 		}
 		return startPending()
-	}, func(key record.Key, value record.Value) {
+	}, func(key record.Key, value record.Value) bool {
 		if !value.HasLocation() {
 			keys = append(keys, bytes.Clone(key))
 			size.add(measureRecord(key, value))
 		}
+		return true
 	})
 	if err != nil {
 		return err

@@ -45,12 +45,12 @@ const (
 	maxCopiedAheadBodies = 128 << 10
 	// maxCopiedAheadRecords bounds the lists that a walk keeps to 200 MB, which holds a partition of a cluster with 2.5 billion versions.
 	maxCopiedAheadRecords = 40_000_000
-	// Under clients, a log takes about four times as long for a record as a link for its body. So a flow's first range has a head
-	// of a fifth of its records, which its batches copy. Each of those reads all extents of the range, and
-	// beyond maxRecordsWithHead that costs a seek for each body.
-	recordsPerHeadRecord = 5
-	maxHeadRecords       = firstBatchRecords + 3*maxBatchRecords
-	maxRecordsWithHead   = 2 << 20
+	// A stage of minStageRecords keeps a log busy for some seconds, which outlast the syncs of the next one's extents.
+	minStageRecords = 3 * maxBatchRecords
+	// A range of up to maxStagedBytes has at most six stages, each of which reads the source's disks for a few seconds.
+	maxStagedBytes = 2 << 30
+	// maxScansPerStage cost less than the extents' record lists, whose lookups take ten times as long and cover all stages.
+	maxScansPerStage = 4
 	// A body above maxCopiedAheadBytes outweighs its own seeks, and is left to its batch.
 	maxCopiedAheadBytes = 8 << 20
 )
@@ -83,9 +83,10 @@ const (
 	// The logs limit small records. A set sends or receives a further batch while fewer than pacedWindowRecords
 	// wait for them, which lasts longer than a copy. Its flows divide that window, down to minWindowRecords.
 	pacedWindowRecords = 4 * maxBatchRecords
-	minWindowRecords   = 2 * firstBatchRecords
-	// firstBatchRecords keeps the logs busy until the first whole batch is copied.
-	firstBatchRecords = 4 << 10
+	minWindowRecords   = 8 << 10
+	// A flow's first batch keeps the logs busy until the first whole batch, or stage, is copied.
+	maxFirstBatchRecords       = 16 << 10
+	recordsPerFirstBatchRecord = 5
 )
 
 // The size of a log entry. It is applied between two entries of the clients, in about a millisecond.

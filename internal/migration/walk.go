@@ -56,12 +56,14 @@ type walk struct {
 // slotRange is the state of one result of planRanges.
 type slotRange struct {
 	catalog.Fence
-	target      *target
-	isBorder    bool
-	batches     sync.WaitGroup
-	copies      *savedCopies // nil unless its bodies are copied ahead
-	failedCount atomic.Int64
-	isFinished  atomic.Bool // released, or left with only failed records
+	target   *target
+	isBorder bool
+	batches  sync.WaitGroup
+	// precedingCount is the number of records in the earlier ranges of its target.
+	precedingCount int64
+	copies         *savedCopies // nil unless its bodies are copied ahead
+	failedCount    atomic.Int64
+	isFinished     atomic.Bool // released, or left with only failed records
 }
 
 func (s *Service) runWalk(ctx context.Context, set *catalogserver.Set, run clustermap.RunID) error {

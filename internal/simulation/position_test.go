@@ -80,7 +80,7 @@ func TestMovesByPosition(t *testing.T) {
 func drawMigrationLimits(random *rand.Rand, seed uint64) migration.Limits {
 	limits := migration.Limits{
 		BatchShardBytes: 8 << 10 << random.IntN(4), PartBytes: 16 << 10, LargeBodyBytes: 1 << 30,
-		ScanBytes: 2 << 10 << (3 * random.IntN(3)), DenseRecords: 1,
+		ScanBytes: 2 << 10 << (3 * random.IntN(3)), DenseRecords: 1, StageRecords: 4 << (seed % 7),
 	}
 	if seed%3 == 2 {
 		limits.LargeBodyBytes = 1
