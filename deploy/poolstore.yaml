@@ -16,7 +16,9 @@ cluster-secret-file: /etc/poolstore/secret
 
 listen: ":9000"
 peer-listen: ":9001"
-cache-size: 192MiB
+
+# Memory for the catalogs' indexes. 192MiB suffices for up to 80 million records on this node.
+# cache-size: 768MiB
 
 # On virtual machines: the link's speed, and the limit of each volume. Moves and repairs keep below them.
 # link-speed: 10Gbit

@@ -72,7 +72,8 @@ func newOperatorCommand(usage, summary string, run func(*operatorSession) error)
 	return newUnconnectedCommand(usage, summary, func(s *operatorSession) error {
 		accessKey, secretKey := readCredentials()
 		if accessKey == "" || secretKey == "" {
-			return operatorUsageError{errors.New("POOLSTORE_ACCESS_KEY and POOLSTORE_SECRET_KEY must be set; for a local cluster, run: eval \"$(poolstore dev env --dir DIR)\"")}
+			return operatorUsageError{errors.New("POOLSTORE_ACCESS_KEY and POOLSTORE_SECRET_KEY must be set to an admin key, such as the one that `cluster init` prints; " +
+				"for a local cluster, run: eval \"$(poolstore dev env --dir DIR)\"")}
 		}
 		if err := s.createClient(accessKey, secretKey); err != nil {
 			return err
