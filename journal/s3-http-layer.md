@@ -132,3 +132,19 @@ d0991ed against 5033e7e, alternating, medians of three runs of `poolbench serve 
 The large bodies' ranges overlap. Small requests cost 29 to 45% more CPU, and the three deleted parts, measured one at a time, explain about half of that.
 The rest is not traced. The candidates are validation before each proposal, the usage counters, the budget's shares and the stage metrics.
 [request-cost](request-cost.md) traces it, and brings a fast path back.
+
+## The second fast path is deleted
+
+The rule was to keep it only if it saves 10% of a mixed load's CPU. Commit 3fb68173 ran against itself without the fast path, alternating, on an otherwise idle 32-vCPU machine:
+`poolbench serve get put mix steady-mix --connections 2048 --duration 4s --versions 200000`. The host withheld CPU time in the runs marked *.
+
+| | With | Without | Medians |
+|---|---|---|---|
+| Mix at 50,000 a second, µs of server CPU | 403, 389*, 373, 395* | 382*, 419, 403, 419 | it saves 4.6% |
+| Mix at peak, µs | 261, 248*, 242, 254* | 315*, 279, 277, 277 | it saves 9.7% |
+| Mix at peak, thousands a second | 87, 87*, 91, 82* | 58*, 80, 82, 80 | 8% fewer without |
+| PUT at peak | 80, 79*, 87, 67* | 61*, 77, 80, 75 | 4% fewer |
+| GET at peak | 129, 120*, 141, 92* | 127*, 114, 126, 108 | 4% fewer |
+
+It is a close decision. The quietest pair of runs gives 7% and 13% for the two mixes, and 9 to 10% for the peak rates. But an archive's load is the first row, and the load generator favours the fast path:
+it saved an SDK 4 to 8%, and nothing for uploads with `Expect`. For that it cost 700 lines, and a second HTTP parser in front of authentication. Reverting the commit that adds this section brings it back.

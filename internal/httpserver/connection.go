@@ -29,7 +29,6 @@ type connection struct {
 	listener *listener
 	// idleSince is the readMonotonicClock time since which no handler runs, or math.MaxInt64 while one does.
 	idleSince atomic.Int64
-	request   activeRequest
 
 	isReading atomic.Bool
 	// readIdleTimeout is the time.Duration of SetReadIdleTimeout.
@@ -121,8 +120,6 @@ func (c *connection) Read(buffer []byte) (int, error) {
 
 // Close implements net.Conn. net/http calls it after the last Read, even if the connection was evicted.
 func (c *connection) Close() error {
-	c.request.markClosing()
-	c.request.cancelRequest()
 	err := c.Conn.Close()
 	c.listener.heads.releaseCharge(c)
 	c.listener.releaseSlot(c)

@@ -3,10 +3,8 @@ package httpserver
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -55,8 +53,6 @@ type listener struct {
 	closeOnce sync.Once
 	isWaiting atomic.Bool // Accept waits for a slot
 	rotations *rate.Limiter
-
-	isPollScheduled atomic.Bool // see scheduleDisconnectPoll
 
 	mutex sync.Mutex
 	open  map[*connection]struct{}
@@ -112,12 +108,6 @@ func (l *listener) addConnection(accepted *net.TCPConn) *connection {
 	defer l.mutex.Unlock()
 	l.open[conn] = struct{}{}
 	return conn
-}
-
-func (l *listener) listConnections() []*connection {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return slices.Collect(maps.Keys(l.open))
 }
 
 // Close implements net.Listener.

@@ -1,6 +1,5 @@
 // Package httpserver is net/http's server with limits on what clients can hold before a handler
-// runs: connections, and the memory of request heads. A fast path serves small requests in
-// plain syntax under the same limits. See journal/s3-http-layer.md and journal/request-cost.md.
+// runs: connections, and the memory of request heads. See journal/s3-http-layer.md.
 package httpserver
 
 import (
@@ -10,14 +9,12 @@ import (
 	"net"
 	"net/http"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/socket"
-	"github.com/poolstore/poolstore/internal/wait"
 )
 
 // These limits are listed in docs/limits.md.
@@ -35,12 +32,8 @@ const (
 	idleTimeout = 5 * time.Minute
 )
 
-// shutdownPollInterval adds no noticeable time to a restart.
-const shutdownPollInterval = 10 * time.Millisecond
-
 // Config configures a Server.
 type Config struct {
-	// Handler must not use a request or its Header map after it has returned. Their strings stay valid.
 	Handler http.Handler
 	TLS     *tls.Config // nil selects plain HTTP
 	// MaxConnections is the number of descriptors that clients may hold.
@@ -57,8 +50,6 @@ type Server struct {
 	standard http.Server
 	config   Config
 	listener *listener
-
-	isShuttingDown atomic.Bool
 }
 
 type connectionKey struct{}
@@ -67,59 +58,48 @@ type connectionKey struct{}
 func New(tcpListener *net.TCPListener, config Config) *Server {
 	s := &Server{config: config, listener: newListener(tcpListener, config)}
 	s.standard = http.Server{
-		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			s.serveRequest(request.Context().Value(connectionKey{}).(*connection), writer, request)
-		}),
+		Handler:           http.HandlerFunc(s.serveRequest),
 		ReadHeaderTimeout: headTimeout,
 		ReadTimeout:       bodyTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeadBytes,
 		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			accepted := unwrapConnection(conn).socket
+			accepted := unwrapConnection(conn)
 			return socket.WithClientConn(context.WithValue(ctx, connectionKey{}, accepted), accepted)
 		},
 		ConnState: func(conn net.Conn, state http.ConnState) {
 			if state == http.StateIdle {
-				unwrapConnection(conn).finishStandardRequest()
+				unwrapConnection(conn).expectHead()
 			}
 		},
 	}
 	return s
 }
 
-func unwrapConnection(conn net.Conn) *fastConn {
-	if secure, isTLS := conn.(secureConn); isTLS {
-		return secure.fastConn
+func unwrapConnection(conn net.Conn) *connection {
+	if secure, isTLS := conn.(*tls.Conn); isTLS {
+		conn = secure.NetConn()
 	}
-	return conn.(*fastConn)
+	return conn.(*connection)
 }
 
 // Serve is like http.Server.Serve.
-func (s *Server) Serve() error { return s.standard.Serve(fastListener{s.listener, s}) }
+func (s *Server) Serve() error {
+	if s.config.TLS != nil {
+		return s.standard.Serve(tls.NewListener(s.listener, s.config.TLS))
+	}
+	return s.standard.Serve(s.listener)
+}
 
 // Shutdown is like http.Server.Shutdown.
-func (s *Server) Shutdown(ctx context.Context) error {
-	s.isShuttingDown.Store(true)
-	err := s.standard.Shutdown(ctx)
-	// net/http does not wait for the requests of the fast path.
-	for err == nil && len(s.listener.listConnections()) > 0 {
-		err = wait.Sleep(ctx, shutdownPollInterval)
-	}
-	return err
-}
+func (s *Server) Shutdown(ctx context.Context) error { return s.standard.Shutdown(ctx) }
 
 // Close is like http.Server.Close.
-func (s *Server) Close() error {
-	err := s.standard.Close()
-	for _, conn := range s.listener.listConnections() {
-		_ = conn.Close() // its request may have ended meanwhile
-	}
-	return err
-}
+func (s *Server) Close() error { return s.standard.Close() }
 
-// serveRequest is the handler of both net/http and the fast path.
-func (s *Server) serveRequest(conn *connection, writer http.ResponseWriter, request *http.Request) {
+func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request) {
+	conn := request.Context().Value(connectionKey{}).(*connection)
 	// A connection counts as idle while a body that the handler did not read is discarded.
 	conn.markActive()
 	defer conn.markIdle()

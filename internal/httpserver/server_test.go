@@ -2,7 +2,6 @@ package httpserver
 
 import (
 	"bufio"
-	"crypto/tls"
 	"io"
 	"log/slog"
 	"net"
@@ -25,14 +24,10 @@ const (
 )
 
 func startServer(t *testing.T, maxConnections int, handler http.HandlerFunc) *Server {
-	return startTLSServer(t, nil, maxConnections, handler)
-}
-
-func startTLSServer(t *testing.T, tlsConfig *tls.Config, maxConnections int, handler http.HandlerFunc) *Server {
 	socket, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	server := New(socket, Config{
-		Handler: handler, TLS: tlsConfig, MaxConnections: maxConnections, LimitRemedy: "add nodes",
+		Handler: handler, MaxConnections: maxConnections, LimitRemedy: "add nodes",
 		Faults: &fault.Registry{}, Logger: slog.New(slog.DiscardHandler),
 	})
 	served := make(chan error)
@@ -237,4 +232,17 @@ func TestHeadLimitsAreThoseOfTheManual(t *testing.T) {
 			require.Equal(t, expectedStatus, client.readStatus(), "%d bytes after %q", headBytes, previousRequest)
 		}
 	}
+}
+
+func TestRefusedRequestThatWithholdsItsBodyIsEvicted(t *testing.T) {
+	refused := make(chan struct{})
+	server := startServer(t, 1, func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPut {
+			http.Error(writer, "access denied", http.StatusForbidden)
+			close(refused)
+		}
+	})
+	sendText(t, server, "PUT / HTTP/1.1\r\nHost: node\r\nContent-Length: 9\r\n\r\n")
+	<-refused
+	require.Equal(t, http.StatusOK, sendText(t, server, getRequest).readStatus(), "the limit is one connection")
 }

@@ -250,7 +250,7 @@ func (h *Handler) authenticateRequest(r *request) error {
 	}
 	if err == nil && auth.HasQueryHeaders(r.query) {
 		r.removePlaceholderChecksum()
-		r.Request = new(*r.Request) // the server reuses the original
+		r.Request = new(*r.Request) // r.original keeps the headers that were received
 		matchCount := len(r.Header["If-Match"])
 		r.Header = auth.MergeQueryHeaders(r.Request, r.query)
 		// Any value of the list may match, so an unsigned header could lift the signed condition.

@@ -72,7 +72,7 @@ func TestResumedNodeDropsTheWritesOfClosedConnections(t *testing.T) {
 		{http.MethodPost, "/videos?delete", "<Delete><Object><Key>source</Key></Object></Delete>", nil},
 		{http.MethodPut, "/videos?versioning", "<VersioningConfiguration><Status>Suspended</Status></VersioningConfiguration>", nil},
 	}
-	// net/http serves the first request of a connection, and the fast path the later ones.
+	// Each write is sent once on a new connection, and once on a reused one.
 	var connections []*rawConnection
 	for index := range 2 * len(writes) {
 		connections = append(connections, f.dialNode())
