@@ -19,6 +19,7 @@ of writing; [docs/](../docs) describes the current product.
 | [log-admission](log-admission.md) | Admitting a set's background entries by their cost |
 | [policies](policies.md) | Policies and sessions |
 | [quotas-and-traffic](quotas-and-traffic.md) | Quotas and traffic |
+| [renames](renames.md) | Technical terms for the metaphors among the identifiers; not applied yet |
 | [several-pools](several-pools.md) | One run for several pools, into named pools |
 | [tunnels](tunnels.md) | One way around a failed link |
 | [unread-removals](unread-removals.md) | Removing moved records unread |
