@@ -14,6 +14,8 @@ const (
 	// With these, a hard disk is recognized after 16 operations.
 	initialSlowShare  = maxSSDSlowShare
 	classifierWeight  = 1.0 / 16
+	// initialOperationCount allows for a few fast ones among those.
+	initialOperationCount = 32
 	maxReadAheadBytes = 4 << 20
 
 	// seekTime and initialBytesPerSecond describe a common 7,200 rpm disk.
@@ -35,6 +37,7 @@ const (
 // second. The model estimates when the cache will be empty, so that background writes keep it nearly so.
 type deviceModel struct {
 	isHardDisk       bool
+	operationCount int64 // of those classified
 	slowShare        float64
 	lastEndTime      time.Time // of a measured operation
 	lastReadFile     File
@@ -67,6 +70,7 @@ func (m *deviceModel) classifyOperation(duration time.Duration, byteCount int) {
 	}
 	m.isHardDisk = m.slowShare > minHardDiskSlowShare || m.isHardDisk && m.slowShare > maxSSDSlowShare
 	m.lastEndTime = now
+	m.operationCount++
 }
 
 // recordRead does not classify a read that continues the last one, which a hard disk may have read ahead.

@@ -100,6 +100,13 @@ func (s *Scheduler) IsHardDisk() bool {
 	return s.device.isHardDisk
 }
 
+// MayBeHardDisk is IsHardDisk, but also returns true after a restart, while the first operations are missing or slow.
+func (s *Scheduler) MayBeHardDisk() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.device.isHardDisk || s.device.operationCount < initialOperationCount && s.device.slowShare >= initialSlowShare
+}
+
 // IsIdle reports whether no run is using the drive.
 func (s *Scheduler) IsIdle() bool {
 	s.mutex.Lock()

@@ -26,7 +26,7 @@ type BulkRead struct {
 	remainderBuffer []byte
 }
 
-// unfetchedBytes is never accessed. A slice of it gives a piece its length until it has data.
+// unfetchedBytes is never accessed. A prefix of it gives a piece its length until it has data.
 var unfetchedBytes [protocol.MaxReadRequestBytes]byte
 
 // PlanBulkReads divides a stream of ranges into reads of at most maxBytes, in order.
@@ -90,8 +90,9 @@ func cutBulkRead(
 
 // Fetch reads the ranges. The caller must call Release afterwards.
 func (b *BulkRead) Fetch(ctx context.Context) {
-	requests := b.planPieces()
-	isFetched := make([]bool, len(b.pieces))
+	b.cutPieces()
+	stripes := b.set.planWholeStripes(ctx, b.pieces)
+	requests := b.planRequests(stripes)
 	b.replies = make([][]byte, len(requests))
 	runConcurrently(len(requests), maxConcurrentRequests, func(index int) {
 		request := requests[index]
@@ -100,59 +101,84 @@ func (b *BulkRead) Fetch(ctx context.Context) {
 			return
 		}
 		data := reply[len(request.pieces):]
-		for position, pieceIndex := range request.pieceIndexes {
-			fetched := &b.pieces[pieceIndex]
-			fetched.dst, data = data[:len(fetched.dst)], data[len(fetched.dst):]
-			isFetched[pieceIndex] = reply[position] == protocol.PieceRead
+		for position, requested := range request.pieces {
+			if reply[position] == protocol.PieceRead {
+				*request.results[position] = data[:len(requested.dst)]
+			}
+			data = data[len(requested.dst):]
 		}
 	})
-	b.readRemainder(ctx, isFetched)
+	for _, stripe := range stripes {
+		stripe.fillPieces()
+	}
+	b.readRemainder(ctx)
 }
 
-// bulkRequest also has the index in BulkRead.pieces of each of its pieces.
+// bulkRequest also has, for each of its pieces, the slice that gets the piece's part of the reply.
 type bulkRequest struct {
 	pieceRequest
-	pieceIndexes []int
+	results []*[]byte
 }
 
-// planPieces fills pieces, and returns the requests for those that their data shards should have.
-func (b *BulkRead) planPieces() (requests []*bulkRequest) {
-	latest := make([]*bulkRequest, len(b.set.health))
+// isStriped reports whether a piece of a BulkRead should be in its data shard.
+func (p piece) isStriped() bool {
+	return p.extent != nil && p.extent.holderIndex == nil && p.getEnd() <= p.extent.tailStart.Load()
+}
+
+func (p piece) isFetched() bool { return &p.dst[0] != &unfetchedBytes[0] }
+
+// cutPieces fills pieces.
+func (b *BulkRead) cutPieces() {
 	var extent *extentHandle
 	for index, requested := range b.Ranges {
 		if extent == nil || extent.id != requested.Extent {
 			extent = b.set.findCachedExtent(requested.Extent)
 		}
-		isStriped := extent != nil && extent.holderIndex == nil && requested.End() <= extent.tailStart.Load()
 		for offset := requested.Offset; offset < requested.End(); {
-			shard, length := 0, len(unfetchedBytes)
-			if isStriped {
-				shard, _, length = extent.LocateOffset(offset)
+			length := min(requested.End()-offset, int64(len(unfetchedBytes)))
+			if extent != nil {
+				_, _, cellBytes := extent.LocateOffset(offset)
+				length = min(length, int64(cellBytes))
 			}
-			length = int(min(int64(length), requested.End()-offset, int64(len(unfetchedBytes))))
-			next := piece{extent, offset, unfetchedBytes[:length], index}
-			if b.pieces, offset = append(b.pieces, next), next.getEnd(); !isStriped {
-				continue
+			b.pieces = append(b.pieces, piece{extent: extent, offset: offset, dst: unfetchedBytes[:length], rangeIndex: index})
+			offset += length
+		}
+	}
+}
+
+// planRequests returns the requests for the cells of stripes, and for the other pieces that their data shards should have.
+func (b *BulkRead) planRequests(stripes []*wholeStripe) (requests []*bulkRequest) {
+	latest := make([]*bulkRequest, len(b.set.health))
+	addPiece := func(next piece, result *[]byte) {
+		shard, _ := next.locateShard()
+		member := next.extent.Members[shard]
+		request := latest[member]
+		if request == nil || request.size+len(next.dst) > protocol.MaxReadRequestBytes {
+			request = &bulkRequest{pieceRequest: pieceRequest{member: member}}
+			latest[member], requests = request, append(requests, request)
+		}
+		request.pieces, request.results = append(request.pieces, next), append(request.results, result)
+		request.size += len(next.dst) + pieceOverheadBytes
+	}
+	for index := 0; index < len(b.pieces); index++ {
+		if next := &b.pieces[index]; len(stripes) > 0 && next == &stripes[0].pieces[0] {
+			for _, shard := range stripes[0].shards {
+				addPiece(stripes[0].getCell(shard), &stripes[0].cells[shard])
 			}
-			member := extent.Members[shard]
-			request := latest[member]
-			if request == nil || request.size+length > protocol.MaxReadRequestBytes {
-				request = &bulkRequest{pieceRequest: pieceRequest{member: member}}
-				latest[member], requests = request, append(requests, request)
-			}
-			request.pieces, request.pieceIndexes = append(request.pieces, next), append(request.pieceIndexes, len(b.pieces)-1)
-			request.size += length + pieceOverheadBytes
+			index, stripes = index+len(stripes[0].pieces)-1, stripes[1:]
+		} else if next.isStriped() {
+			addPiece(*next, &next.dst)
 		}
 	}
 	return requests
 }
 
 // readRemainder leaves the pieces that are not fetched to ReadRanges, which has the journals and parity too.
-func (b *BulkRead) readRemainder(ctx context.Context, isFetched []bool) {
+func (b *BulkRead) readRemainder(ctx context.Context) {
 	var ranges record.Location
 	var remainder []*piece
 	for index := range b.pieces {
-		if missed := &b.pieces[index]; !isFetched[index] {
+		if missed := &b.pieces[index]; !missed.isFetched() {
 			ranges = append(ranges, record.Range{
 				Extent: b.Ranges[missed.rangeIndex].Extent, Offset: missed.offset, Length: int64(len(missed.dst)),
 			})

@@ -7,7 +7,7 @@ import (
 )
 
 type clientMetrics struct {
-	recoveredBytes, narrowExtents, failovers, repairedBytes prometheus.Counter
+	recoveredBytes, decodedBytes, narrowExtents, failovers, repairedBytes prometheus.Counter
 }
 
 func newClientMetrics(registerer prometheus.Registerer) clientMetrics {
@@ -16,6 +16,11 @@ func newClientMetrics(registerer prometheus.Registerer) clientMetrics {
 			registerer,
 			"recovered_bytes_total",
 			"Bytes that readers took from parity or a tail journal.",
+		),
+		decodedBytes: protocol.NewCounter(
+			registerer,
+			"decoded_bytes_total",
+			"Bytes that background work decoded from parity, in place of a read of a busy or absent drive.",
 		),
 		narrowExtents: protocol.NewCounter(
 			registerer,

@@ -33,6 +33,14 @@ type piece struct {
 	offset     int64 // logical
 	dst        []byte
 	rangeIndex int
+	// shardOffset, if not 0, selects the parity shard that is so far behind the data shard of offset.
+	shardOffset int
+}
+
+// locateShard returns the shard that has the piece, and the piece's position in that shard's payload.
+func (p piece) locateShard() (shard int, position int64) {
+	shard, position, _ = p.extent.LocateOffset(p.offset)
+	return shard + p.shardOffset, position
 }
 
 // rangeRead is one call of ReadRanges.
@@ -177,7 +185,7 @@ func (r *rangeRead) planRequests(
 		for len(remaining) > 0 {
 			shard, _, length := extent.LocateOffset(offset)
 			length = min(length, len(remaining))
-			next := piece{extent, offset, remaining[:length], index}
+			next := piece{extent: extent, offset: offset, dst: remaining[:length], rangeIndex: index}
 			offset, remaining = next.getEnd(), remaining[length:]
 			if next.offset >= tailStart {
 				r.staged = append(r.staged, next)
@@ -251,7 +259,7 @@ func (s *setClient) requestPieces(ctx context.Context, request *pieceRequest) []
 	encoded := codec.AppendUvarint(make([]byte, 0, pieceOverheadBytes*len(request.pieces)), len(request.pieces))
 	replyBytes := len(request.pieces)
 	for _, requested := range request.pieces {
-		shard, position, _ := requested.extent.LocateOffset(requested.offset)
+		shard, position := requested.locateShard()
 		encoded = append(codec.AppendUvarint(encoded, requested.extent.id), byte(shard))
 		encoded = codec.AppendUvarint(codec.AppendUvarint(encoded, position), len(requested.dst))
 		replyBytes += len(requested.dst)

@@ -89,6 +89,22 @@ func (l *Link) admitPiece(ctx context.Context, gate *admission.Gate) error {
 // GetBudget returns the bytes per second that background work may send, and receive, while the node has clients.
 func (l *Link) GetBudget() float64 { return l.sendGate.GetStatistics().Rate }
 
+// CountQueuedBytes returns the bytes of background work that wait to be sent.
+func (l *Link) CountQueuedBytes() (total int64) {
+	addStream := func(s *stream) {
+		if s.isBackground && s.ctx.Err() == nil {
+			total += s.queuedBytes.Load()
+		}
+	}
+	for client := range l.transport.iterateClients {
+		addStream(client.stream)
+	}
+	for server := range l.transport.servers.Range {
+		addStream(server.(*serverConn).stream)
+	}
+	return total
+}
+
 // GetLink returns the node's Link.
 func (t *Transport) GetLink() *Link { return &t.link }
 

@@ -57,3 +57,10 @@ func (s *store) handleProbe(context.Context, []byte) ([]byte, error) {
 	reply = codec.AppendBool(append(reply, byte(s.journal.getFill())), s.journal.isSSDUnusable())
 	return codec.AppendBool(reply, s.journal.isFilling()), nil
 }
+
+// handleGetLoad replies with the bytes that a background read would wait for, at the drive and
+// then at the node's link, and with whether the drive may be a hard disk.
+func (s *store) handleGetLoad(context.Context, []byte) ([]byte, error) {
+	queuedBytes := s.queuedReadBytes.Load() + s.server.config.Transport.GetLink().CountQueuedBytes()
+	return codec.AppendBool(protocol.EncodeIntegers(queuedBytes), s.scheduler.MayBeHardDisk()), nil
+}

@@ -105,6 +105,8 @@ func (s *store) handleReadPieces(ctx context.Context, request []byte) ([]byte, e
 	if err != nil {
 		return nil, err
 	}
+	s.queuedReadBytes.Add(int64(replyBytes))
+	defer s.queuedReadBytes.Add(-int64(replyBytes))
 	if err := s.getReadBuffers(ctx).Acquire(ctx, int64(replyBytes)); err != nil {
 		return nil, err
 	}

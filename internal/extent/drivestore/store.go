@@ -69,6 +69,8 @@ type store struct {
 	queuedBytes atomic.Int64
 	readCount   atomic.Uint64
 	failure     atomic.Pointer[error]
+	// queuedReadBytes sums the replies of the reads of pieces that are in progress.
+	queuedReadBytes atomic.Int64
 	// queuedBackgroundBytes is the part of queuedBytes that is not the clients'.
 	queuedBackgroundBytes atomic.Int64
 	// nameRevision orders file creations and directory syncs. See syncName.

@@ -47,8 +47,11 @@ const (
 	MethodGrantAppend
 )
 
-// MethodWriteCells is a method of a drive.
-const MethodWriteCells = rpc.MethodBaseExtent + 160
+// Further methods of a drive.
+const (
+	MethodWriteCells = rpc.MethodBaseExtent + 160 + iota
+	MethodGetLoad
+)
 
 // Every request ends with the wire version, the set ID and the admission.Class. Parameters follow the
 // data so that the frames of a write start at an aligned address in the receiver's buffer.
