@@ -12,11 +12,11 @@ const (
 	minHardDiskSlowShare = 0.85
 	maxSSDSlowShare      = 0.6
 	// With these, a hard disk is recognized after 16 operations.
-	initialSlowShare  = maxSSDSlowShare
-	classifierWeight  = 1.0 / 16
+	initialSlowShare = maxSSDSlowShare
+	classifierWeight = 1.0 / 16
 	// initialOperationCount allows for a few fast ones among those.
 	initialOperationCount = 32
-	maxReadAheadBytes = 4 << 20
+	maxReadAheadBytes     = 4 << 20
 
 	// seekTime and initialBytesPerSecond describe a common 7,200 rpm disk.
 	seekTime              = 7 * time.Millisecond
@@ -37,7 +37,7 @@ const (
 // second. The model estimates when the cache will be empty, so that background writes keep it nearly so.
 type deviceModel struct {
 	isHardDisk       bool
-	operationCount int64 // of those classified
+	operationCount   int64 // of those classified
 	slowShare        float64
 	lastEndTime      time.Time // of a measured operation
 	lastReadFile     File

@@ -33,6 +33,7 @@ var unfetchedBytes [protocol.MaxReadRequestBytes]byte
 //
 // Only the stripes of one write are contiguous on a disk. So a read ends where a write of its extent
 // ended, if it includes such an offset, and then costs each drive one seek for each write that it covers.
+// Reads that are shorter than a write end with a stripe, because only whole stripes can be read from any k drives.
 func (c *Client) PlanBulkReads(
 	ctx context.Context, set clustermap.SetID, ranges record.Location, maxBytes int64,
 ) ([]*BulkRead, error) {
@@ -60,6 +61,9 @@ func cutBulkRead(
 		start, writeBytes := ranges[i].Offset+skipped, maxBytes
 		if extents[i] != nil {
 			writeBytes = getStagedWriteBytes(&extents[i].Layout)
+			if stripesBytes := extents[i].GetStripeStart(maxBytes); stripesBytes > 0 {
+				writeBytes = min(writeBytes, stripesBytes)
+			}
 		}
 		end := min(ranges[i].End(), start+maxBytes-size)
 		size += end - start

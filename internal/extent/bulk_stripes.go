@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/rpc"
@@ -27,7 +28,7 @@ const (
 
 // memberLoad is a member's reply to protocol.MethodGetLoad.
 type memberLoad struct {
-	// queuedBytes is math.MaxInt32 for a member that has not replied.
+	// A member that has not replied counts as a hard disk with math.MaxInt32.
 	queuedBytes int64
 	isHardDisk  bool
 }
@@ -46,7 +47,7 @@ type wholeStripe struct {
 func (s *setClient) fetchLoads(ctx context.Context) []memberLoad {
 	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
-	loads := slices.Repeat([]memberLoad{{queuedBytes: math.MaxInt32}}, len(s.health))
+	loads := slices.Repeat([]memberLoad{{queuedBytes: math.MaxInt32, isHardDisk: true}}, len(s.health))
 	runConcurrently(len(loads), len(loads), func(member int) {
 		if s.isDown(uint8(member)) {
 			return
@@ -60,6 +61,16 @@ func (s *setClient) fetchLoads(ctx context.Context) []memberLoad {
 		}
 	})
 	return loads
+}
+
+// HasHardDisks reports whether most of the drives of set may be hard disks, or have not answered.
+func (c *Client) HasHardDisks(ctx context.Context, set clustermap.SetID) bool {
+	target, err := c.findSet(set)
+	if err != nil {
+		return true
+	}
+	loads := target.fetchLoads(ctx)
+	return len(slices.DeleteFunc(loads, func(load memberLoad) bool { return load.isHardDisk })) <= len(target.health)/2
 }
 
 // planWholeStripes returns, in order, the stripes of pieces for which parity replaces a busy data shard.

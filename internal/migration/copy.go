@@ -39,17 +39,16 @@ func (w *worker) newCopier(
 		writer:    w.config.Extents.NewWriter(ctx, fence.Target, slots, ranges.Size()),
 	}
 	c.Copy = extent.Copy{
-		Source: fence.Source.Set, Ranges: ranges, BufferCount: smallBufferCount,
+		Source: fence.Source.Set, Ranges: ranges,
 		BeforeRead: func(ctx context.Context, byteCount int64) error {
 			return c.requestPermit(ctx, throttle.Work{Bytes: byteCount})
 		},
 		AfterWrite: c.countWrittenBuffer, OpenBackup: c.openRemotePart,
 		IsSkippable: func(err error) bool { return errors.Is(err, extent.ErrUnrecoverable) },
 	}
-	c.BufferBytes = c.chooseBufferBytes()
+	c.BufferBytes, c.BufferCount = c.chooseBuffers(ctx)
 	c.writer.SetVerificationPace(func(ctx context.Context) error { return c.requestPermit(ctx, throttle.Work{}) })
 	if isStream {
-		c.BufferCount = streamBufferCount
 		c.writer.UseLargeIO()
 	}
 	return c
@@ -105,20 +104,24 @@ func (c *copier) addHint(key record.Key) {
 	c.writer.AddRecordHint(extent.RecordHint{Bucket: key.Bucket(), Key: key.ObjectKey()})
 }
 
-// chooseBufferBytes returns the size that takes one run on each data drive of the source.
-func (c *copier) chooseBufferBytes() int64 {
+// chooseBuffers returns the size that takes one run on each data drive of the source, and the number of such buffers.
+func (c *copier) chooseBuffers(ctx context.Context) (bufferBytes int64, count int) {
 	dataShards := int64(1)
 	if pool := c.config.View.GetMap().GetSetPool(c.Source); pool != nil {
 		dataShards = int64(pool.DataShards)
 	}
-	bufferBytes := dataShards * extent.ShardReadBytes
-	if c.isStream {
-		bufferBytes = min(dataShards*maxShardReadBytes, maxReadBufferBytes)
+	switch {
+	case !c.isStream:
+		bufferBytes, count = dataShards*extent.ShardReadBytes, smallBufferCount
+	case c.config.Extents.HasHardDisks(ctx, c.Source):
+		bufferBytes, count = min(dataShards*maxShardReadBytes, maxReadBufferBytes), hardDiskBufferCount
+	default:
+		bufferBytes, count = dataShards*cellReadBytes, smallBufferCount
 	}
 	if c.fixedRate > 0 {
-		return min(bufferBytes, max(c.fixedRate/fixedRateReadsPerSecond, minFixedRateReadBytes))
+		bufferBytes = min(bufferBytes, max(c.fixedRate/fixedRateReadsPerSecond, minFixedRateReadBytes))
 	}
-	return bufferBytes
+	return bufferBytes, count
 }
 
 // countWrittenBuffer returns when the next buffer may be written.

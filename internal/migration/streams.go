@@ -12,8 +12,9 @@ func (w *walk) chooseStreamsPerTarget(t *target) float64 {
 	clusterMap := w.plannedMap
 	memberCount := float64(len(clusterMap.GetSet(t.id).Members))
 	streamRate, setRate, minCount := float64(maxStreamRate), math.Inf(1), float64(minStreamsPerTarget)
+	factor := spareStreamFactor / streamCopyShare
 	if _, isHardDisk := w.sourceQueue.countWaitingRuns(); isHardDisk {
-		setRate, minCount = memberCount*hardDiskWriteRate, minStreamsPerHardDiskTarget
+		setRate, minCount, factor = memberCount*hardDiskWriteRate, minStreamsPerHardDiskTarget, 1/streamCopyShare
 		if clusterMap.GetSetPool(w.set.ID()).State == clustermap.PoolDraining {
 			minCount = minDrainingStreamsPerTarget
 		}
@@ -25,7 +26,7 @@ func (w *walk) chooseStreamsPerTarget(t *target) float64 {
 	} else if math.IsInf(setRate, 1) {
 		return minCount
 	}
-	return min(max(math.Ceil(setRate/streamRate/streamCopyShare), minCount), maxStreamsPerTarget)
+	return min(max(math.Ceil(setRate/streamRate*factor), minCount), maxStreamsPerTarget)
 }
 
 // countNodesPerSet returns how many links of pool each of its sets can fill.

@@ -55,17 +55,20 @@ const (
 	maxCopiedAheadBytes = 8 << 20
 )
 
-// A stream reads its source in buffers of these sizes, two at a time. They hold one write of staged
+// A stream reads hard disks in buffers of these sizes, two at a time. They hold one write of staged
 // stripes, which is contiguous on each disk. A hard disk then seeks an eighth of the time.
 const (
 	maxShardReadBytes  = 8 * extent.ShardReadBytes
 	maxReadBufferBytes = 12 * maxShardReadBytes
 )
 
+// cellReadBytes from each other drive is one stripe. A stream's first write, and a run's end, then wait a quarter as long.
+const cellReadBytes = 2 * extent.ShardReadBytes
+
 // A copy reads one buffer while it writes another. Small buffers need a third to hide the latency.
 const (
-	streamBufferCount = 2
-	smallBufferCount  = 3
+	hardDiskBufferCount = 2
+	smallBufferCount    = 3
 )
 
 // A source on hard disks starts a further stream only while fewer than maxWaitingRuns wait for its leader's
@@ -108,12 +111,15 @@ const (
 	hardDiskWriteRate = 78e6
 	// streamCopyShare of a stream's time is spent sending. The rest is its first read and the read-back.
 	streamCopyShare = 2.0 / 3
+	// Other drives get spareStreamFactor times as many streams. The fullest link then never waits for a worker, and
+	// the workers' own links stay far below their budgets.
+	spareStreamFactor = 2
 	// A hard disk always has a stream to write and one to read back. Other drives lose nothing by more.
 	minStreamsPerHardDiskTarget = 4
 	minStreamsPerTarget         = 8
 	// The disks of a draining source are nearly as full as the targets', so its streams also wait for their reads.
 	minDrainingStreamsPerTarget = 7
-	maxStreamsPerTarget         = 24
+	maxStreamsPerTarget         = 48
 )
 
 // What a source has in flight. Its targets share each limit that is per source.

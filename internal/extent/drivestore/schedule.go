@@ -47,7 +47,7 @@ func (s *store) runScheduledWrite(ctx context.Context, operation func(*drive.Run
 	})
 }
 
-// CountWaitingRuns returns how many runs of class wait for the drive of set, and whether that is a hard disk.
+// CountWaitingRuns returns how many runs of class wait for the drive of set, and whether that may be a hard disk.
 func (s *Server) CountWaitingRuns(set clustermap.SetID, class admission.Class) (count int, isHardDisk bool) {
 	s.mutex.RLock()
 	attached := s.stores[set]
@@ -55,7 +55,7 @@ func (s *Server) CountWaitingRuns(set clustermap.SetID, class admission.Class) (
 	if attached == nil {
 		return 0, false
 	}
-	return attached.scheduler.CountWaitingRuns(class), attached.scheduler.IsHardDisk()
+	return attached.scheduler.CountWaitingRuns(class), attached.scheduler.MayBeHardDisk()
 }
 
 // GetScheduler returns the scheduler of the drive of set, or nil if none is attached.

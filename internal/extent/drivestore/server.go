@@ -75,7 +75,7 @@ func NewServer(config ServerConfig) *Server {
 		protocol.MethodReadWindow:      (*store).handleReadWindow,
 		protocol.MethodVerify:          (*store).handleVerify,
 		protocol.MethodProbe:           (*store).handleProbe,
-		protocol.MethodGetLoad: (*store).handleGetLoad,
+		protocol.MethodGetLoad:         (*store).handleGetLoad,
 		protocol.MethodFence:           (*store).handleFence,
 		protocol.MethodRewrite:         (*store).handleRewrite,
 		protocol.MethodCommitRepair:    (*store).handleCommitRepair,
