@@ -14,6 +14,10 @@ const (
 	usageWindow = 100 * time.Millisecond
 )
 
+// TransferLateness is the Resource.MaxLateness of links and volumes. It is what a starved virtual machine
+// waits for a core, and the part of a volume's usageWindow that totalShare leaves.
+const TransferLateness = 20 * time.Millisecond
+
 // Budget describes a resource whose capacity is known. Its owner chooses the unit of cost.
 type Budget struct {
 	// Name is shown to the operator.
@@ -46,7 +50,7 @@ func (g *Gate) NewBudgetSibling(budget Budget) *Gate {
 		budget.MaxShare = totalShare
 	}
 	return &Gate{
-		resource: Resource{Name: budget.Name}, nodeState: g.nodeState,
+		resource: Resource{Name: budget.Name, MaxLateness: TransferLateness}, nodeState: g.nodeState,
 		rate: budget.MaxShare * budget.Capacity, account: &budgetAccount{Budget: budget},
 	}
 }

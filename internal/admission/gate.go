@@ -35,7 +35,7 @@ const (
 	minUsedShare = 0.5
 	// initialRateFactor times the floor is the rate before the first step.
 	initialRateFactor = 1.5
-	// maxBurst is the longest idle time that a Gate makes up for. It covers the lateness of a timer.
+	// maxBurst is the longest idle time that a Gate makes up for. It covers the lateness of a timer on a machine with spare cores.
 	maxBurst = 2 * time.Millisecond
 	// Pieces that have waited for maxWait get every second turn whatever their class, so that no connection seems dead.
 	maxWait = time.Second
@@ -52,6 +52,9 @@ type Resource struct {
 	UnseenDelay time.Duration
 	// MinRate is the floor: the cost per second that is admitted however long the delay is.
 	MinRate float64
+	// MaxLateness is how much further lateness of its timer the Gate makes up for. A virtual
+	// machine that waits for its host's cores would otherwise get half of the rate.
+	MaxLateness time.Duration
 }
 
 // Gate admits the background work of one resource. It is safe for concurrent use, and starts no lasting goroutine.
@@ -68,6 +71,8 @@ type Gate struct {
 	// nextTime is when the admitted work has been paid for.
 	nextTime time.Time
 	timer    *time.Timer
+	// lateness is that of the timer, until the pieces have made up for it.
+	lateness time.Duration
 	// waiters is in the order of arrival. Start-time fair queueing divides the rate among their classes.
 	waiters     []*waiter
 	virtualTime float64
@@ -174,7 +179,10 @@ func (g *Gate) handleTimer() {
 // admitWaiters admits the pieces that are due, and sets the timer for the next.
 func (g *Gate) admitWaiters(now time.Time) {
 	g.endDueStep(now)
-	if earliest := now.Add(-maxBurst); g.nextTime.Before(earliest) {
+	if len(g.waiters) > 0 && g.waiters[0].arrivalTime.Before(g.nextTime) { // It has waited for the timer.
+		g.lateness = min(now.Sub(g.nextTime), g.resource.MaxLateness)
+	}
+	if earliest := now.Add(-maxBurst - max(g.lateness, 0)); g.nextTime.Before(earliest) {
 		g.nextTime = earliest
 	}
 	for len(g.waiters) > 0 && !g.nextTime.After(now) && g.payDebt(now) {
@@ -187,7 +195,7 @@ func (g *Gate) admitWaiters(now time.Time) {
 		}
 		close(w.admitted)
 	}
-	if len(g.waiters) == 0 {
+	if g.lateness = min(g.lateness, now.Sub(g.nextTime)); len(g.waiters) == 0 {
 		return
 	}
 	if g.stepStart.IsZero() {

@@ -1,18 +1,23 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/admission"
 )
 
 const (
-	// pieceBytes is what a background connection sends or reads at a time: a millisecond of a 1 Gbit/s link.
-	pieceBytes = 3 * chunkBytes
-	// backgroundSocketBytes sizes the socket buffers of a background connection. TCP's window is then the
-	// receiver's credit for about two pieces, and the rest of a transfer waits in memory, not in the network.
-	backgroundSocketBytes = 128 << 10
+	// A background connection sends or reads a piece at a time: what the link carries in pieceDuration. A client's
+	// message may wait behind one. But each piece also wakes threads on both nodes, which costs more where the network
+	// uses their cores. See journal/link-pieces.md.
+	pieceDuration = 2 * time.Millisecond
+	minPieceBytes = 3 * chunkBytes
+	maxPieceBytes = 16 * chunkBytes
+	// scanPieceBytes is the unit of the gates that follow the probes' delay: a millisecond of a 1 Gbit/s link.
+	scanPieceBytes = 96 << 10
 	// probeInterval gives the gate five samples for each of its steps.
 	probeInterval = 20 * time.Millisecond
 )
@@ -28,7 +33,7 @@ const backgroundLinkShare = 0.5
 var processorResource = admission.Resource{
 	Name: admission.ResourceScans,
 	// With 2 ms of delay in a round trip, scans get 40% of a core.
-	QueuedCost: pieceBytes,
+	QueuedCost: scanPieceBytes,
 	MinRate:    32 << 20,
 }
 
@@ -51,6 +56,7 @@ type LinkConfig struct {
 type Link struct {
 	*admission.Gate
 	sendGate, receiveGate *admission.Gate
+	pieceBytes            int
 	// pieceTime is how long a piece occupies the link. It is zero if the speed is unknown.
 	pieceTime time.Duration
 	transport *Transport
@@ -61,7 +67,9 @@ func (l *Link) initialize(transport *Transport, config LinkConfig) {
 	l.Gate, l.transport = admission.NewGate(processorResource).ReportUsage(0), transport
 	newGate := func(name string, readUsage func() float64) *admission.Gate {
 		if config.BytesPerSecond == 0 {
-			return l.NewSibling(admission.Resource{Name: name, QueuedCost: pieceBytes / 2, MinRate: MinUnknownLinkRate}).ReportUsage(0)
+			return l.NewSibling(admission.Resource{
+				Name: name, QueuedCost: scanPieceBytes / 2, MinRate: MinUnknownLinkRate, MaxLateness: admission.TransferLateness,
+			}).ReportUsage(0)
 		}
 		return l.NewBudgetSibling(admission.Budget{
 			Name: name, Capacity: config.BytesPerSecond, MaxShare: backgroundLinkShare, ReadUsage: readUsage,
@@ -69,8 +77,10 @@ func (l *Link) initialize(transport *Transport, config LinkConfig) {
 	}
 	l.sendGate = newGate(admission.ResourceOutgoingLink, config.ReadSentBytes)
 	l.receiveGate = newGate(admission.ResourceIncomingLink, config.ReadReceivedBytes)
+	speed := cmp.Or(config.BytesPerSecond, MinUnknownLinkRate/backgroundLinkShare)
+	l.pieceBytes = min(max(int(math.Round(speed*pieceDuration.Seconds()/chunkBytes))*chunkBytes, minPieceBytes), maxPieceBytes)
 	if config.BytesPerSecond > 0 {
-		l.pieceTime = time.Duration(pieceBytes / config.BytesPerSecond * float64(time.Second))
+		l.pieceTime = time.Duration(float64(l.pieceBytes) / config.BytesPerSecond * float64(time.Second))
 	}
 }
 
@@ -80,7 +90,7 @@ func (l *Link) admitPiece(ctx context.Context, gate *admission.Gate) error {
 		if l.pieceTime == 0 {
 			l.scheduleProbe()
 		}
-		return gate.Wait(ctx, pieceBytes)
+		return gate.Wait(ctx, float64(l.pieceBytes))
 	}
 	gate.RecordUngatedTime(l.pieceTime)
 	return context.Cause(ctx)
@@ -110,9 +120,9 @@ func (t *Transport) GetLink() *Link { return &t.link }
 
 // Admit returns when work in the class of ctx may start that takes as much CPU time as a transfer of byteCount.
 func (l *Link) Admit(ctx context.Context, byteCount int64) error {
-	for ; byteCount > 0 && l.IsLimited(admission.GetClass(ctx)); byteCount -= pieceBytes {
+	for ; byteCount > 0 && l.IsLimited(admission.GetClass(ctx)); byteCount -= scanPieceBytes {
 		l.scheduleProbe()
-		if err := l.Wait(ctx, float64(min(byteCount, pieceBytes))); err != nil {
+		if err := l.Wait(ctx, float64(min(byteCount, scanPieceBytes))); err != nil {
 			return err
 		}
 	}

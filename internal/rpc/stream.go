@@ -60,11 +60,12 @@ func (s *stream) setWorkClass(class admission.Class) {
 	s.ctx, s.isBackground = admission.WithClass(s.ctx, class), class != admission.ClassClient
 }
 
-// limitSocketBuffers ignores errors, which the connection's next operation reports.
+// limitSocketBuffers makes TCP's window the receiver's credit for about two pieces, so the rest of a transfer waits
+// in memory, not in the network. Linux doubles the sizes. The connection's next operation reports any error.
 func (s *stream) limitSocketBuffers() {
 	if secure, isSecure := s.conn.(*secureConn); isSecure && s.isBackground {
-		socket := secure.socket.TCPConn
-		_, _ = socket.SetReadBuffer(backgroundSocketBytes), socket.SetWriteBuffer(backgroundSocketBytes)
+		socket, size := secure.socket.TCPConn, s.link.pieceBytes*4/3
+		_, _ = socket.SetReadBuffer(size), socket.SetWriteBuffer(size)
 	}
 }
 
@@ -237,7 +238,7 @@ func (s *stream) writeChunk(chunk []byte) error {
 		if err := s.link.admitPiece(s.ctx, s.link.sendGate); err != nil {
 			return err
 		}
-		s.writeCredit += pieceBytes
+		s.writeCredit += s.link.pieceBytes
 	}
 	if s.isBackground {
 		s.writeCredit -= len(chunk)
@@ -249,13 +250,13 @@ func (s *stream) writeChunk(chunk []byte) error {
 
 // Read records progress, so that a large frame on a slow link counts as activity.
 func (s *stream) Read(destination []byte) (int, error) {
-	for ; s.isBackground && s.readCredit <= 0; s.readCredit += pieceBytes {
+	for ; s.isBackground && s.readCredit <= 0; s.readCredit += s.link.pieceBytes {
 		if err := s.link.admitPiece(s.ctx, s.link.receiveGate); err != nil {
 			return 0, err
 		}
 	}
 	if s.isBackground {
-		destination = destination[:min(len(destination), pieceBytes)]
+		destination = destination[:min(len(destination), s.link.pieceBytes)]
 	}
 	count, err := s.conn.Read(destination)
 	if s.isBackground {
