@@ -22,6 +22,8 @@ const (
 	// An extent's other bytes come from their data shards, where a hard disk seeks once more for them.
 	// So parity is read only if whole stripes have minWholeShare of what a read needs from the extent.
 	minWholeShare = 0.7
+	// A slow node is read only while the others have slowNodeBytes more to do, because its clients notice it most.
+	slowNodeBytes = 2 * protocol.MaxReadRequestBytes
 	// loadTimeout is several round trips of a busy machine. A member that takes longer is not read.
 	loadTimeout = 100 * time.Millisecond
 )
@@ -57,6 +59,9 @@ func (s *setClient) fetchLoads(ctx context.Context) []memberLoad {
 			protocol.MethodGetLoad, s.getRequestSuffix(ctx))
 		reader := codec.NewReader(reply)
 		if load := (memberLoad{reader.Size(), reader.Bool()}); reader.Finish() == nil {
+			if s.client.config.Transport.IsSlow(s.getNode(uint8(member))) {
+				load.queuedBytes += slowNodeBytes
+			}
 			loads[member] = load
 		}
 	})

@@ -93,6 +93,15 @@ func (s *setClient) isDown(member uint8) bool {
 	return true
 }
 
+// isOnSlowNode reports whether member's node is slow, and keeps probing it while it is.
+func (s *setClient) isOnSlowNode(member uint8) bool {
+	if !s.client.config.Transport.IsSlow(s.getNode(member)) {
+		return false
+	}
+	s.startProbe(member)
+	return true
+}
+
 // isWritable reports whether member may take new extents, and keeps probing it while it may not.
 func (s *setClient) isWritable(member uint8) bool {
 	if !s.health[member].isDown.Load() && !s.health[member].isFull.Load() {

@@ -127,14 +127,18 @@ func (p *Packer) listCandidates(set *setClient, body Body, count int) (candidate
 	return candidates
 }
 
-// selectMember returns the first candidate whose Packer is not behind, or else the first.
+// selectMember returns the first candidate whose Packer is not behind and whose node is not slow, or else the first that is not behind.
 func (p *Packer) selectMember(set *setClient, body Body) (member uint8, isFound bool) {
 	candidates := p.listCandidates(set, body, membersPerGroup)
 	if len(candidates) == 0 {
 		return 0, false
 	}
 	isOnTime := func(candidate uint8) bool { return !set.health[candidate].isPackerBehind() }
-	return candidates[max(slices.IndexFunc(candidates, isOnTime), 0)], true
+	index := slices.IndexFunc(candidates, func(candidate uint8) bool { return isOnTime(candidate) && !set.isOnSlowNode(candidate) })
+	if index < 0 {
+		index = max(slices.IndexFunc(candidates, isOnTime), 0)
+	}
+	return candidates[index], true
 }
 
 // getAvoidedLeaders returns the members whose nodes lead a set, and so should transfer no bodies. It returns

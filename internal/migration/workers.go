@@ -18,6 +18,8 @@ const (
 	workerPenalty = 10 * time.Second
 	// A worker counts as slow at minSlowness times the median's time per byte. Batches differ by less than that.
 	minSlowness = 1.5
+	// A node whose round trips are slow gets a batch only when the others have two each.
+	slowNodeFactor = 2.5
 	// speedSampleLifetime gives a slow worker another batch, and so a new sample, once a minute.
 	speedSampleLifetime = time.Minute
 )
@@ -63,10 +65,11 @@ func (w *walk) callWorker(a *attempt, call func(clustermap.NodeID) error) error 
 	if w.isThrottled() {
 		isAvoided = w.selectAvoidedNodes(clusterMap, set)
 	}
+	w.config.Extents.ProbeMembers(set.ID) // The replies tell the next choice which nodes are slow.
 	// The walks of sets on the same nodes would otherwise all choose the same workers.
 	members = slices.Clone(members)
 	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
-	node, startTime := w.workers.acquireWorker(members, isAvoided), time.Now()
+	node, startTime := w.workers.acquireWorker(members, isAvoided, w.config.Transport.IsSlow), time.Now()
 	pauseCount := w.pauseCount.Load()
 	err := call(node)
 	var secondsPerByte float64
@@ -133,7 +136,7 @@ func (p *workerPool) chooseSourceSide(sourceShare float64) bool {
 
 // acquireWorker picks, among the members that have not failed recently, the one that would finish first.
 func (p *workerPool) acquireWorker(
-	members []clustermap.Member, isAvoided func(clustermap.NodeID) bool,
+	members []clustermap.Member, isAvoided, isSlow func(clustermap.NodeID) bool,
 ) clustermap.NodeID {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -153,6 +156,9 @@ func (p *workerPool) acquireWorker(
 		load := float64(state.activeCount + 1)
 		if isAvoided(node) {
 			return math.Inf(1)
+		}
+		if isSlow(node) {
+			load *= slowNodeFactor
 		}
 		if now.Before(state.sampleEnd) && state.secondsPerByte >= minSlowness*samples[(len(samples)-1)/2] {
 			load *= state.secondsPerByte / samples[(len(samples)-1)/2]

@@ -37,7 +37,7 @@ func TestWorkersAvoidTheLeadersOfAllSets(t *testing.T) {
 		clusterMap, pool := buildPools(t, 2, driveCount), newWorkerPool()
 		set, workers := clusterMap.GetSet(1), map[clustermap.NodeID]bool{}
 		for range 100 {
-			workers[pool.acquireWorker(set.Members, (&Service{}).selectAvoidedNodes(clusterMap, set))] = true
+			workers[pool.acquireWorker(set.Members, (&Service{}).selectAvoidedNodes(clusterMap, set), matchNode(0))] = true
 		}
 		require.Len(t, workers, expectedWorkerCount)
 		for _, other := range clusterMap.Sets {

@@ -40,6 +40,7 @@ type clientConn struct {
 	unreachable   atomic.Pointer[connFailure]
 	failure       atomic.Pointer[connFailure] // set under callMutex; final
 	asksForRelays atomic.Bool                 // as of the last reply
+	isSlow        atomic.Bool                 // likewise
 	mayTunnel     atomic.Bool                 // it has had a call that a tunnel could carry. Probes alone must not cause further probes.
 	used          atomic.Bool                 // a frame was queued since the last monitor tick
 
@@ -163,8 +164,11 @@ func (c *clientConn) readReplies() error {
 		default:
 			return fmt.Errorf("%w: kind %d", errMalformedFrame, header.Kind)
 		}
-		if asksForRelays := header.Hint == frame.HintUseRelays; asksForRelays != c.asksForRelays.Load() {
+		if asksForRelays := header.Hint&frame.HintUseRelays != 0; asksForRelays != c.asksForRelays.Load() {
 			c.asksForRelays.Store(asksForRelays)
+		}
+		if isSlow := header.Hint&frame.HintSlow != 0; isSlow != c.isSlow.Load() {
+			c.isSlow.Store(isSlow)
 		}
 		if callback := c.takeCall(header.CallID); callback != nil {
 			callback(payload, err)

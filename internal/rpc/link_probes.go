@@ -35,6 +35,8 @@ const (
 // probes holds what a Link has measured.
 type probes struct {
 	isProbeDue atomic.Bool
+	// isSlow is isSlowerThanPeers at the last tick, as the node's replies state it.
+	isSlow atomic.Bool
 	// meanDelay is this node's, peerDelay that of the peers that have measured theirs.
 	meanDelay, peerDelay, baseRoundTrip movingAverage
 
@@ -71,6 +73,24 @@ func (p *probes) GetLongTermDelay() time.Duration {
 func (p *probes) isSlowerThanPeers() bool {
 	delay := p.meanDelay.getValue()
 	return delay > minSlowDelay && float64(delay) > minSlownessRatio*float64(p.peerDelay.getValue())
+}
+
+// updateSlowHint runs once in each monitorInterval. An older build would take frame.HintSlow for the absence of frame.HintUseRelays.
+func (l *Link) updateSlowHint() {
+	current := l.transport.identity.Load().getMap()
+	l.isSlow.Store(l.isSlowerThanPeers() && current != nil && current.GetFormatVersion() >= clustermap.FormatVersion5)
+}
+
+// IsSlow reports whether node's round trips took much longer than its peers' at its last interactive reply, as when
+// its host withholds its cores. Work that another node can do should avoid it, and keep probing it.
+func (t *Transport) IsSlow(node clustermap.NodeID) bool {
+	self := t.identity.Load()
+	if node == self.node {
+		return t.link.isSlow.Load()
+	}
+	address, _ := self.resolveAddress(node) // An unknown node has no connection.
+	client := t.loadClient(destination{address: address, node: node, tunnel: t.getTunnelRoute(address)})
+	return client != nil && client.isSlow.Load()
 }
 
 func (p *probes) handleProbe(_ clustermap.NodeID, _ []byte, respond func([]byte, error)) {

@@ -224,6 +224,9 @@ func (c *serverConn) finishRequest(id uint64, cost int64, reply []byte, err erro
 	if c.transport.fanIn.asksForRelays.Load() {
 		header.Hint = frame.HintUseRelays
 	}
+	if c.transport.link.isSlow.Load() {
+		header.Hint |= frame.HintSlow
+	}
 	c.queueFrame(header, reply)
 	c.activeCount.Add(-1)
 	c.transport.activeBytes.Add(-cost)

@@ -271,6 +271,7 @@ func (t *Transport) monitorConnections() {
 			}
 		}
 		t.updateFanIn(callerCount)
+		t.link.updateSlowHint()
 		t.losses.finishTick()
 	}
 }

@@ -26,15 +26,20 @@ const (
 	Tunnel                    // dialler: before the first Hello, the relay and the target of a connection around a failed link
 )
 
-// HintUseRelays asks the dialler to send the requests that allow it through a relay.
-const HintUseRelays = 1
+// The bits of the hint of a Reply or Failure.
+const (
+	// HintUseRelays asks the dialler to send the requests that allow it through a relay.
+	HintUseRelays = 1 << iota
+	// HintSlow says that the acceptor's round trips take much longer than those of its peers. From format version 5.
+	HintSlow
+)
 
 // Header describes the payload that follows it.
 type Header struct {
 	Length int
 	Kind   Kind
 	// Hint affects only timing. In the first Hello it is the connection's admission.Class.
-	// In a Reply or Failure it is HintUseRelays or zero.
+	// In a Reply or Failure it has HintUseRelays and HintSlow.
 	Hint   uint8
 	Method uint16
 	CallID uint64
