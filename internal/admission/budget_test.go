@@ -53,3 +53,26 @@ func TestUsageIsTheRecentShareOfTheRate(t *testing.T) {
 		}
 	})
 }
+
+func TestBudgetMakesUpForALateTimerButNotForIdleTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate(testResource).NewBudgetSibling(Budget{Capacity: 2000, MaxShare: 0.5})
+		// countAdmitted queues pieces of a millisecond, and fires their timer after delay.
+		countAdmitted := func(delay time.Duration) int {
+			const pieceCount = 100
+			for range pieceCount {
+				gate.addWaiter(ClassMove, 1)
+			}
+			gate.timer.Stop()
+			time.Sleep(delay)
+			gate.handleTimer()
+			admittedCount := pieceCount - len(gate.waiters)
+			time.Sleep(time.Second)
+			return admittedCount
+		}
+		require.Equal(t, 3, countAdmitted(0))
+		require.Equal(t, 3+15, countAdmitted(15*time.Millisecond))
+		require.Equal(t, 3+23, countAdmitted(time.Second))
+		require.Equal(t, 3, countAdmitted(0))
+	})
+}

@@ -61,3 +61,10 @@ func TestWorkersOfLargeBodiesUseTheSideWithFreeLinks(t *testing.T) {
 		require.Equal(t, expectedSourceCount, sourceCount, "%d pools", poolCount)
 	}
 }
+
+func TestSlowNodeGetsABatchWhenTheOthersHaveTwo(t *testing.T) {
+	pool, members := newWorkerPool(), []clustermap.Member{{Node: 1}, {Node: 2}}
+	for _, expected := range []clustermap.NodeID{2, 2, 1} {
+		require.Equal(t, expected, pool.acquireWorker(members, matchNode(0), matchNode(1)))
+	}
+}

@@ -3,6 +3,7 @@ package rpc_test
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -83,5 +84,28 @@ func TestLinkOfKnownSpeedGivesHalfOfEachDirection(t *testing.T) {
 		cluster.RestartNode(1)
 		rate := echoInBackground(t, cluster, 1, func() {})
 		require.InEpsilon(t, 125e6, rate, 0.05)
+	})
+}
+
+func TestOnlyTheSlowNodeSaysSoFromFormatVersion5(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := rpctest.NewCluster(t, 6)
+		cluster.SetNodeJitter(2, 20*time.Millisecond)
+		for _, version := range []clustermap.FormatVersion{clustermap.FormatVersion4, clustermap.FormatVersion5} {
+			cluster.SetFormatVersion(version)
+			for range 20 {
+				for _, transport := range cluster.Transports {
+					transport.GetLink().RecordClient()
+					for _, peer := range cluster.Transports {
+						require.NoError(t, transport.Ping(t.Context(), peer.GetNodeID()))
+					}
+				}
+				time.Sleep(time.Second)
+			}
+			for _, peer := range cluster.Transports {
+				node := peer.GetNodeID()
+				require.Equal(t, node == 2 && version == clustermap.FormatVersion5, cluster.GetTransport(1).IsSlow(node), "node %d", node)
+			}
+		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -62,6 +63,21 @@ func (c *Cluster) RestartNode(node clustermap.NodeID) *rpc.Transport {
 func (c *Cluster) EvictNode(node clustermap.NodeID) {
 	c.nodes = &clustermap.Map{ClusterID: ClusterID, Pools: c.nodes.Pools, Nodes: slices.Clone(c.nodes.Nodes)}
 	c.nodes.Nodes[node-1].Evicted = true
+}
+
+// SetFormatVersion changes the active format version of all transports.
+func (c *Cluster) SetFormatVersion(version clustermap.FormatVersion) {
+	c.nodes = &clustermap.Map{ClusterID: ClusterID, Pools: c.nodes.Pools, Nodes: c.nodes.Nodes, FormatVersion: version}
+	for _, transport := range c.Transports {
+		transport.SetIdentity(ClusterID, transport.GetNodeID(), staticDirectory{c.nodes})
+	}
+}
+
+// SetNodeJitter delays everything that node sends by up to jitter.
+func (c *Cluster) SetNodeJitter(node clustermap.NodeID, jitter time.Duration) {
+	for _, peer := range c.nodes.Nodes {
+		c.SetLinkConditions(GetAddress(node), peer.Address, Conditions{Jitter: jitter})
+	}
 }
 
 type staticDirectory struct{ nodes *clustermap.Map }

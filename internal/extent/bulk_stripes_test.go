@@ -1,0 +1,191 @@
+package extent
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/admission"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/extent/format"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+// requireBackgroundRead reads ranges of the only extent of body as a move does, in reads of up to maxBytes.
+func (c *testCluster) requireBackgroundRead(body storedBody, ranges record.Location, maxBytes int64) {
+	ctx := admission.WithClass(c.test.Context(), admission.ClassMove)
+	reads, err := c.reader.PlanBulkReads(ctx, testSet, ranges, maxBytes)
+	assert.NoError(c.test, err)
+	var actual, expected []byte
+	for _, read := range reads {
+		read.Fetch(ctx)
+		assert.Nil(c.test, read.Errors)
+		for _, part := range read.IterateData() {
+			actual = append(actual, part...)
+		}
+		read.Release()
+	}
+	for _, span := range ranges {
+		expected = append(expected, body.data[span.Offset:span.End()]...)
+	}
+	assert.True(c.test, bytes.Equal(expected, actual))
+}
+
+// writeStripes stores three stripes, of which the last is short.
+func (c *testCluster) writeStripes() (storedBody, Layout) {
+	body := c.writeBulk(11*2*ShardReadBytes + 1000)
+	synctest.Wait() // The extent is closed.
+	return body, c.registry.listExtents()[0].Layout
+}
+
+func (c *testCluster) sumSentBytes() (total int64) {
+	for member := range c.drives {
+		total += c.CountSentBytes(getAddress(member))
+	}
+	return total
+}
+
+func TestBackgroundReadsUseParityDrivesMoreThanASlowDataDrive(t *testing.T) {
+	skipIfShort(t)
+	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		body, layout := c.writeStripes()
+		readCounts := make([]atomic.Int64, len(c.drives))
+		for shard, member := range layout.Members {
+			actuator, latency := make(chan struct{}, 1), 10*time.Millisecond
+			if shard == 0 {
+				latency *= 4
+			}
+			c.drives[member].SetFaultHook(func(operation drivetest.Operation, name string) error {
+				if operation == drivetest.OperationRead && strings.HasPrefix(name, format.ShardsDirectory) {
+					actuator <- struct{}{}
+					time.Sleep(latency)
+					readCounts[shard].Add(1)
+					<-actuator
+				}
+				return nil
+			})
+		}
+		var streams sync.WaitGroup
+		for range 6 {
+			streams.Go(func() {
+				for range 8 {
+					c.requireBackgroundRead(body, body.location.Slice(0, layout.GetStripeBytes()), layout.GetStripeBytes())
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		streams.Wait()
+		for shard := 1; shard < len(readCounts); shard++ {
+			require.Greater(t, readCounts[shard].Load(), readCounts[0].Load()*3/2, "shard %d", shard)
+		}
+	})
+}
+
+func TestBackgroundReadWithoutDataDrivesReadsEachByteOnce(t *testing.T) {
+	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		body, layout := c.writeStripes()
+		var ranges record.Location
+		random := rand.New(rand.NewPCG(1, 1))
+		for offset := int64(0); offset < 2*layout.GetStripeBytes(); offset += random.Int64N(20_000) {
+			ranges = append(ranges, body.location.Slice(offset, min(random.Int64N(1<<20), 2*layout.GetStripeBytes()-offset))...)
+			offset = ranges[len(ranges)-1].End()
+		}
+		ranges[len(ranges)-1].Length = 2*layout.GetStripeBytes() - ranges[len(ranges)-1].Offset
+		for _, shard := range []int{3, 0} {
+			c.Crash(getAddress(int(layout.Members[shard])))
+			sentBytes := c.sumSentBytes()
+			c.requireBackgroundRead(body, ranges, 2*layout.GetStripeBytes())
+			require.InEpsilon(t, 2*layout.GetStripeBytes(), c.sumSentBytes()-sentBytes, 0.01)
+			c.requireBackgroundRead(body, body.location, 64<<20) // The short stripe comes from the degraded path.
+		}
+	})
+}
+
+func TestBackgroundReadFallsBackFromDamagedParityToTheBusyDrive(t *testing.T) {
+	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		body, layout := c.writeStripes()
+		for _, member := range layout.Members[:2] {
+			c.GetTransport(getNodeID(int(member))).HandleAsync(protocol.MethodGetLoad, func(clustermap.NodeID, []byte, func([]byte, error)) {})
+		}
+		for _, member := range layout.Members[4:] {
+			require.True(t, c.drives[member].FlipBit(format.GetShardPath(body.location[0].Extent), 5000))
+		}
+		c.requireBackgroundRead(body, body.location.Slice(0, 2*layout.GetStripeBytes()), 64<<20)
+	})
+}
+
+func TestMembersOfAnOlderBuildAreReadByTheirDataShards(t *testing.T) {
+	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		body, layout := c.writeStripes()
+		for member := range c.drives {
+			c.GetTransport(getNodeID(member)).Handle(protocol.MethodGetLoad, nil)
+		}
+		requests := c.recordRequests(func() { c.requireBackgroundRead(body, body.location.Slice(0, 2*layout.GetStripeBytes()), 64<<20) })
+		require.Len(t, requests[protocol.MethodReadPieces], 4)
+		require.NotContains(t, requests[protocol.MethodReadPieces], getAddress(int(layout.Members[4])))
+		require.Empty(t, requests[protocol.MethodReadWindow])
+	})
+}
+
+func TestShortBulkReadsEndWhereStripesEnd(t *testing.T) {
+	extent := &extentHandle{Layout: Layout{DataShards: 12, CellBytes: ShardReadBytes, Members: make([]uint8, 16)}}
+	stripeBytes := extent.GetStripeBytes()
+	parts, _, _ := cutBulkRead(record.Location{{Extent: 1, Offset: 100, Length: 9 * stripeBytes}}, []*extentHandle{extent}, 0, 0, 5*stripeBytes/2)
+	require.Equal(t, 2*stripeBytes, parts[0].End())
+}
+
+// delayMember makes the round trips of member's node vary, until every node has noticed.
+func (c *testCluster) delayMember(slowMember int, jitter time.Duration) {
+	c.SetFormatVersion(clustermap.FormatVersion5)
+	c.SetNodeJitter(getNodeID(slowMember), jitter)
+	for range 20 {
+		for _, transport := range c.Transports {
+			transport.GetLink().RecordClient()
+			for member := range c.drives {
+				transport.CallAsync(getNodeID(member), rpc.ClassInteractive, protocol.MethodProbe, func([]byte, error) {})
+			}
+		}
+		time.Sleep(time.Second)
+	}
+}
+
+func TestBodiesAndBackgroundReadsAvoidASlowNodeUntilItRecovers(t *testing.T) {
+	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		c.startMemberPackers()
+		body, layout := c.writeStripes()
+		slowMember := int(layout.Members[slices.IndexFunc(layout.Members, func(member uint8) bool { return member != leaderMember })])
+		for _, jitter := range []time.Duration{20 * time.Millisecond, 0} {
+			c.delayMember(slowMember, jitter)
+			requests := c.recordRequests(func() {
+				for group := range 16 {
+					c.packAtMember(group, 10_000)
+				}
+				c.requireBackgroundRead(body, body.location.Slice(0, layout.GetStripeBytes()), 64<<20)
+			})
+			for _, method := range []rpc.Method{protocol.MethodAppendBody, protocol.MethodReadPieces} {
+				require.Equal(t, jitter == 0, slices.Contains(requests[method], getAddress(slowMember)), "method %#x, jitter %v", method, jitter)
+			}
+		}
+	})
+}
+
+func TestSetHasHardDisksUntilItsDrivesProveFast(t *testing.T) {
+	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		require.True(t, c.reader.HasHardDisks(context.Background(), testSet))
+		c.writeBulk(1 << 20)
+		require.False(t, c.reader.HasHardDisks(context.Background(), testSet))
+	})
+}

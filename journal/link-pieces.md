@@ -1,0 +1,39 @@
+# Why a move's bytes delay clients on four-core virtual machines
+
+## The question
+
+On 80 machines a move raised PUT p99 1.3 to 1.7 times, while the median machine used one of four cores and no link carried over 50 MB/s. Which queue holds the clients?
+
+A probe on ten of them timed round trips of 500 bytes, while four machines sent to four others, wrote to their disks, or burned CPU time. Its 17 variants alternated each second, ten times.
+Other machines were loading 2 GB/s meanwhile. These are the round trips from a sender to a receiver.
+
+| Background work | p50, ms | p90 | p99 | Receiver's cores: busy, stolen |
+|---|---|---|---|---|
+| None (two variants) | 2.5 | 5.5 | 12.6 to 12.8 | 0.35, 0.27 to 0.35 |
+| Disk, 120 MB/s in requests of 1 MB | 2.6 | 6.5 | 15.4 | 0.40, 0.42 |
+| Disk, 60 MB/s | 2.5 | 5.8 | 14.1 | 0.38, 0.36 |
+| Fresh memory, 60 MB/s | 2.4 | 5.7 | 13.2 | 0.37, 0.30 |
+| Two threads, each busy half of the time | 2.7 | 7.8 | 17.1 | 1.24, 0.39 |
+| 30 MB/s in pieces of 96 KiB | 2.5 | 6.7 | 15.3 | 0.60, 0.50 |
+| 60 MB/s, 28 KiB | 2.6 | 7.4 | 18.9 | 0.93, 0.64 |
+| 60 MB/s, 96 KiB | 2.6 | 7.2 | 17.2 | 0.77, 0.63 |
+| The same, paced by the receiver | 2.5 | 6.8 | 17.4 | 0.79, 0.54 |
+| 60 MB/s, 448 KiB | 2.5 | 6.4 | 14.9 | 0.76, 0.53 |
+| 90 MB/s, 96 KiB | 2.8 | 8.1 | 19.0 | 0.93, 0.63 |
+| 60 MB/s in both directions | 3.0 | 9.1 | 24.1 | 0.98, 0.78 |
+| 130 MB/s, 112 KiB | 3.0 | 8.9 | 20.2 | 1.10, 0.72 |
+
+The p90 between two idle machines ranged from 5.4 to 8.4 ms over these variants, so small differences mean little.
+
+**No link is full, and the clients wait in no queue of ours.** The median hardly moves at 130 MB/s. We had expected socket buffers, incast, or disk requests that block the virtual network device; none showed.
+The tail follows the time for which the host withholds the machine's cores, and traffic raises that. We infer that each wake-up of an idle core queues on the host. Smaller pieces, our first guess, made it worse.
+
+In the archive run, a node's mean probe delay followed its stolen time: 1.5 ms at none, 6 at 1.5 cores, 11 at 2.4. Two or three such nodes had the slowest appends of bodies.
+
+## Changes
+
+| Change | Why |
+|---|---|
+| A piece is 2 ms of the link, from 96 to 512 KiB | Fewer wake-ups for the same bytes. |
+| A gate makes up for a late timer, up to 20 ms | A starved target reached 48 of its 62.5 MB/s, and every stripe waits for it. Idle time still counts for only 2 ms, so a machine with punctual timers has no larger bursts. |
+| A slow node says so in each reply | Bodies, batches and background reads then go to others. A gateway sends a member too few bodies to measure it by itself. |
