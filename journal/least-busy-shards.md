@@ -31,7 +31,10 @@ The fullest links already carry their minimum: 4/3 of each byte into a rebalance
 | **Ask all members for their queues before each read, and read the k shortest** | Chosen. It costs 16 small requests for 24 or 96 MB. |
 
 A parity cell is requested like a data piece, with the fill of a full stripe, so the drives needed only the request for their queue. Short stripes have several versions, and stay with their data shards.
-The decoded bytes are checked against the upload's CRC like all others. A stripe with a missing cell falls back to the old path.
+A stripe with a missing cell falls back to the old path.
+
+The first version did this for all background reads. A review found that a compaction does not compare the upload's CRC, so wrongly computed parity would have replaced intact data shards.
+Only moves use it now. They would have called such a body unreadable, so they first copy it again without parity.
 
 ## Measurements
 

@@ -16,6 +16,9 @@ type BulkRead struct {
 	// Ranges are parts of consecutive ranges of the stream. The first is a part of the range with index firstRange.
 	Ranges     record.Location
 	firstRange int
+	// MayReadParity lets Fetch read the least busy shards. Only a caller that compares the bytes with
+	// the CRC of their upload may set it: a frame's checksum does not show that its parity was computed correctly.
+	MayReadParity bool
 	// Errors is nil after a Fetch that has read all of Ranges, and otherwise has one error (or nil) for each.
 	Errors []error
 
@@ -95,7 +98,10 @@ func cutBulkRead(
 // Fetch reads the ranges. The caller must call Release afterwards.
 func (b *BulkRead) Fetch(ctx context.Context) {
 	b.cutPieces()
-	stripes := b.set.planWholeStripes(ctx, b.pieces)
+	var stripes []*wholeStripe
+	if b.MayReadParity {
+		stripes = b.set.planWholeStripes(ctx, b.pieces)
+	}
 	requests := b.planRequests(stripes)
 	b.replies = make([][]byte, len(requests))
 	runConcurrently(len(requests), maxConcurrentRequests, func(index int) {

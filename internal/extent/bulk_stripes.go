@@ -13,7 +13,7 @@ import (
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
-// Any k cells of a full stripe give its data. So background work reads the k members with the shortest queues, and
+// Any k cells of a full stripe give its data. So a move reads the k members with the shortest queues, and
 // decodes the rest. The data shards alone would keep the busiest drive or link full while the others wait for it.
 // See journal/least-busy-shards.md.
 const (
@@ -81,7 +81,7 @@ func (c *Client) HasHardDisks(ctx context.Context, set clustermap.SetID) bool {
 // planWholeStripes returns, in order, the stripes of pieces for which parity replaces a busy data shard.
 func (s *setClient) planWholeStripes(ctx context.Context, pieces []piece) (planned []*wholeStripe) {
 	var loads []memberLoad
-	for count := 0; len(pieces) > 0 && protocol.IsBackground(ctx); pieces = pieces[count:] {
+	for count := 0; len(pieces) > 0; pieces = pieces[count:] {
 		extent := pieces[0].extent
 		count = countLeadingPieces(pieces, func(next piece) bool { return next.extent == extent })
 		stripes := findWholeStripes(pieces[:count])

@@ -31,6 +31,7 @@ func (c *testCluster) requireBackgroundRead(body storedBody, ranges record.Locat
 	assert.NoError(c.test, err)
 	var actual, expected []byte
 	for _, read := range reads {
+		read.MayReadParity = true
 		read.Fetch(ctx)
 		assert.Nil(c.test, read.Errors)
 		for _, part := range read.IterateData() {

@@ -22,6 +22,8 @@ type Copy struct {
 	// further ones are read concurrently. If BufferBytes is zero, the buffers come from the budget of the Readers.
 	BufferBytes int64
 	BufferCount int
+	// MayReadParity is as in BulkRead.
+	MayReadParity bool
 
 	// The remaining fields may be nil.
 
@@ -157,6 +159,7 @@ func (c *Copy) streamBuffers(ctx context.Context, w *Writer) error {
 				cancel(err)
 				return
 			}
+			read.MayReadParity = c.MayReadParity
 			b := copyBuffer{read, make(chan struct{})}
 			go func() {
 				defer close(b.isRead)

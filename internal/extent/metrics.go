@@ -20,7 +20,7 @@ func newClientMetrics(registerer prometheus.Registerer) clientMetrics {
 		decodedBytes: protocol.NewCounter(
 			registerer,
 			"decoded_bytes_total",
-			"Bytes that background work decoded from parity, in place of a read of a busy or absent drive.",
+			"Bytes that moves decoded from parity, in place of a read of a busy or absent drive.",
 		),
 		narrowExtents: protocol.NewCounter(
 			registerer,

@@ -96,6 +96,7 @@ func (c *copier) copyRanges(ctx context.Context) error {
 		return err
 	}
 	defer c.copySlots.Release(slotCount)
+	c.MayReadParity = c.mayReadParity.Load()
 	return c.Store(admission.WithClass(ctx, admission.ClassMove), c.writer)
 }
 

@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -222,5 +223,5 @@ func (w *walk) sendBatch(a *attempt, parts []stretchPart, copies copiedBodies) (
 	for index, failure := range result.SegmentFailures {
 		bodies[index].recordSegment(a, segments[index].Ranges.Size(), failure)
 	}
-	return result.FailedSpans, err
+	return result.FailedSpans, cmp.Or(err, a.task.confirmFailures(result.FailedSpans))
 }

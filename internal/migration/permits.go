@@ -30,12 +30,18 @@ type permitRequest struct {
 	CommitBytes   int64 `json:"CommitBytes"`
 }
 
+// permit is the reply. An older leader sends none.
+type permit struct {
+	// MayReadParity means that the leader repeats the copy of a body that does not match its CRC, without parity.
+	MayReadParity bool `json:"MayReadParity"`
+}
+
 // handleRequestPermit returns when the throttle admits the work. Its error is also how a worker
 // learns that its attempt has ended.
-func (s *Service) handleRequestPermit(_ context.Context, _ clustermap.NodeID, request permitRequest) (any, error) {
+func (s *Service) handleRequestPermit(_ context.Context, _ clustermap.NodeID, request permitRequest) (permit, error) {
 	found, isRunning := s.attempts.Load(request.Attempt)
 	if !isRunning {
-		return nil, errors.New("attempt of the walk has ended")
+		return permit{}, errors.New("attempt of the walk has ended")
 	}
 	a := found.(*attempt)
 	defer a.walk.tasks.recordRequest(a, request.CopiedBytes)()
@@ -50,7 +56,7 @@ func (s *Service) handleRequestPermit(_ context.Context, _ clustermap.NodeID, re
 			err = a.walk.limiter.Wait(a.ctx, request.Work)
 		}
 		if err != nil || !a.walk.gate.isPaused() {
-			return nil, err
+			return permit{MayReadParity: a.task.isStream && !a.task.readsDataOnly.Load()}, err
 		}
 	}
 }
@@ -61,8 +67,9 @@ type worker struct {
 	leader  clustermap.NodeID
 	attempt uint64
 	// copiedBytes counts the bodies that are not yet being imported: half when written, and half when verified.
-	copiedBytes atomic.Int64
-	reportTime  atomic.Int64 // of the last permit, in Unix nanoseconds
+	copiedBytes   atomic.Int64
+	reportTime    atomic.Int64 // of the last permit, in Unix nanoseconds
+	mayReadParity atomic.Bool  // as in that permit
 }
 
 // requestPermit returns when the source's leader admits work, and migration is not paused.
@@ -90,8 +97,9 @@ func (w *worker) sendRequest(ctx context.Context, request permitRequest) error {
 	}
 	w.reportTime.Store(now)
 	request.Attempt, request.CopiedBytes = w.attempt, max(w.copiedBytes.Load(), 0)
-	_, err := rpc.CallJSON[any](ctx, w.config.Transport, w.leader, rpc.ClassInteractive, methodRequestPermit,
+	reply, err := rpc.CallJSON[permit](ctx, w.config.Transport, w.leader, rpc.ClassInteractive, methodRequestPermit,
 		request)
+	w.mayReadParity.Store(reply.MayReadParity)
 	return err
 }
 

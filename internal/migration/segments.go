@@ -30,6 +30,7 @@ type largeBody struct {
 	savedBytes atomic.Int64
 	// dispatchedBytes is what stretches have already taken from target.undispatched.
 	dispatchedBytes int64
+	readsDataOnly   bool // as in task
 }
 
 func (w *walk) newLargeBody(r *slotRange, b *batch) *largeBody {
@@ -114,7 +115,12 @@ func (l *largeBody) commitIfComplete(a *attempt) (gaps []byteSpan, failures []ca
 		if l.setSavedBytes(value.StoredSize() - sumLengths(gaps)); len(gaps) > 0 {
 			return gaps, nil, nil
 		}
-		m.moveFailures[0] = checkBodyCRC(value, crc)
+		if m.moveFailures[0] = checkBodyCRC(value, crc); m.moveFailures[0].isFailure() && !l.readsDataOnly {
+			err := l.config.Catalog.DropSegments(a.ctx, fence, body)
+			l.readsDataOnly = err == nil
+			l.setSavedBytes(0)
+			return []byteSpan{{0, value.StoredSize()}}, nil, err
+		}
 	}
 	if err := m.commitRecords(a.ctx, func() {}); err != nil {
 		return nil, nil, err
@@ -147,6 +153,7 @@ func (l *largeBody) startSegments(segments *sync.WaitGroup, gaps []byteSpan) err
 			gap = byteSpan{gap.offset + span.length, gap.length - span.length}
 			t := &task{slotRange: l.slotRange, batch: l.batch, isStream: true}
 			t.size.work.Bytes = span.length
+			t.readsDataOnly.Store(l.readsDataOnly)
 			err := l.startTask(segments, t, func() error {
 				return l.runTask(t, func(a *attempt) error { return l.copySegment(a, span) })
 			})

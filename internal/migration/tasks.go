@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -24,6 +25,8 @@ type task struct {
 	*slotRange
 	size     batchSize // what it counts as in flight
 	isStream bool
+	// readsDataOnly is set after a body did not match its CRC, which wrong parity may have caused.
+	readsDataOnly atomic.Bool
 	// hasFailed takes size.work out of target.inFlight. It is guarded by target.mutex.
 	hasFailed bool
 	// hasLeftQueue takes it out of taskQueue.taskCount. It is guarded by target.mutex.

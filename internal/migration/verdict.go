@@ -1,7 +1,9 @@
 package migration
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -21,6 +23,17 @@ var (
 	wrongChecksum = moveFailure{clustermap.FailureUnreadable, "source body does not match the checksum of its upload"}
 	wrongLocation = moveFailure{clustermap.FailureUnverified, "bytes at the new location do not match the checksum of the source body"}
 )
+
+var errWrongChecksum = errors.New("a body does not match the checksum of its upload, and is read again without parity")
+
+// confirmFailures returns an error if t must be repeated before failures count.
+func (t *task) confirmFailures(failures []catalog.FailedSpan) error {
+	hasWrongChecksum := slices.ContainsFunc(failures, func(span catalog.FailedSpan) bool { return span.Cause == wrongChecksum.Cause })
+	if hasWrongChecksum && t.isStream && !t.readsDataOnly.Swap(true) {
+		return errWrongChecksum
+	}
+	return nil
+}
 
 func newMoveFailure(kind clustermap.FailureKind, cause error) moveFailure {
 	if cause == nil {

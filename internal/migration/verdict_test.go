@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"errors"
 	"strings"
 	"sync"
 	"testing"
@@ -10,6 +11,8 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/extent/format"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -69,4 +72,41 @@ func TestDamagedSourceRecordIsNotCopied(t *testing.T) {
 	require.Contains(t, checkSourceRecord(value, version.Location.Slice(0, 9)).Cause, "has 9 bytes")
 	value.Bytes()[6] ^= 1 // in the stored digest
 	require.Equal(t, clustermap.FailureUnreadable, checkSourceRecord(value, version.Location).Kind)
+}
+
+// miscomputeParity gives the only extent of set 1 wrong parity with valid checksums, and makes its first data drive seem busy.
+func (f *fixture) miscomputeParity() {
+	extents, err := f.WaitForLeader(1).Set.ListExtents(0, 2)
+	require.NoError(f.t, err)
+	layout, members := extents[0].Layout, f.View.GetMap().GetSet(1).Members
+	shard := format.ShardID{Set: 1, Extent: extents[0].ID, Shard: layout.DataShards}
+	file, err := f.Nodes[members[layout.Members[shard.Shard]].Node].FS.Open(format.GetShardPath(shard.Extent), 0)
+	require.NoError(f.t, err)
+	frame := make([]byte, format.FrameBytes)
+	_, err = file.ReadAt(frame, 0)
+	require.NoError(f.t, err)
+	fill := shard.CheckFrame(frame, 0)
+	frame[0]++
+	shard.SealFrame(frame, 0, fill)
+	_, err = file.WriteAt(frame, 0)
+	require.NoError(f.t, errors.Join(err, file.Close()))
+	f.Nodes[members[layout.Members[0]].Node].Transport.Handle(protocol.MethodGetLoad, nil)
+}
+
+func TestBodyWithWrongParityMovesFromItsDataShards(t *testing.T) {
+	for name, bodyBytes := range map[string]int{"batch": 140_000, "segments": 900_000} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				f.reduceLimits()
+				version := f.putLargeVersion("key", bodyBytes, 0)
+				f.HandOff(catalogtest.GetAllSlots(), 2)
+				f.miscomputeParity()
+				f.startRun()
+				require.Zero(t, f.finishWalk(1).FailedVersions)
+				require.EqualValues(t, 2*bodyBytes, f.sumCopiedBytes())
+				f.requireStoredIn(2, version)
+				f.requireReferencedBytes(2, int64(bodyBytes))
+			})
+		})
+	}
 }
