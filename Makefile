@@ -46,7 +46,7 @@ simulate:
 	seq $(FIRST_SEED) $$(($(FIRST_SEED) + $(SEEDS) - 1)) | GOMAXPROCS=1 xargs -n 1 -P $(JOBS) \
 		bin/simulation.test -test.run TestSeeds -test.timeout 5m -seeds 1 -first-seed
 	seq $(FIRST_SEED) $$(($(FIRST_SEED) + ($(SEEDS) - 1) / 5)) | GOMAXPROCS=1 xargs -n 1 -P $(JOBS) \
-		bin/simulation.test -test.run 'TestMovesByPosition|TestSettingsChanges|TestSettingsDeltas|TestPolicyChanges|TestEvents|TestSecondSite|TestRestoredPool|TestLostSSDs|TestAbandonedPool|AfterFullReplicas|WithFullJournals' -test.skip PowerLossWithFullJournals -test.timeout 5m -seeds 1 -first-seed
+		bin/simulation.test -test.run 'TestMovesByPosition|TestSettingsChanges|TestSettingsDeltas|TestPolicyChanges|TestEvents|TestSecondSite|TestEncryptionKeys|TestRestoredPool|TestLostSSDs|TestAbandonedPool|AfterFullReplicas|WithFullJournals' -test.skip PowerLossWithFullJournals -test.timeout 5m -seeds 1 -first-seed
 	seq $(FIRST_SEED) $$(($(FIRST_SEED) + ($(SEEDS) - 1) * 2 / 3)) | GOMAXPROCS=1 xargs -n 1 -P $(JOBS) \
 		bin/simulation.test -test.run PowerLossWithFullJournals -test.timeout 5m -seeds 1 -first-seed
 

@@ -42,6 +42,7 @@ func (l *localFlags) registerShape(flags *pflag.FlagSet, poolCount int) {
 	flags.StringVar(&l.parentDirectory, "dir", os.TempDir(),
 		"the run's data goes in a new subdirectory of this `directory`")
 	flags.BoolVar(&l.cluster.HasAuditLogs, "audit-log", false, "give each poolstore node an audit log")
+	flags.BoolVar(&l.cluster.HasRootKey, "encryption", false, "give poolstore a root key, so that it encrypts bodies and secrets")
 	flags.BoolVar(&l.keep, "keep", false, "keep the data, logs and record")
 	flags.IntVar(&l.cluster.Pools, "pools", poolCount, "number of pools at the start")
 	flags.IntVar(&l.cluster.Nodes, "nodes", 6, "processes per pool")

@@ -20,6 +20,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/encryption"
 	"github.com/poolstore/poolstore/internal/settings"
 )
 
@@ -97,6 +98,7 @@ func NewHandler(config Config) *Handler {
 		routeScrub:        newQueryRoute(h.listScrubStatuses),
 		routeUsage:        newQueryRoute(h.GetUsage),
 		routeLostVersions: newQueryRoute(h.listLostVersions),
+		routeEncryption:   newQueryRoute(h.getEncryptionStatus),
 		routeInspect:      newQueryRoute(h.inspectObject),
 	}
 	h.addImportRoutes()
@@ -213,7 +215,7 @@ type quorumErrorKey struct{}
 
 func needsControlLeader(route string) bool {
 	return slices.Contains([]string{routeCreateKey, routeExecute, routePlan, routeRuns, routeOperations, routeStatus,
-		routeCheckNodes, routePlanPool}, route)
+		routeCheckNodes, routePlanPool, routeEncryption}, route)
 }
 
 // refreshKeys tries to fetch the newest keys. It fails only with control.ErrNotJoined,
@@ -244,7 +246,9 @@ func (h *Handler) authenticateRequest(request *http.Request, route string) (*clu
 		err, advice = auth.AuthorizeKey(verifier.GetSettings(), key, auth.Administer), "use an admin key that is not limited to "+
 			"buckets or prefixes"
 	}
-	if err != nil {
+	if errors.Is(err, encryption.ErrRootKeyMissing) {
+		return nil, nil, &Error{Code: CodeUnavailable, Message: err.Error()}
+	} else if err != nil {
 		return key, nil, &Error{Code: CodeAccessDenied, Message: fmt.Sprintf("%v; %s", err, advice)}
 	}
 	return key, body, nil

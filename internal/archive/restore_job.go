@@ -272,6 +272,11 @@ func (j *restoreJob) logRestore(ctx context.Context, store *statemachine.Store, 
 	if err := j.config.Agent.HoldDeletionsForRestore(ctx, j.set, j.listAffectedSlots(store)); err != nil {
 		return err
 	}
+	if held := store.ListEncryptionKeys(); len(held.Keys) > 0 {
+		if err := j.config.Agent.RecoverEncryptionKeys(ctx, held); err != nil {
+			return err
+		}
+	}
 	writer := entryWriter{store: store}
 	// The skip comes first. An entry before it would take the position of a lost state, whose receipts would then count.
 	writer.applyJSON(catalog.OpSkipPositions, catalog.SkipPositionsCommand{Count: catalogserver.ChooseRestoreSkip()})

@@ -14,6 +14,9 @@ import (
 
 // FindKey returns the access key with the given ID, unless it has expired. settings may be nil.
 func FindKey(settings *settings.Settings, id string, now time.Time) (*clustermap.AccessKey, error) {
+	if err := settings.CheckRootKey(); err != nil {
+		return nil, err
+	}
 	if settings == nil || settings.GetKey(id) == nil {
 		return nil, ErrUnknownAccessKey
 	}

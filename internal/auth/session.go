@@ -174,7 +174,7 @@ func (c *sessionCache) getSession(current *settings.Settings, token string) (*Se
 // findPrincipal returns the access key with keyID or, if token is not empty, its session, and the secret of either.
 func (v *Verifier) findPrincipal(keyID, token string) (_ Principal, secret string, _ error) {
 	current, now := v.config.GetSettings(), v.config.Now()
-	if token == "" || current == nil {
+	if token == "" || current == nil || current.CheckRootKey() != nil {
 		key, err := FindKey(current, keyID, now)
 		if err != nil {
 			return Principal{}, "", err

@@ -1,6 +1,10 @@
 package catalog
 
-import "github.com/poolstore/poolstore/internal/clustermap"
+import (
+	"strings"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
 
 // OpcodeBaseReports is the first opcode of the usage counters and the properties.
 const OpcodeBaseReports Opcode = 160
@@ -12,12 +16,31 @@ const (
 	OpListProperties
 )
 
-// TierUsage counts the versions of one bucket in one storage class.
+// TierUsage counts the versions of one bucket in one storage class that are encrypted, or those that are not.
 type TierUsage struct {
 	Tier     string `json:"Tier"`     // empty for versions that are not tiered, and for markers
 	Versions int64  `json:"Versions"` // markers included
 	Markers  int64  `json:"Markers"`
 	Bytes    int64  `json:"Bytes"`
+	// IsEncrypted needs format version 5.
+	IsEncrypted bool `json:"IsEncrypted,omitempty"`
+}
+
+// encryptedClassSuffix is in no tier's name.
+const encryptedClassSuffix = "+"
+
+// FormatClass returns Tier and IsEncrypted as one name, which is how they are stored.
+func (u *TierUsage) FormatClass() string {
+	if u.IsEncrypted {
+		return u.Tier + encryptedClassSuffix
+	}
+	return u.Tier
+}
+
+// NewTierUsage returns the counts of class, which is a result of FormatClass.
+func NewTierUsage(class string, versionCount, markerCount, byteCount int64) TierUsage {
+	tier, isEncrypted := strings.CutSuffix(class, encryptedClassSuffix)
+	return TierUsage{Tier: tier, IsEncrypted: isEncrypted, Versions: versionCount, Markers: markerCount, Bytes: byteCount}
 }
 
 // BucketUsage counts what one set stores of a bucket.

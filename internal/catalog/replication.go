@@ -125,6 +125,27 @@ type MirrorVersions struct {
 type MirroredVersion struct {
 	Value   record.Value
 	HasBody bool // its bytes follow those of the earlier versions in the request's body
+	// IsEncrypted and KMSKeyID describe the sender's copy. Between sites, Value and the body are always plain.
+	IsEncrypted bool
+	KMSKeyID    string
+}
+
+// The flags of an encoded MirroredVersion.
+const (
+	mirroredHasBody     = 1 << iota
+	mirroredIsEncrypted // KMSKeyID follows
+	knownMirroredFlags  = 1<<iota - 1
+)
+
+func (v *MirroredVersion) appendTo(dst []byte) []byte {
+	var flags byte
+	if v.HasBody {
+		flags = mirroredHasBody
+	}
+	if !v.IsEncrypted {
+		return codec.AppendBytes(append(dst, flags), v.Value.Bytes())
+	}
+	return codec.AppendBytes(codec.AppendString(append(dst, flags|mirroredIsEncrypted), v.KMSKeyID), v.Value.Bytes())
 }
 
 // GetID returns the S3 version ID.
@@ -146,7 +167,7 @@ func (m *MirrorVersions) Encode() []byte {
 	dst = codec.AppendBool(codec.AppendString(codec.AppendVarint(dst, m.ReadTime), m.Anchor), m.IsUpdate)
 	dst = codec.AppendBool(dst, m.IsLocal)
 	for _, version := range m.Versions {
-		dst = codec.AppendBytes(codec.AppendBool(dst, version.HasBody), version.Value.Bytes())
+		dst = version.appendTo(dst)
 	}
 	return dst
 }
@@ -157,7 +178,11 @@ func DecodeMirrorVersions(payload []byte) (m MirrorVersions, err error) {
 	m = MirrorVersions{Link: r.Uint64(), Position: record.ReadSequence(r), ReadTime: r.Varint(), Anchor: r.String(), IsUpdate: r.Bool(), IsLocal: r.Bool()}
 	ids := idSet{m.Anchor: true}
 	for r.Len() > 0 && r.Err() == nil {
-		version := MirroredVersion{HasBody: r.Bool()}
+		flags := codec.ReadEnum(r, "combination of a mirrored version's flags", byte(knownMirroredFlags))
+		version := MirroredVersion{HasBody: flags&mirroredHasBody != 0, IsEncrypted: flags&mirroredIsEncrypted != 0}
+		if version.IsEncrypted {
+			version.KMSKeyID = r.String()
+		}
 		if version.Value, err = record.ParseNewValue(r.Bytes()); err != nil {
 			return m, cmp.Or(r.Err(), err)
 		}
@@ -165,8 +190,8 @@ func DecodeMirrorVersions(payload []byte) (m MirrorVersions, err error) {
 		switch id := version.Value.DecodeSummary().Foreign.ID; {
 		case !version.Value.IsImported() || version.Value.IsNull() != (id == "") || id == record.NullVersionID:
 			r.Failf("a mirrored version needs either a foreign ID or the null flag")
-		case version.Value.IsTransformed() || mutable.IsTiered() || mutable.RestoreOngoing || mutable.RestoreExpiry != 0 || !mutable.Revision.IsZero():
-			r.Failf("a mirrored version has no transformation, tier, restore or revision")
+		case mutable.IsTiered() || mutable.RestoreOngoing || mutable.RestoreExpiry != 0 || !mutable.Revision.IsZero():
+			r.Failf("a mirrored version has no tier, restore or revision")
 		case version.Value.IsMarker() && version.Value.StoredSize() != 0 || version.HasBody && mutable.IsBodyLost:
 			r.Failf("a mirrored marker has a size, or a lost body is sent")
 		}

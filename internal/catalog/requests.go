@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/encryption"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -10,7 +11,7 @@ const (
 	MaxSmallBodyBytes = 64 << 10
 	// MaxInlineBodyBytes is the size up to which clients' bodies do travel with their records, through the set's
 	// leader. They then share packets, but the leader sends each of them m times. See journal/leaders-and-bodies.md.
-	MaxInlineBodyBytes = 4 << 10
+	MaxInlineBodyBytes = 4<<10 + encryption.StreamOverheadBytes
 )
 
 // MaxReadRecordsBytes ends the reply of OpReadRecords, well below the limit of one message.

@@ -30,6 +30,8 @@ var (
 type Attributes struct {
 	Headers []clustermap.Pair // as in record.Immutable
 	Mutable record.Mutable    // tags, retention and legal hold
+	// EncryptionKey encrypts the body, unless it is zero.
+	EncryptionKey record.KeyReference
 }
 
 // CompletedPart names one part of a CompleteRequest.

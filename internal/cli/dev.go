@@ -13,10 +13,11 @@ import (
 )
 
 type devOptions struct {
-	config    devcluster.Config
-	poolCount int
-	shape     devcluster.PoolShape
-	printJSON bool
+	config          devcluster.Config
+	hasNoEncryption bool
+	poolCount       int
+	shape           devcluster.PoolShape
+	printJSON       bool
 }
 
 func newDevCommand() *cobra.Command {
@@ -28,6 +29,7 @@ func newDevCommand() *cobra.Command {
 	up := &cobra.Command{Use: "up", Short: "Create a cluster, or restart the one in --dir", Args: cobra.NoArgs, RunE: options.startCluster}
 	up.Flags().IntVar(&options.poolCount, "pools", 2, "number of pools")
 	up.Flags().IntVar(&options.config.BasePort, "base-port", 9000, "first loopback port; each node takes two; 0 picks free ports")
+	up.Flags().BoolVar(&options.hasNoEncryption, "no-encryption", false, "create the cluster without a root key, so that it stores bodies and secrets as they are")
 	addPool := &cobra.Command{Use: "add-pool", Short: "Start more nodes and add them as a pool", Args: cobra.NoArgs, RunE: options.bindCluster(options.addPool)}
 	for _, subcommand := range []*cobra.Command{up, addPool} {
 		flags, shape := subcommand.Flags(), &options.shape
@@ -101,6 +103,7 @@ func (o *devOptions) printResult(command *cobra.Command, nodes []*devcluster.Nod
 }
 
 func (o *devOptions) startCluster(command *cobra.Command, _ []string) error {
+	o.config.HasRootKey = !o.hasNoEncryption
 	cluster, err := devcluster.Up(command.Context(), o.config, o.poolCount, o.shape)
 	if err != nil {
 		return err

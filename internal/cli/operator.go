@@ -33,7 +33,7 @@ func newOperatorCommands() []*cobra.Command {
 		newNodeCommand(),
 		newDriveCommand(),
 		newSetCommand(),
-		newKeyCommand(), newRoleCommand(), newOIDCCommand(),
+		newKeyCommand(), newRoleCommand(), newOIDCCommand(), newEncryptionCommand(),
 		newBucketCommand(), newTierCommand(), newTargetCommand(), newSiteCommand(), newReplicationCommand(),
 		newScrubCommand(),
 		newStagingCommand(),

@@ -24,6 +24,7 @@ import (
 	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/audit"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/encryption"
 	"github.com/poolstore/poolstore/internal/governor"
 	"github.com/poolstore/poolstore/internal/httpserver"
 	"github.com/poolstore/poolstore/internal/node"
@@ -119,6 +120,9 @@ func (o *serverOptions) buildNodeConfig(limits serverLimits) (config node.Config
 	if config.Network, err = rpc.NewSecureNetwork(config.Secret, previousSecrets...); err != nil {
 		return config, err
 	}
+	if config.RootKeys, err = o.readRootKeys(append(previousSecrets, config.Secret)); err != nil {
+		return config, err
+	}
 	if o.CatalogDirectory != "" {
 		config.CatalogFS = drive.GetOSFS(o.CatalogDirectory)
 		config.CreateCatalogDirectory = func() error {
@@ -139,6 +143,49 @@ func (o *serverOptions) buildNodeConfig(limits serverLimits) (config node.Config
 		config.Drives = append(config.Drives, node.DriveConfig{Path: path, FS: filesystem, Limit: o.getVolumeLimit(path)})
 	}
 	return config, o.checkDirectIO(config.Logger, drive.CheckDirectIO)
+}
+
+// readRootKeys returns nil without --encryption-key-file.
+func (o *serverOptions) readRootKeys(clusterSecrets []string) (_ *encryption.RootKeys, err error) {
+	if o.EncryptionKeyFile == "" && o.PreviousEncryptionKeyFile == "" {
+		return nil, nil
+	} else if o.EncryptionKeyFile == "" {
+		return nil, operatorUsageError{errors.New("--previous-encryption-key-file needs --encryption-key-file")}
+	}
+	var keys encryption.RootKeys
+	if keys.Current, err = o.readRootKey(o.EncryptionKeyFile, "encryption-key-file", clusterSecrets); err == nil && o.PreviousEncryptionKeyFile != "" {
+		keys.Previous, err = o.readRootKey(o.PreviousEncryptionKeyFile, "previous-encryption-key-file", clusterSecrets)
+	}
+	return &keys, err
+}
+
+func (o *serverOptions) readRootKey(file, flag string, clusterSecrets []string) (*encryption.RootKey, error) {
+	text, err := readSecretInput(file, flag, "")
+	if err != nil {
+		return nil, err
+	}
+	key, err := encryption.ParseRootKey(text)
+	for _, secret := range clusterSecrets {
+		if same, _ := encryption.ParseRootKey(secret); err == nil && same.GetID() == key.GetID() {
+			err = errors.New("the root key must differ from the cluster secret, which operators' commands handle too")
+		}
+	}
+	for _, directory := range append([]string{o.CatalogDirectory}, o.Drives...) {
+		if directory != "" && isBelowDirectory(file, directory) {
+			err = fmt.Errorf("%s is under %s, so whoever gets that drive could decrypt it; keep the root key elsewhere", file, directory)
+		}
+	}
+	if err != nil {
+		return nil, operatorUsageError{fmt.Errorf("--%s: %w", flag, err)}
+	}
+	return key, nil
+}
+
+func isBelowDirectory(path, directory string) bool {
+	path, pathErr := filepath.Abs(path)
+	directory, directoryErr := filepath.Abs(directory)
+	relative, err := filepath.Rel(directory, path)
+	return cmp.Or(pathErr, directoryErr, err) == nil && filepath.IsLocal(relative)
 }
 
 func (o *serverOptions) checkDirectIO(logger *slog.Logger, check func(directory string) (isSupported bool, err error)) error {

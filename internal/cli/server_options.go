@@ -42,30 +42,34 @@ var (
 
 // serverOptions holds the flags of `poolstore server`.
 type serverOptions struct {
-	Name               string        `json:"name"`
-	Rack               string        `json:"rack"`
-	Drives             []string      `json:"drives"`
-	CatalogDirectory   string        `json:"catalog-dir"`
-	Listen             string        `json:"listen"`
-	PeerListen         string        `json:"peer-listen"`
-	AdvertiseHost      string        `json:"advertise-host"`
-	Join               []string      `json:"join"`
-	ClusterSecretFile  string        `json:"cluster-secret-file"`
-	PreviousSecretFile string        `json:"previous-secret-file"`
-	TLSCertificate     string        `json:"tls-cert"`
-	TLSKey             string        `json:"tls-key"`
-	Region             string        `json:"region"`
-	Domains            []string      `json:"domains"`
-	TrustedProxies     []string      `json:"trusted-proxies"`
-	CacheBytes         byteSizeFlag  `json:"cache-size"`
-	LinkSpeed          linkSpeedFlag `json:"link-speed"`
-	DriveIOPS          driveIOPSFlag `json:"drive-iops"`
-	AuditLog           string        `json:"audit-log"`
-	AuditLogBytes      byteSizeFlag  `json:"audit-log-size"`
-	AuditReads         bool          `json:"audit-reads"`
-	LogLevel           slog.Level    `json:"log-level"`
-	LogJSON            bool          `json:"json"`
-	DayLength          time.Duration `json:"lifecycle-day,omitempty"`
+	Name               string   `json:"name"`
+	Rack               string   `json:"rack"`
+	Drives             []string `json:"drives"`
+	CatalogDirectory   string   `json:"catalog-dir"`
+	Listen             string   `json:"listen"`
+	PeerListen         string   `json:"peer-listen"`
+	AdvertiseHost      string   `json:"advertise-host"`
+	Join               []string `json:"join"`
+	ClusterSecretFile  string   `json:"cluster-secret-file"`
+	PreviousSecretFile string   `json:"previous-secret-file"`
+
+	EncryptionKeyFile         string `json:"encryption-key-file"`
+	PreviousEncryptionKeyFile string `json:"previous-encryption-key-file"`
+
+	TLSCertificate string        `json:"tls-cert"`
+	TLSKey         string        `json:"tls-key"`
+	Region         string        `json:"region"`
+	Domains        []string      `json:"domains"`
+	TrustedProxies []string      `json:"trusted-proxies"`
+	CacheBytes     byteSizeFlag  `json:"cache-size"`
+	LinkSpeed      linkSpeedFlag `json:"link-speed"`
+	DriveIOPS      driveIOPSFlag `json:"drive-iops"`
+	AuditLog       string        `json:"audit-log"`
+	AuditLogBytes  byteSizeFlag  `json:"audit-log-size"`
+	AuditReads     bool          `json:"audit-reads"`
+	LogLevel       slog.Level    `json:"log-level"`
+	LogJSON        bool          `json:"json"`
+	DayLength      time.Duration `json:"lifecycle-day,omitempty"`
 }
 
 func (o *serverOptions) defineFlags(flags *pflag.FlagSet) {
@@ -81,6 +85,8 @@ func (o *serverOptions) defineFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&o.Join, "join", nil, "node-to-node `host:port` of some other servers; used to join, and after addresses change")
 	flags.StringVar(&o.ClusterSecretFile, "cluster-secret-file", "", "`file` that holds the cluster secret (or set POOLSTORE_CLUSTER_SECRET)")
 	flags.StringVar(&o.PreviousSecretFile, "previous-secret-file", "", "`file` with the former cluster secret, during a rotation")
+	flags.StringVar(&o.EncryptionKeyFile, "encryption-key-file", "", "`file` with the root key, the same on every node; with it the cluster encrypts bodies and secrets")
+	flags.StringVar(&o.PreviousEncryptionKeyFile, "previous-encryption-key-file", "", "`file` with the former root key, during a rotation")
 	flags.StringVar(&o.TLSCertificate, "tls-cert", "", "PEM certificate chain `file`; makes --listen serve HTTPS; reloaded on SIGHUP")
 	flags.StringVar(&o.TLSKey, "tls-key", "", "PEM private key `file` for --tls-cert")
 	flags.StringVar(&o.Region, "region", "us-east-1", "S3 region")

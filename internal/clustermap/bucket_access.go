@@ -13,6 +13,28 @@ type BucketAccess struct {
 	HasNoOwnershipControls bool `json:"has_no_ownership_controls,omitempty"`
 	// QuotaBytes, unless zero, limits the sizes of the bucket's versions and parts together.
 	QuotaBytes int64 `json:"quota_bytes,omitempty"`
+	// Encryption is the default for new bodies. If it is zero, the cluster's applies.
+	Encryption BucketEncryption `json:"encryption,omitzero"`
+}
+
+// The values of x-amz-server-side-encryption.
+const (
+	AlgorithmAES256 = "AES256"
+	AlgorithmKMS    = "aws:kms"
+)
+
+// EncryptionChoice is what a request or a bucket says about the encryption of new bodies. The zero value says nothing.
+type EncryptionChoice struct {
+	Algorithm string `json:"algorithm,omitempty"`
+	KMSKeyID  string `json:"kms_key_id,omitempty"` // a key's name or ARN; only with AlgorithmKMS, and optional
+}
+
+// BucketEncryption is a bucket's encryption configuration.
+type BucketEncryption struct {
+	EncryptionChoice
+	// IsBucketKeyEnabled and BlockedType change only the reply to GetBucketEncryption. No request calls a KMS, and SSE-C is always refused.
+	IsBucketKeyEnabled bool   `json:"is_bucket_key_enabled,omitempty"`
+	BlockedType        string `json:"blocked_type,omitempty"`
 }
 
 // PublicAccessBlock has the four switches of S3.
@@ -39,7 +61,8 @@ func (a *BucketAccess) IsPublicRestricted() bool {
 	return a.Policy.IsPublic() && a.GetPublicAccessBlock().RestrictPublicBuckets
 }
 
-// DecidesLike reports whether every request is authorized and admitted under a as under other.
+// DecidesLike reports whether every request is authorized, admitted and encrypted under a as under other.
 func (a *BucketAccess) DecidesLike(other *BucketAccess) bool {
-	return a.Policy.GetText() == other.Policy.GetText() && a.IsPublicRestricted() == other.IsPublicRestricted() && a.QuotaBytes == other.QuotaBytes
+	return a.Policy.GetText() == other.Policy.GetText() && a.IsPublicRestricted() == other.IsPublicRestricted() &&
+		a.QuotaBytes == other.QuotaBytes && a.Encryption.EncryptionChoice == other.Encryption.EncryptionChoice
 }

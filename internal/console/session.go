@@ -14,6 +14,7 @@ import (
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/encryption"
 	"github.com/poolstore/poolstore/internal/settings"
 )
 
@@ -48,6 +49,9 @@ func (c *console) requireSession(writer http.ResponseWriter, request *http.Reque
 	current, header := c.GetSettings(), request.Header.Get("Authorization")
 	if current == nil { // 401 would make the page discard a token that may be valid
 		http.Error(writer, notJoinedMessage, http.StatusServiceUnavailable)
+		return s, nil
+	} else if err := current.CheckRootKey(); err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return s, nil
 	}
 	_, err := fmt.Sscanf(header, "Bearer %x.%x.%d.", &s.keyID, &s.id, &s.expiry)
@@ -139,7 +143,7 @@ func (c *console) serveLogin(writer http.ResponseWriter, request *http.Request) 
 		http.Error(writer, "Invalid request: "+err.Error(), http.StatusBadRequest)
 	case c.GetSettings() == nil:
 		http.Error(writer, notJoinedMessage, http.StatusServiceUnavailable)
-	case errors.Is(keyErr, control.ErrUnavailable):
+	case errors.Is(keyErr, control.ErrUnavailable) || errors.Is(keyErr, encryption.ErrRootKeyMissing):
 		http.Error(writer, keyErr.Error(), http.StatusServiceUnavailable)
 		result = "Unavailable"
 	case keyErr != nil:

@@ -153,6 +153,8 @@ func (a *Agent) registerHandlers() {
 	handleOnLeader(a, methodGetCurrentMark, (*coordinator).handleGetCurrentMark)
 	handleOnLeader(a, methodGetWitnessedMark, (*coordinator).handleGetWitnessedMark)
 	handleOnLeader(a, methodConfirmChanges, (*coordinator).handleConfirmChanges)
+	handleOnLeader(a, methodRecoverKeys, (*coordinator).handleRecoverKeys)
+	handleOnLeader(a, methodGetEncryptionStatus, (*coordinator).handleGetEncryptionStatus)
 	handleOnLeader(a, methodDivertFullSets, (*coordinator).handleDivertFullSets)
 }
 
@@ -267,6 +269,7 @@ func (a *Agent) adoptPublication(p *publication) error {
 }
 
 func (a *Agent) installView(next *viewState) {
+	a.unwrapSecrets(next)
 	previous := a.view.Swap(next)
 	if next.stamp.PendingEpoch != previous.stamp.PendingEpoch {
 		if a.undecidedTimer != nil {

@@ -47,10 +47,7 @@ func (e *enrollment) createCluster(ctx context.Context, request controlstate.Req
 	if err != nil {
 		return err
 	}
-	change := (&settings.Settings{}).BeginChange(m.GetFormatVersion())
-	key.CreationTime = e.config.Now().UTC()
-	change.PutKey(key)
-	first, err := change.Commit()
+	first, err := e.buildFirstSettings(m.GetFormatVersion(), key)
 	if err != nil {
 		return err
 	}
@@ -78,6 +75,17 @@ func (e *enrollment) createCluster(ctx context.Context, request controlstate.Req
 		e.config.Logger.Warn("a server did not receive the first map", "error", err)
 	}
 	return nil
+}
+
+func (e *enrollment) buildFirstSettings(format clustermap.FormatVersion, key clustermap.AccessKey) (*settings.Settings, error) {
+	change := new(settings.Settings).WithRootKeys(e.config.RootKeys).BeginChange(format)
+	change.Time = e.config.Now().UTC()
+	if err := change.StartWithEncryption(); err != nil {
+		return nil, err
+	}
+	key.CreationTime = change.Time
+	change.PutKey(key)
+	return change.Commit()
 }
 
 // deliverFirstMap gives the first map to a founding server that missed it. No

@@ -108,6 +108,9 @@ func (a *Agent) UpdateBucket(ctx context.Context, name string, update func(*clus
 		if current == nil {
 			return settings.ErrNoSuchBucket
 		}
+		if err := held.CheckRootKey(); err != nil { // An import's credentials would never equal the leader's.
+			return fmt.Errorf("%w: %w", ErrUnavailable, err)
+		}
 		updated, err := cloneBucket(current)
 		if err == nil {
 			err = update(updated)

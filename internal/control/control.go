@@ -40,6 +40,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/encryption"
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/replica"
 	"github.com/poolstore/poolstore/internal/rpc"
@@ -87,6 +88,7 @@ type SetClient interface {
 	Acquire(context.Context, clustermap.SetID, clustermap.Epoch, []catalog.Handoff) error
 	ApplyEpoch(context.Context, clustermap.SetID, catalog.EpochCommand) error
 	ApplySettings(context.Context, clustermap.SetID, *settings.Settings) error
+	ListEncryptionKeys(context.Context, clustermap.SetID) (settings.RecoverKeys, error)
 	GetSummary(context.Context, clustermap.SetID) (clustermap.SetSummary, error)
 	GetUsage(context.Context, clustermap.SetID) (clustermap.SetUsage, error)
 	GetSlotStates(context.Context, clustermap.SetID) ([]catalog.SlotState, error)
@@ -107,6 +109,8 @@ type Services struct {
 	IsTierInUse func(context.Context, string) (bool, error)
 	// FindScrubBlocker returns what a drained set has yet to pass on, as from its scrub of remote objects, or "".
 	FindScrubBlocker func(context.Context, clustermap.SetID) (string, error)
+	// WaitUntilArchived returns once a restore of the set would keep its present state.
+	WaitUntilArchived func(context.Context, clustermap.SetID) error
 	// GetShardHealth asks the set's leader.
 	GetShardHealth func(context.Context, clustermap.SetID) (clusterhealth.ShardHealth, error)
 	// ListReplicas returns the node's running catalog replicas. It must not block.
@@ -126,6 +130,7 @@ type Config struct {
 	Join      []string // node-to-node addresses of other servers
 	Release   string   // of this binary, for `node list` and the metrics
 	Transport *rpc.Transport
+	RootKeys  *encryption.RootKeys // may be nil
 	// GetDrives returns the node's drives. It must not block.
 	GetDrives func() []LocalDrive
 	// DriveLimit is that of each drive.

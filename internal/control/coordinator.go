@@ -22,9 +22,9 @@ type coordinator struct {
 
 	monitor   *healthMonitor
 	publisher *nodePublisher
-	updater   *setUpdater
 	maps      *mapChanger
 	settings  *settingsChanger
+	updater   *setUpdater
 	diverter  *slotDiverter
 	runs      *runSupervisor
 }
@@ -38,9 +38,9 @@ func newCoordinator(ctx context.Context, a *Agent, v *voter) *coordinator {
 	c := &coordinator{leaderTerm: term, monitor: monitor}
 	c.publisher = &nodePublisher{leaderTerm: term, monitor: monitor}
 	c.maps = &mapChanger{leaderTerm: term, monitor: monitor, mapLock: newChannelLock()}
-	c.updater = &setUpdater{leaderTerm: term, monitor: monitor, maps: c.maps}
 	c.settings = &settingsChanger{leaderTerm: term, monitor: monitor, settingsLock: newChannelLock(),
 		decider: policy.NewSettingsDecider()}
+	c.updater = &setUpdater{leaderTerm: term, monitor: monitor, maps: c.maps, settings: c.settings}
 	c.diverter = &slotDiverter{leaderTerm: term, monitor: monitor, maps: c.maps}
 	c.runs = &runSupervisor{leaderTerm: term, monitor: monitor, maps: c.maps, diverter: c.diverter,
 		progressLock: newChannelLock()}
@@ -91,6 +91,7 @@ func (c *coordinator) coordinateCluster() error {
 	c.workers.Go(c.settings.unfreezeAbandonedBuckets)
 	c.workers.Go(c.settings.recordAppliedChanges)
 	c.workers.Go(c.settings.watchForOverriddenSets)
+	c.workers.Go(c.settings.maintainEncryption)
 	c.workers.Go(c.runMaintenanceLoop)
 	c.workers.Go(c.runs.runProgressLoop)
 	c.agent.voterHost.coordinator.Store(c)

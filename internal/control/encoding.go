@@ -57,6 +57,8 @@ const (
 	methodConfirmChanges
 	methodGetCurrentMark
 	methodPlanAbandonment
+	methodRecoverKeys
+	methodGetEncryptionStatus
 )
 
 func stripVersion(encoded []byte, newest clustermap.FormatVersion) ([]byte, error) {

@@ -19,6 +19,7 @@ type setUpdater struct {
 	*leaderTerm
 	monitor   *healthMonitor
 	maps      *mapChanger
+	settings  *settingsChanger
 	setWakeup broadcaster
 }
 
@@ -54,7 +55,7 @@ func (u *setUpdater) contactSet(s *controlstate.State, set clustermap.SetID, ste
 	var summary clustermap.SetSummary
 	switch step.Kind {
 	case policy.StepApplySettings:
-		err = u.catalogs.ApplySettings(ctx, set, s.Settings)
+		err = u.applySettings(ctx, set, s.Settings)
 	case policy.StepFenceAbandoned:
 		err = u.catalogs.FenceAbandonedSets(ctx, set, policy.BuildFenceCommand(s))
 	case policy.StepAdvanceHandoffs:

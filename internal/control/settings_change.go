@@ -73,6 +73,8 @@ func (c *settingsChanger) logSettingsChange(ctx context.Context, request control
 	switch request.Kind {
 	case controlstate.KindTierRemove:
 		scan = c.scanTier(ctx, clustermap.NormalizeTierName(request.Name))
+	case settings.RotateKeysCommand:
+		scan.Refusal = c.checkSameRootKey(ctx)
 	case controlstate.KindBucketDelete:
 		checkErr = c.checkBucketUnused(request.Name)
 	case controlstate.KindKeyRevoke: // a refusal would report the key as absent
@@ -110,6 +112,25 @@ func (c *settingsChanger) logSettingsChange(ctx context.Context, request control
 
 func (c *settingsChanger) commitChange(request controlstate.LeaderRequest, scan policy.TierScan, operation controlstate.Operation) error {
 	return c.commitDecision(c.decider.DecideChange(c.getState(), request, scan, operation))
+}
+
+// commitOwnChange logs a change that no operator has asked for, and that the history does not show, unless it is empty.
+func (c *settingsChanger) commitOwnChange(ctx context.Context, command settings.Command) error {
+	if err := c.checkNotRolledBack(ctx, controlstate.Request{}); err != nil {
+		return err
+	}
+	if !c.settingsLock.lockBefore(ctx) {
+		return errInterrupted
+	}
+	defer c.settingsLock.unlock()
+	s := c.getState()
+	change := s.Settings.BeginChange(s.GetFormatVersion())
+	change.Time = c.getTime()
+	if err := command.Apply(change); err != nil || change.IsEmpty() {
+		return err
+	}
+	next, err := change.Commit()
+	return c.commitDecision(controlstate.Command{Settings: next}, err)
 }
 
 // commitDecision logs entry, unless it is empty or comes with an error.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/encryption"
 	"github.com/poolstore/poolstore/internal/replica"
 )
 
@@ -32,6 +33,7 @@ type checkpoint struct {
 // stateMachine keeps the whole state in memory and flushes it as one file beside that of the settings.
 type stateMachine struct {
 	fs       drive.FS
+	rootKeys *encryption.RootKeys // may be nil
 	current  atomic.Pointer[checkpoint]
 	changed  broadcaster
 	fileLock channelLock // Flush may run concurrently with Restore
@@ -57,6 +59,22 @@ func openStateMachine(filesystem drive.FS) (*stateMachine, error) {
 	return machine, nil
 }
 
+// setRootKeys must precede the start of the replica.
+func (m *stateMachine) setRootKeys(rootKeys *encryption.RootKeys) {
+	m.rootKeys = rootKeys
+	m.storeCheckpoint(m.current.Load())
+}
+
+// storeCheckpoint unwraps the secrets of c, which changes nothing that is logged, stored or sent.
+func (m *stateMachine) storeCheckpoint(c *checkpoint) {
+	if unwrapped := c.State.Settings.WithRootKeys(m.rootKeys); unwrapped != c.State.Settings {
+		c = &checkpoint{AppliedIndex: c.AppliedIndex, State: new(*c.State)}
+		c.State.Settings = unwrapped
+	}
+	m.current.Store(c)
+	m.changed.notifyAll()
+}
+
 func (m *stateMachine) getState() *controlstate.State { return m.current.Load().State }
 
 // Apply implements replica.StateMachine. A command's result is whether it was applied.
@@ -69,8 +87,7 @@ func (m *stateMachine) Apply(commands []replica.Command, lastIndex uint64) error
 			return fmt.Errorf("apply control log entry %d: %w", commands[index].Index, err)
 		}
 	}
-	m.current.Store(&checkpoint{AppliedIndex: lastIndex, State: next})
-	m.changed.notifyAll()
+	m.storeCheckpoint(&checkpoint{AppliedIndex: lastIndex, State: next})
 	return nil
 }
 
@@ -134,7 +151,6 @@ func (m *stateMachine) Restore(stream io.Reader) error {
 	if err := m.writeCheckpoint(restored, nil); err != nil {
 		return err
 	}
-	m.current.Store(restored)
-	m.changed.notifyAll()
+	m.storeCheckpoint(restored)
 	return nil
 }

@@ -11,6 +11,8 @@ import (
 
 // Map changes.
 const (
+	// archiveWaitTimeout covers a few log blocks of an archive on hard disks.
+	archiveWaitTimeout = 10 * time.Second
 	// undecidedTimeout is how long a node holds a pending map before it blocks writes to
 	// the slots that would move. The margin lets the news of an abort arrive first.
 	undecidedTimeout = policy.AcknowledgementTimeout + 2*time.Second

@@ -191,6 +191,7 @@ func (h *voterHost) startReplica(local LocalDrive, mayStart func() bool) error {
 	if err != nil {
 		return err
 	}
+	machine.setRootKeys(h.config.RootKeys)
 	opened, started := &voter{drive: local, machine: machine}, make(chan struct{})
 	defer close(started)
 	opened.group, err = h.agent.services.Replicas.StartGroup(replica.GroupConfig{

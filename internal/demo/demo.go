@@ -131,7 +131,7 @@ func (d *demo) createBucket(ctx context.Context, cluster *devcluster.Cluster, co
 }
 
 func (d *demo) startClusters(ctx context.Context) (err error) {
-	if d.cluster, err = devcluster.Up(ctx, devcluster.Config{Directory: filepath.Join(d.directory, "cluster")}, 2, devcluster.DefaultShape); err != nil {
+	if d.cluster, err = devcluster.Up(ctx, devcluster.Config{Directory: filepath.Join(d.directory, "cluster"), HasRootKey: true}, 2, devcluster.DefaultShape); err != nil {
 		return err
 	}
 	tierShape := devcluster.PoolShape{NodeCount: 3, DriveCount: 1, SetSize: 3, Parity: 1}

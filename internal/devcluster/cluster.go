@@ -19,11 +19,13 @@ import (
 
 	"github.com/poolstore/poolstore/internal/admin"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/encryption"
 )
 
 const (
-	stateFileName  = "cluster.json"
-	secretFileName = "cluster.secret"
+	stateFileName   = "cluster.json"
+	secretFileName  = "cluster.secret"
+	rootKeyFileName = "root.key"
 )
 
 // Config says where a cluster lives and how its processes start.
@@ -37,6 +39,8 @@ type Config struct {
 	Detach bool
 	// HasAuditLogs gives each node an audit log, as the packaged configuration does.
 	HasAuditLogs bool
+	// HasRootKey gives a new cluster a root key, so that it encrypts.
+	HasRootKey bool
 	// Environment holds further NAME=value settings for the nodes.
 	Environment []string
 	// DriveDirectories, if not empty, holds the drives of new nodes. Each drive takes the first unused one.
@@ -139,6 +143,11 @@ func Up(ctx context.Context, config Config, poolCount int, shape PoolShape) (*Cl
 	c.ClusterSecret = rand.Text() + rand.Text()
 	if err := os.WriteFile(c.GetSecretPath(), []byte(c.ClusterSecret), 0o600); err != nil {
 		return nil, err
+	}
+	if config.HasRootKey {
+		if err := os.WriteFile(c.GetRootKeyPath(), []byte(encryption.GenerateRootKey()+"\n"), 0o600); err != nil {
+			return nil, err
+		}
 	}
 	c.AccessKey, c.SecretKey = admin.GenerateCredentials()
 	c.PendingCreation = &CreationPlan{PoolCount: poolCount, Shape: shape}
@@ -253,6 +262,22 @@ func (c *Cluster) ListMembers(ctx context.Context) []*Node {
 
 // GetSecretPath returns the file that holds the cluster secret.
 func (c *Cluster) GetSecretPath() string { return c.joinPath(secretFileName) }
+
+// GetRootKeyPath returns the file that each node gets as its root key, if it exists when the node starts.
+func (c *Cluster) GetRootKeyPath() string { return c.joinPath(rootKeyFileName) }
+
+// GetPreviousRootKeyPath is GetRootKeyPath for the previous root key.
+func (c *Cluster) GetPreviousRootKeyPath() string { return c.joinPath("previous-" + rootKeyFileName) }
+
+// listRootKeyFlags returns the server's flags for those of the two files that exist.
+func (c *Cluster) listRootKeyFlags() (flags []string) {
+	for _, flag := range [][]string{{"--encryption-key-file", c.GetRootKeyPath()}, {"--previous-encryption-key-file", c.GetPreviousRootKeyPath()}} {
+		if _, err := os.Stat(flag[1]); !errors.Is(err, fs.ErrNotExist) {
+			flags = append(flags, flag...)
+		}
+	}
+	return flags
+}
 
 // GetURLs returns the URLs of the running nodes, or of all if none runs. The newest
 // node is first, because its pool is the least likely to be retired.

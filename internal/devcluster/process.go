@@ -222,7 +222,7 @@ func (c *Cluster) GetServerArguments(n *Node) []string {
 	if n.CatalogDirectory != "" {
 		arguments = append(arguments, "--catalog-dir", n.CatalogDirectory)
 	}
-	return arguments
+	return append(arguments, c.listRootKeyFlags()...)
 }
 
 // processorCount is read at start-up, because the governor changes GOMAXPROCS later.

@@ -97,7 +97,7 @@ func (s *Service) Start(ctx context.Context, request StartRequest) (Status, erro
 	}
 	report, err := s.inspectSource(ctx, options.Source, found.Bucket, true)
 	if err == nil {
-		err = report.checkSettings(&options)
+		err = report.checkSettings(&options, s.allowsEncryptedVersions(&options))
 	}
 	if options.ObjectAttributes = clustermap.OperationSupportUnknown; s.hasFormatVersion5() {
 		options.ObjectAttributes = report.ObjectAttributes

@@ -79,7 +79,7 @@ func (s *Service) Compare(ctx context.Context, request CompareRequest) (Comparis
 			}
 		}
 		findings.UncopiedSettings = report.uncopied
-		if err := report.checkSettings(&options); err != nil && request.IsDryRun {
+		if err := report.checkSettings(&options, s.allowsEncryptedVersions(&options)); err != nil && request.IsDryRun {
 			findings.RefusalReason = err.Error()
 		}
 	}

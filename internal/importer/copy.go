@@ -13,7 +13,7 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/poolstore/poolstore/internal/catalog"
-	"github.com/poolstore/poolstore/internal/checksum"
+	"github.com/poolstore/poolstore/internal/encryption"
 	"github.com/poolstore/poolstore/internal/importer/source"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/throttle"
@@ -46,6 +46,7 @@ type batchCopy struct {
 	ctx       context.Context
 	pairs     []versionPair
 	byteCount int64
+	key       encryption.Key // set by run
 	// predecessor, if not nil, is the batch before this one. Both transfer at once, and commit in order.
 	predecessor *batchCopy
 
@@ -57,7 +58,9 @@ type batchCopy struct {
 
 func (b *batchCopy) run() {
 	b.copies = make([]versionCopy, len(b.pairs))
-	if len(b.pairs) == 1 && b.byteCount > catalog.MaxSmallBodyBytes { // the write path buffers it where that helps
+	if b.key, b.err = b.service.selectKey(b.ctx, b.bucket.Name); b.err != nil {
+		b.err = fmt.Errorf("select the encryption key: %w", b.err)
+	} else if len(b.pairs) == 1 && b.byteCount > catalog.MaxSmallBodyBytes { // the write path buffers it where that helps
 		err := b.readChecked(b.pairs[0].original, b.streamVersion)
 		if b.copies[0].err = err; !isSourceError(err) {
 			b.err = err
@@ -111,14 +114,16 @@ func (b *batchCopy) streamVersion() error {
 	}
 	defer body.Close()
 	paced := &pacedReader{batch: b, body: body, unpaidBytes: -min(b.byteCount, maxBatchBytes)}
+	stream, storedSize := b.key.NewEncrypter(paced), b.key.GetStoredSize(b.byteCount)
 	commit := func(stored catalog.Body, crc uint64) error {
 		if copied.Record, err = body.Describe(); err != nil {
 			return err
 		}
-		b.completeVersion(&copied.ForeignVersion, pair, crc)
+		stream.DescribeBody(&copied.Immutable, storedSize, crc)
+		b.completeVersion(&copied.ForeignVersion, pair)
 		return b.appendVersions([]catalog.ForeignVersion{copied.ForeignVersion}, stored)
 	}
-	return b.service.config.Objects.StoreVerified(b.ctx, b.target, paced, b.byteCount, commit)
+	return b.service.config.Objects.StoreVerified(b.ctx, b.target, stream, storedSize, commit)
 }
 
 // copySmallVersions reads the bodies concurrently, and stores them as one. It sets the error of each
@@ -129,15 +134,15 @@ func (b *batchCopy) copySmallVersions() error {
 		return b.readChecked(pair.original, func() error { return b.readSmallVersion(pair, &b.copies[index]) })
 	})
 	versions, bodies := make([]catalog.ForeignVersion, 0, len(b.pairs)), make(net.Buffers, 0, len(b.pairs))
-	var bodyBytes int64
+	var bodyBytes, receivedBytes int64
 	for index := range b.copies {
 		copied := &b.copies[index]
 		if copied.err = errs[index]; copied.err == nil {
 			versions, bodies = append(versions, copied.ForeignVersion), append(bodies, copied.body)
-			copied.body, bodyBytes = nil, bodyBytes+copied.GetStoredSize()
+			copied.body, bodyBytes, receivedBytes = nil, bodyBytes+copied.GetStoredSize(), receivedBytes+copied.Size
 		}
 	}
-	b.addReceivedBytes(bodyBytes)
+	b.addReceivedBytes(receivedBytes)
 	if err := cmp.Or(b.awaitPredecessor(), b.ctx.Err()); err != nil || len(versions) == 0 {
 		return err
 	}
@@ -158,18 +163,21 @@ func (b *batchCopy) readSmallVersion(pair versionPair, copied *versionCopy) erro
 		if copied.Record, err = body.Describe(); err != nil {
 			return err
 		}
+		if copied.body, err = b.key.EncryptBody(&copied.Immutable, copied.body); err != nil {
+			return err
+		}
 	}
-	b.completeVersion(&copied.ForeignVersion, pair, checksum.ComputeCRC64(copied.body))
+	b.completeVersion(&copied.ForeignVersion, pair)
 	return nil
 }
 
 // completeVersion adds what the listing says to what the body says.
-func (k *keyReconciler) completeVersion(version *catalog.ForeignVersion, pair versionPair, crc uint64) {
+func (k *keyReconciler) completeVersion(version *catalog.ForeignVersion, pair versionPair) {
 	modTime := pair.original.ModTime
 	if modTime.IsZero() { // an unlisted marker may have none
 		modTime = time.Now()
 	}
-	version.ModTime, version.BodyCRC, version.Foreign.Pass = modTime.UnixNano(), crc, k.id.Pass
+	version.ModTime, version.Foreign.Pass = modTime.UnixNano(), k.id.Pass
 	if version.Null = pair.original.ID == record.NullVersionID; !version.Null {
 		version.Foreign.ID = pair.original.ID
 	}

@@ -66,7 +66,9 @@ func (s *Service) StoreChunk(ctx context.Context, request ChunkRequest) error {
 			Size:   int64(len(content)), Body: objects.NewBodyReader(bytes.NewReader(content), record.ChecksumNone),
 		}
 		put.Headers = []clustermap.Pair{{Name: lastKeyHeader, Value: request.Keys[len(request.Keys)-1].Key}}
-		_, err = s.config.Objects.Put(ctx, &put)
+		if put.EncryptionKey, err = s.config.Agent.GetSettings().SelectKey(clustermap.EncryptionChoice{}); err == nil {
+			_, err = s.config.Objects.Put(ctx, &put)
+		}
 	}
 	if err != nil && !objects.IsFull(err) { // the client repeats the request
 		return fmt.Errorf("%w: store chunk %d of the key list: %s", control.ErrOutcomeUnknown, request.Index, err.Error())

@@ -7,7 +7,9 @@ import (
 	"slices"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/encryption"
 	"github.com/poolstore/poolstore/internal/importer/source"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 // sourceReport is what a command has found out about the source bucket.
@@ -40,18 +42,30 @@ func (s *Service) inspectSource(
 }
 
 // allowsEncryptedVersions reports whether a pass may copy what its source stores encrypted. Both the start and
-// the copy of each version ask it, so it is the one place at which a bucket's own encryption can allow that too.
-func allowsEncryptedVersions(options *clustermap.ImportOptions) bool { return options.AcceptsPlaintext }
+// the copy of each version ask it. A cluster that encrypts never stops that.
+func (s *Service) allowsEncryptedVersions(options *clustermap.ImportOptions) bool {
+	return options.AcceptsPlaintext || s.config.Agent.GetSettings().IsEncrypting()
+}
+
+// selectKey returns the key for the next versions of a bucket, which is that of its default encryption.
+func (s *Service) selectKey(ctx context.Context, bucketName string) (encryption.Key, error) {
+	current := s.config.Agent.GetSettings()
+	reference, err := current.SelectKey(settings.Buckets.GetOrZero(current, bucketName).Access.Encryption.EncryptionChoice)
+	if err != nil {
+		return encryption.Key{}, err
+	}
+	return s.config.Objects.FindKey(ctx, reference)
+}
 
 // checkSettings refuses a pass that would remove the source's encryption, or copy a default retention that S3 refuses here.
-func (r *sourceReport) checkSettings(options *clustermap.ImportOptions) error {
-	const advice = "and poolstore would store its versions as plaintext; --accept-plaintext allows that"
+func (r *sourceReport) checkSettings(options *clustermap.ImportOptions, allowsEncrypted bool) error {
+	const advice = "and poolstore would store its versions as plaintext; give the cluster a root key, or pass --accept-plaintext"
 	switch lock, bucket := r.ObjectLock, options.Source.Bucket; {
 	case lock.DefaultYears > clustermap.MaxRetentionYears || lock.DefaultDays > 365*clustermap.MaxRetentionYears:
 		return fmt.Errorf("source bucket %s has a default retention of %d years and %d days, and the limit here is %d years; "+
 			"lower that default at the source, which changes no existing version", bucket, lock.DefaultYears, lock.DefaultDays,
 			clustermap.MaxRetentionYears)
-	case allowsEncryptedVersions(options):
+	case allowsEncrypted:
 	case slices.Contains(r.uncopied, source.UncopiedSetting{Name: source.SettingEncryption}):
 		return fmt.Errorf("source bucket %s has default encryption, %s", bucket, advice)
 	case r.EncryptedKey != "":

@@ -119,13 +119,16 @@ func (s *Service) closeIdleWorker(w *worker) {
 }
 
 func (s *Service) newWorker(bucket *clustermap.Bucket) (*worker, error) {
+	if err := s.config.Agent.GetSettings().CheckRootKey(); err != nil {
+		return nil, err
+	}
 	id, options := getPassID(bucket), &bucket.Import.ImportOptions
 	clusterMap := s.config.Agent.GetMap()
 	connectionCount := cmp.Or(options.ConnectionCount, DefaultConnectionCount) / len(clusterMap.ListMemberNodes())
 	client, err := source.NewClient(source.Config{
 		ImportSource: options.Source, ConnectionCount: max(connectionCount, minNodeConnections),
 		HasOpaqueETags: options.HasOpaqueETags, HasObjectLock: bucket.ObjectLock.Enabled,
-		AllowsEncrypted: allowsEncryptedVersions(options), ObjectAttributes: options.ObjectAttributes,
+		AllowsEncrypted: s.allowsEncryptedVersions(options), ObjectAttributes: options.ObjectAttributes,
 		TargetImportID: bucket.GetImportID(), Transport: s.config.SourceTransport,
 	})
 	if err != nil {

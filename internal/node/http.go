@@ -15,6 +15,7 @@ import (
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/console"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/encryption"
 	"github.com/poolstore/poolstore/internal/queuewait"
 	"github.com/poolstore/poolstore/internal/replication"
 	"github.com/poolstore/poolstore/internal/throttle"
@@ -134,7 +135,7 @@ func (n *Node) requirePermission(action auth.Action, handler http.Handler) http.
 			err = n.agent.ConfirmKey(request.Context(), id, control.KeyConfirmationTimeout)
 		}
 		switch {
-		case errors.Is(err, control.ErrUnavailable) || errors.Is(err, control.ErrNotJoined):
+		case errors.Is(err, control.ErrUnavailable) || errors.Is(err, control.ErrNotJoined) || errors.Is(err, encryption.ErrRootKeyMissing):
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 			return
 		case err != nil:

@@ -19,6 +19,7 @@ import (
 	"github.com/poolstore/poolstore/internal/audit"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/encryption"
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/migration"
 	"github.com/poolstore/poolstore/internal/rpc"
@@ -32,11 +33,12 @@ type Config struct {
 	Rack               string // may be empty
 	Network            rpc.Network
 	Link               rpc.LinkConfig
-	ListenAddress      string   // for node-to-node traffic
-	Address            string   // at which other nodes reach ListenAddress; defaults to the listener's
-	Endpoint           string   // the host:port on which the caller serves the node's HTTP handler
-	Join               []string // node-to-node addresses of other servers
-	Secret             string   // authorizes `cluster init`
+	ListenAddress      string               // for node-to-node traffic
+	Address            string               // at which other nodes reach ListenAddress; defaults to the listener's
+	Endpoint           string               // the host:port on which the caller serves the node's HTTP handler
+	Join               []string             // node-to-node addresses of other servers
+	Secret             string               // authorizes `cluster init`
+	RootKeys           *encryption.RootKeys // may be nil
 	Drives             []DriveConfig
 	CatalogFS          drive.FS                      // if not nil, an SSD that holds the catalogs and the staged bodies
 	CacheBytes         int64                         // as in catalogserver.ServerConfig
@@ -130,8 +132,8 @@ func (n *Node) startAgent() (err error) {
 	}
 	n.agent, err = control.NewAgent(control.Config{
 		Name: config.Name, Rack: config.Rack, Endpoint: config.Endpoint, Join: config.Join, Transport: n.transport,
-		DriveLimit: config.Drives[0].Limit,
-		Release:    config.Release, GetDrives: n.describeDrives, OnJoin: n.startServices, OnDuplicate: n.stopDuplicate,
+		DriveLimit: config.Drives[0].Limit, RootKeys: config.RootKeys,
+		Release: config.Release, GetDrives: n.describeDrives, OnJoin: n.startServices, OnDuplicate: n.stopDuplicate,
 		Faults: &n.faults, Now: config.Now, Logger: config.Logger, Registerer: config.Registry,
 	})
 	if err != nil {

@@ -57,6 +57,8 @@ func (n *Node) checkSets(ctx context.Context) (blockedSet clustermap.SetID, err 
 		return 0, control.ErrNotJoined
 	case !current.IsMember(id):
 		return 0, errNotMember
+	case n.agent.GetSettings().CheckRootKey() != nil:
+		return 0, n.agent.GetSettings().CheckRootKey()
 	}
 	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
 	defer cancel()

@@ -86,6 +86,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	})
 	s.Objects = objects.New(objects.Config{
 		View: view, Catalog: s.Catalog.ObjectClient, Extents: s.Extents, Packer: s.Packer, Tiers: s.Tiers,
+		SyncSettings:   func(ctx context.Context) error { return view.ConfirmKey(ctx, "", control.KeyConfirmationTimeout) },
 		DivertFullSets: view.DivertFullSets, DayLength: config.DayLength, Now: config.Now, Faults: &n.faults, Logger: logger,
 	})
 	s.Throttle = throttle.New(throttle.Config{Transport: transport, View: view, Faults: &n.faults, Registerer: registry})
@@ -157,7 +158,8 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	n.workers.Go(n.sweepFormerDrives)
 	logger.Info("joined the cluster", "cluster", view.GetMap().ClusterID, "node_id", id)
 	return control.Services{Replicas: s.Replicas, Catalog: s.Catalog.ControlClient, IsBucketEmpty: s.Catalog.IsBucketEmpty, IsTierInUse: s.Catalog.IsTierInUse,
-		FindScrubBlocker: findRetirementBlocker, DeleteKeptCatalogs: n.deleteKeptCatalogs,
+		WaitUntilArchived: s.Catalog.WaitUntilStateArchived,
+		FindScrubBlocker:  findRetirementBlocker, DeleteKeptCatalogs: n.deleteKeptCatalogs,
 		GetShardHealth: n.getShardHealth, ListReplicas: n.listReplicas, ListReadSets: s.Objects.ListReadSets}, nil
 }
 

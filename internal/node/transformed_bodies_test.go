@@ -31,15 +31,17 @@ import (
 
 const transformedBucket = "transformed"
 
+// unknownKey is in no settings, so whatever works with these bodies needs no key.
+var unknownKey = record.KeyReference{ID: 1}
+
 // transformedBody has unrelated plain and stored bytes, as an encrypted body has.
 type transformedBody struct{ plain, stored []byte }
 
 func (b transformedBody) describe() record.Immutable {
-	immutable := record.Immutable{Size: int64(len(b.plain)), BodyCRC: checksum.ComputeCRC64(b.stored), MD5: md5.Sum(b.plain)}
-	if !bytes.Equal(b.plain, b.stored) {
-		immutable.Transform = record.Transform{StoredSize: int64(len(b.stored)), PlainCRC: checksum.ComputeCRC64(b.plain)}
+	return record.Immutable{
+		Size: int64(len(b.plain)), BodyCRC: checksum.ComputeCRC64(b.stored), MD5: md5.Sum(b.plain),
+		Transform: record.Transform{Key: unknownKey, Salt: record.Salt{1}, StoredSize: int64(len(b.stored)), PlainCRC: checksum.ComputeCRC64(b.plain)},
 	}
-	return immutable
 }
 
 // transformFixture writes records as a gateway does that transforms bodies.
@@ -79,7 +81,7 @@ func (f *transformFixture) putVersion(key string, body transformedBody) {
 
 // uploadParts returns the function that completes the upload.
 func (f *transformFixture) uploadParts(key string, parts ...transformedBody) (completeUpload func()) {
-	upload, err := f.objects.CreateUpload(f.T.Context(), f.getTarget(key), catalog.Attributes{}, record.Checksum{})
+	upload, err := f.objects.CreateUpload(f.T.Context(), f.getTarget(key), catalog.Attributes{EncryptionKey: unknownKey}, record.Checksum{})
 	require.NoError(f.T, err)
 	request, whole := catalog.CompleteRequest{Target: f.getTarget(key), Upload: upload}, transformedBody{}
 	for index, part := range parts {
@@ -189,12 +191,9 @@ func TestTransformedBodiesAreCompactedMovedRepairedAndTiered(t *testing.T) {
 		f.requireBodies("compacted")
 
 		f.putVersion("large", f.generateBody(73<<20, 73<<20+17_920))
-		plainPart := f.generateBody(catalog.MinPartBytes, 0)
-		plainPart.stored = plainPart.plain
-		f.uploadParts("multipart", plainPart, f.generateBody(catalog.MinPartBytes, 1<<20), f.generateBody(0, 16))()
+		f.uploadParts("multipart", f.generateBody(catalog.MinPartBytes, catalog.MinPartBytes), f.generateBody(catalog.MinPartBytes, 1<<20), f.generateBody(0, 16))()
 		completePulled := f.uploadParts("pulled", f.generateBody(catalog.MinPartBytes, catalog.MinPartBytes+1280), f.generateBody(0, 16))
 		completeMoved := f.uploadParts("moved", f.generateBody(7, 23))
-		require.Equal(t, []int64{0, 1 << 20, 16}, listStoredPartSizes(f.getVersion("multipart")))
 		require.EqualValues(t, catalog.MinPartBytes+7, f.sumUsage(1).uploadBytes)
 		c.SetThrottle(8 << 20) // The large body then moves in segments.
 		c.RequireApplied(control.Request{Kind: control.KindPause})
@@ -219,13 +218,6 @@ func TestTransformedBodiesAreCompactedMovedRepairedAndTiered(t *testing.T) {
 		f.requireBodies("repaired")
 		f.tierAndRestoreBodies()
 	})
-}
-
-func listStoredPartSizes(version *catalog.Version) (sizes []int64) {
-	for _, part := range version.Parts {
-		sizes = append(sizes, part.StoredSize)
-	}
-	return sizes
 }
 
 // waitForCompaction waits until the shared extents are closed, and rewritten because they mostly hold overwritten versions.

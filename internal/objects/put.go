@@ -17,15 +17,21 @@ import (
 
 // Put stores a body and commits it as a version or a part.
 func (s *Service) Put(ctx context.Context, request *PutRequest) (result catalog.PutResult, err error) {
+	key, err := s.FindKey(ctx, request.EncryptionKey)
+	if err != nil {
+		return result, err
+	}
 	ctx, timer, stopTimer := startUploadTimer(ctx, request.Body, cmp.Or(request.ArrivalTime, time.Now()))
-	err = s.storeBody(ctx, request.Target, timer, request.Size, func(body storedBody) (err error) {
+	stream := key.NewEncrypter(timer)
+	err = s.storeBody(ctx, request.Target, stream, key.GetStoredSize(request.Size), func(body storedBody) (err error) {
 		timer.enterStage(stageCommit)
 		defer timer.enterStage(stageStore)
 		put := catalog.PutRequest{Target: request.Target, Body: body.Body}
-		put.Immutable = record.Immutable{Size: body.size, BodyCRC: body.crc}
+		stream.DescribeBody(&put.Immutable, body.size, body.crc)
 		put.Immutable.MD5, put.Immutable.Checksum = request.Body.GetDigests()
-		result = catalog.PutResult{ETag: put.Immutable.ETag(), Size: body.size, Checksum: put.Immutable.Checksum}
+		result = catalog.PutResult{ETag: put.Immutable.ETag(), Size: put.Immutable.Size, Checksum: put.Immutable.Checksum}
 		if !request.Upload.IsZero() {
+			put.Immutable.Transform.Key.KMSKeyID = "" // The upload has it.
 			result.WriteResult, err = s.PutPart(ctx, &put, request.Upload, request.PartNumber)
 			return err
 		}

@@ -21,9 +21,6 @@ const maxReadFailures = 2
 // ErrDeletedDuringRead means that a version was deleted, and its body freed, after its lookup.
 var ErrDeletedDuringRead = errors.New("version was deleted during the read")
 
-// ErrTransformedBody means that a body's stored bytes are not its plain bytes, and that this release cannot convert them.
-var ErrTransformedBody = errors.New("body is stored in a form that this release cannot decode")
-
 // GetVersion is the catalog client's, but fails if a body that comes with the record does not match its CRC.
 func (s *Service) GetVersion(ctx context.Context, request *catalog.GetRequest) (*catalog.Version, error) {
 	version, err := s.ObjectClient.GetVersion(ctx, request)
@@ -36,14 +33,6 @@ func (s *Service) GetVersion(ctx context.Context, request *catalog.GetRequest) (
 	return version, nil
 }
 
-// OpenBody streams length plain bytes of a version's body from offset.
-func (s *Service) OpenBody(ctx context.Context, version *catalog.Version, offset, length int64) (io.ReadCloser, error) {
-	if version.IsTransformed() {
-		return nil, fmt.Errorf("%w: version %s of key %q", ErrTransformedBody, version.VersionID(), version.Key)
-	}
-	return s.OpenStoredBody(ctx, version, offset, length)
-}
-
 // OpenStoredBody streams length stored bytes of a version's body from offset, from its extents
 // or its tier. If the body is moved, compacted or transitioned meanwhile, the
 // reader looks the version up again and continues at the same offset. A read of the
@@ -51,9 +40,13 @@ func (s *Service) OpenBody(ctx context.Context, version *catalog.Version, offset
 func (s *Service) OpenStoredBody(ctx context.Context, version *catalog.Version, offset, length int64) (io.ReadCloser, error) {
 	size := version.GetStoredSize()
 	if offset < 0 || length < 0 || length > size-offset {
-		return nil, fmt.Errorf("%w: offset %d and length %d exceed a body of %d bytes", catalog.ErrInvalidRequest, offset, length, size)
+		return nil, newRangeError(offset, length, size)
 	}
 	return &bodyReader{service: s, ctx: ctx, version: version, offset: offset, end: offset + length, isWhole: length == size}, nil
+}
+
+func newRangeError(offset, length, size int64) error {
+	return fmt.Errorf("%w: offset %d and length %d exceed a body of %d bytes", catalog.ErrInvalidRequest, offset, length, size)
 }
 
 type bodyReader struct {

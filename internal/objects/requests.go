@@ -30,7 +30,7 @@ type BodyReader interface {
 // PutRequest creates a version or, if Upload is set, a part of that upload.
 type PutRequest struct {
 	catalog.Target
-	Attributes                    // ignored for a part
+	Attributes                    // for a part, only EncryptionKey, which must be that of its upload
 	Conditions catalog.Conditions // ignored for a part
 	Upload     record.Sequence
 	PartNumber uint16

@@ -7,6 +7,7 @@ package objects
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"time"
 
@@ -29,6 +30,8 @@ type Config struct {
 	Tiers   *tier.Registry
 	Faults  *fault.Registry // may be nil
 	Logger  *slog.Logger    // may be nil
+	// SyncSettings, if set, returns once View has every change that all sets had applied before the call.
+	SyncSettings func(context.Context) error
 	// DivertFullSets, if set, returns once full sets have handed off their slots, where another set has room.
 	DivertFullSets func(refusing clustermap.SetID) error
 	// DayLength replaces the calendar day in restores and lifecycle rules unless zero. It is for tests.
@@ -49,6 +52,7 @@ type Service struct {
 	bufferBytes, replayBytes *semaphore.Weighted
 	deleteSlots              chan struct{}
 	divertFullSets           func(clustermap.SetID) error
+	syncSettings             func(context.Context) error
 	dayLength                time.Duration
 	now                      func() time.Time
 	openReads                openReads
@@ -71,6 +75,7 @@ func New(config Config) *Service {
 		bufferBytes:    semaphore.NewWeighted(maxBufferedBytes),
 		deleteSlots:    make(chan struct{}, sharedDeleteSlots),
 		divertFullSets: config.DivertFullSets,
+		syncSettings:   config.SyncSettings,
 		dayLength:      config.DayLength,
 		now:            config.Now,
 	}

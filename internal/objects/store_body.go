@@ -20,9 +20,10 @@ import (
 
 const (
 	// maxMediumBodyBytes bounds a body that a gateway holds whole, and so the buffer that one client can occupy.
-	maxMediumBodyBytes = 8 << 20
+	// It admits the AWS CLI's parts of 8 MiB, also when they are encrypted.
+	maxMediumBodyBytes = 8<<20 + 8<<10
 	// maxBufferedBytes holds twelve of the largest medium bodies.
-	maxBufferedBytes = 96 << 20
+	maxBufferedBytes = 12 * maxMediumBodyBytes
 	// After bufferWaitTimeout a medium body is streamed, so slow clients that hold
 	// all buffers cannot block other writes.
 	bufferWaitTimeout = 2 * time.Second
@@ -38,6 +39,11 @@ type storedBody struct {
 	size   int64
 	crc    uint64
 	writer *extent.Writer // of a body that has an extent of its own
+}
+
+// StoreBody stores size bytes of source as they are, and calls commit with their location. commit may be repeated.
+func (s *Service) StoreBody(ctx context.Context, target catalog.Target, source io.Reader, size int64, commit func(catalog.Body) error) error {
+	return s.storeBody(ctx, target, source, size, func(body storedBody) error { return commit(body.Body) })
 }
 
 // storeBody reads source to its end, stores it in the set that owns target and

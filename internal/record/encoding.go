@@ -69,7 +69,7 @@ func (v Value) DecodeSalvaged() (Record, error) {
 	return decoded, reader.Finish()
 }
 
-// Summary holds the immutable fields that decode without allocation, unless the version is imported.
+// Summary holds the immutable fields that decode without allocation, unless the version is imported or has a KMS key ID.
 type Summary struct {
 	ModTime   int64
 	Size      int64  // of the plain bytes
@@ -193,8 +193,8 @@ func appendImmutableFields(dst []byte, immutable *Immutable) []byte {
 	dst = codec.AppendBool(append(dst, byte(immutable.Checksum.Algorithm)), immutable.Checksum.Composite)
 	dst = codec.AppendBytes(dst, immutable.Checksum.Value)
 	dst = AppendPairs(dst, immutable.Headers)
-	for _, part := range immutable.Parts {
-		dst = appendPart(dst, part, immutable.IsTransformed())
+	for index := range immutable.Parts {
+		dst = appendPart(dst, &immutable.Parts[index], &immutable.Transform)
 	}
 	return AppendSequence(dst, immutable.Origin)
 }
@@ -226,7 +226,7 @@ func (v Value) readImmutableFields(reader *codec.Reader) Immutable {
 	immutable.Checksum = Checksum{summary.Algorithm, summary.Composite, readByteCopy(reader)}
 	immutable.Headers = ReadPairs(reader)
 	for range summary.PartCount {
-		part := v.readPart(reader)
+		part := readPart(reader, &summary.Transform)
 		part.Checksum = append([]byte(nil), part.Checksum...)
 		immutable.Parts = append(immutable.Parts, part)
 	}

@@ -24,7 +24,7 @@ func TestFormat1RecordStillMoves(t *testing.T) {
 		Immutable: Immutable{
 			ModTime: 1e18, Null: true, Size: 7, BodyCRC: 8, MD5: [16]byte{1},
 			Checksum: Checksum{ChecksumCRC32, true, []byte("1234")},
-			Headers:  []clustermap.Pair{{Name: "h", Value: "v"}}, Parts: []Part{{1, 7, []byte("5678"), 0}},
+			Headers:  []clustermap.Pair{{Name: "h", Value: "v"}}, Parts: []Part{{1, 7, []byte("5678"), Salt{}}},
 			Origin: Sequence{1, 4},
 		},
 		Mutable: Mutable{

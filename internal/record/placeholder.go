@@ -49,7 +49,7 @@ func NewPlaceholder(corrupt Value, fields PlaceholderFields) Value {
 	if corrupt.HasLocation() || !salvaged.IsTiered() {
 		storedSize = salvaged.Location.Size()
 	}
-	if salvaged.IsTransformed() && storedSize > 0 && !salvaged.Marker {
+	if salvaged.IsTransformed() && !salvaged.Marker {
 		salvaged.Transform.StoredSize = storedSize
 	} else {
 		salvaged.Size, salvaged.Transform = storedSize, Transform{}

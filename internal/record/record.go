@@ -70,8 +70,7 @@ type Part struct {
 	Number   uint16
 	Size     int64 // of the plain bytes
 	Checksum []byte
-	// StoredSize is the part's Transform.StoredSize, so zero unless the part is transformed.
-	StoredSize int64
+	Salt     Salt // zero unless the version HasEncryptedParts
 }
 
 // Immutable is the part of a record that never changes.

@@ -35,7 +35,7 @@ func newFullRecord() Record {
 			ModTime: 1e18, Null: true, Size: 30, BodyCRC: 77, MD5: [16]byte{1, 2},
 			Checksum: Checksum{ChecksumSHA1, true, []byte{4, 5}},
 			Headers:  []clustermap.Pair{{Name: "content-type", Value: "video/mp4"}},
-			Parts:    []Part{{1, 20, []byte{6}, 0}, {3, 10, nil, 0}},
+			Parts:    []Part{{1, 20, []byte{6}, Salt{}}, {3, 10, nil, Salt{}}},
 			Origin:   Sequence{1, 1},
 		},
 		Mutable: Mutable{
@@ -49,8 +49,8 @@ func newFullRecord() Record {
 
 func newTransformedRecord() Record {
 	transformed := newFullRecord()
-	transformed.Size, transformed.Transform = 25, Transform{StoredSize: 30, PlainCRC: 88}
-	transformed.Parts[0].Size, transformed.Parts[0].StoredSize = 15, 20
+	transformed.Size, transformed.Transform = 25, Transform{Key: KeyReference{ID: 9, KMSKeyID: "studio"}, StoredSize: 30, PlainCRC: 88}
+	transformed.Parts[0].Size, transformed.Parts[0].Salt = 15, Salt{1, 2}
 	return transformed
 }
 
@@ -67,11 +67,21 @@ func TestTransformedRecordHasBothSizes(t *testing.T) {
 		require.EqualValues(t, 30, actual.Tally(KindVersion).Bytes)
 		require.EqualValues(t, 77, actual.DecodeSummary().BodyCRC)
 	}
-	empty := Record{Immutable: Immutable{Transform: Transform{StoredSize: 16}}}
-	require.True(t, empty.Encode().NeedsBody())
-	empty.Transform = Transform{PlainCRC: 1}
-	_, err = ParseNewValue(empty.Encode().Bytes())
-	require.ErrorContains(t, err, "must have stored bytes")
+	upload := Record{Immutable: Immutable{Transform: Transform{Key: KeyReference{ID: 9}}}}
+	require.False(t, upload.Encode().NeedsBody())
+	upload.Marker = true
+	_, err = ParseNewValue(upload.Encode().Bytes())
+	require.ErrorContains(t, err, "be no marker")
+}
+
+func TestRemoveTransformYieldsThePlainRecord(t *testing.T) {
+	original := newTransformedRecord()
+	plain := original
+	plain.RemoveTransform()
+	require.Equal(t, newTransformedRecord(), original)
+	require.EqualValues(t, 88, plain.BodyCRC)
+	require.Zero(t, plain.Transform)
+	require.Zero(t, plain.Parts[0].Salt)
 }
 
 func TestPlaceholderBelowFormatVersion5IsNeverTransformed(t *testing.T) {

@@ -24,7 +24,7 @@ func ParseNewValue(data []byte) (Value, error) {
 		fields.Bytes() // checksum
 		skipPairs(fields)
 		for range summary.PartCount {
-			value.readPart(fields)
+			readPart(fields, &summary.Transform)
 		}
 		ReadSequence(fields)
 	}

@@ -42,6 +42,9 @@ func (s *Service) Configure(ctx context.Context, bucket *clustermap.Bucket, site
 		return errors.New("the bucket is replicated to another destination; delete that configuration first")
 	}
 	client, err := s.getSiteClient(site.ClusterID)
+	if err == nil && s.config.Agent.GetSettings().IsEncrypting() {
+		err = client.transportErr
+	}
 	if err != nil {
 		return err
 	}

@@ -266,19 +266,19 @@ func (t *keyTransfer) selectVersions(versions []catalog.Version, areMissing bool
 	for index := range versions {
 		version := &versions[index]
 		if isBodyLost(version) {
-			selected = append(selected, catalog.MirroredVersion{Value: encodeMirrored(version)})
+			selected = append(selected, newMirroredVersion(version, false))
 			continue
 		}
-		size, isLarge := version.GetStoredSize(), version.GetStoredSize() > maxBufferedBodyBytes
+		size, isLarge := version.Size, version.Size > maxBufferedBodyBytes
 		if areMissing && isLarge && index == 0 {
-			return []catalog.MirroredVersion{{Value: encodeMirrored(version), HasBody: true}}
+			return []catalog.MirroredVersion{newMirroredVersion(version, true)}
 		}
 		fits := !isLarge && bodyBytes+size <= maxMessageBodyBytes
 		if areMissing && !fits {
 			break
 		}
 		hasBody := fits && (areMissing || t.created[version.Sequence])
-		if selected = append(selected, catalog.MirroredVersion{Value: encodeMirrored(version), HasBody: hasBody}); hasBody {
+		if selected = append(selected, newMirroredVersion(version, hasBody)); hasBody {
 			bodyBytes += size
 		}
 	}
@@ -287,9 +287,12 @@ func (t *keyTransfer) selectVersions(versions []catalog.Version, areMissing bool
 
 // sendVersions sends request, whose versions are the first of versions, with their bodies.
 func (t *keyTransfer) sendVersions(request *catalog.MirrorVersions, versions []catalog.Version) (int, error) {
+	if err := t.site.checkTransport(request); err != nil {
+		return 0, err
+	}
 	m, bodyBytes := t.header, request.CountBodyBytes()
 	m.payload = request.Encode()
-	if first := &versions[0]; request.Versions[0].HasBody && first.GetStoredSize() > maxBufferedBodyBytes {
+	if first := &versions[0]; request.Versions[0].HasBody && first.Size > maxBufferedBodyBytes {
 		return t.streamVersion(&m, first)
 	}
 	if err := t.sentBytes.Acquire(t.ctx, bodyBytes); err != nil {
@@ -300,9 +303,9 @@ func (t *keyTransfer) sendVersions(request *catalog.MirrorVersions, versions []c
 	var reads errgroup.Group
 	reads.SetLimit(maxBodyReads)
 	for index, rest := 0, m.body; len(rest) > 0; index++ {
-		if version := &versions[index]; request.Versions[index].HasBody && version.GetStoredSize() > 0 {
-			buffer := rest[:version.GetStoredSize()]
-			if rest = rest[len(buffer):]; version.Body != nil && checksum.ComputeCRC64(version.Body) == version.BodyCRC {
+		if version := &versions[index]; request.Versions[index].HasBody && version.Size > 0 {
+			buffer := rest[:version.Size]
+			if rest = rest[len(buffer):]; version.Body != nil && !version.IsTransformed() && checksum.ComputeCRC64(version.Body) == version.BodyCRC {
 				copy(buffer, version.Body)
 			} else {
 				reads.Go(func() error { return t.readBody(version, buffer) })

@@ -94,12 +94,13 @@ func decodeResults(data []byte, count int) ([]messageResult, error) {
 	return results, r.Finish()
 }
 
-// encodeMirrored returns the value that every site stores for version. Two sites' copies of a version give the same bytes, unless one has lost its body.
+// encodeMirrored returns the value that a site without encryption stores for version. Two sites' copies of a version give the same bytes, unless one has lost its body.
 func encodeMirrored(version *catalog.Version) record.Value {
 	mirrored := record.Record{Immutable: version.Immutable, Mutable: record.Mutable{
 		Tags: version.Tags, RetentionMode: version.RetentionMode, RetainUntil: version.RetainUntil,
 		LegalHold: version.LegalHold, IsLegalHoldReleased: version.IsLegalHoldReleased, IsBodyLost: isBodyLost(version),
 	}}
+	mirrored.RemoveTransform()
 	if mirrored.Origin = (record.Sequence{}); mirrored.Foreign.Pass == 0 {
 		mirrored.Foreign.Pass = record.NativePass
 	}

@@ -88,7 +88,7 @@ func (s *Service) moveToQuarantine(ctx context.Context, request *quarantineReque
 		return err
 	}
 	copied := catalog.MirrorVersions{
-		Link: request.Link, ReadTime: readTime, Versions: []catalog.MirroredVersion{{Value: encodeMirrored(version), HasBody: !isBodyLost(version)}},
+		Link: request.Link, ReadTime: readTime, Versions: []catalog.MirroredVersion{newMirroredVersion(version, !isBodyLost(version))},
 	}
 	if err := s.copyHeldVersion(ctx, catalog.Target{Bucket: quarantine.ID, Key: request.Key}, copied, version); err != nil {
 		return fmt.Errorf("copy version %s of key %q to bucket %s: %w", request.VersionID, request.Key, quarantine.Name, err)

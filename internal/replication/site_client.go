@@ -27,6 +27,8 @@ type siteClient struct {
 	site    *settings.Site
 	signer  *auth.Signer
 	http    *http.Client
+	// transportErr says why the site must get no encrypted body, or is nil.
+	transportErr error
 
 	mutex       sync.Mutex
 	nextIndex   int
@@ -46,14 +48,18 @@ type messageRequest struct {
 
 func (s *Service) newSiteClient(site *settings.Site) *siteClient {
 	return &siteClient{
-		service: s, site: site, signer: auth.NewSigner(site.AccessKey, site.SecretKey, "us-east-1"),
+		service: s, site: site, transportErr: checkConfidential(site), signer: auth.NewSigner(site.AccessKey, site.SecretKey, "us-east-1"),
 		http: tier.NewHTTPClient(s.config.Transport, site.CACertificates, 2*maxStreams), failedUntil: make([]time.Time, len(site.URLs)),
 	}
 }
 
 // getSiteClient returns the client of the site that is the cluster clusterID.
 func (s *Service) getSiteClient(clusterID string) (*siteClient, error) {
-	site := s.config.Agent.GetSettings().FindSite(clusterID)
+	current := s.config.Agent.GetSettings()
+	if err := current.CheckRootKey(); err != nil {
+		return nil, err
+	}
+	site := current.FindSite(clusterID)
 	if site == nil {
 		return nil, fmt.Errorf("the other site, cluster %s, is not defined here; run `poolstore site add`", clusterID)
 	}

@@ -18,10 +18,10 @@ import (
 	"github.com/poolstore/poolstore/internal/audit"
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/catalog"
-	"github.com/poolstore/poolstore/internal/checksum"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/encryption"
 	"github.com/poolstore/poolstore/internal/settings"
 )
 
@@ -79,7 +79,7 @@ func (s *Service) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 }
 
 func writeError(writer http.ResponseWriter, err error, status int) {
-	if matchesAny(err, control.ErrUnavailable, control.ErrOutcomeUnknown, catalog.ErrUnavailable, context.DeadlineExceeded) {
+	if matchesAny(err, encryption.ErrRootKeyMissing, control.ErrUnavailable, control.ErrOutcomeUnknown, catalog.ErrUnavailable, context.DeadlineExceeded) {
 		status = http.StatusServiceUnavailable
 	}
 	http.Error(writer, err.Error(), status)
@@ -270,22 +270,4 @@ func (s *Service) copyHeldVersion(ctx context.Context, target catalog.Target, re
 		err = errRefused
 	}
 	return err
-}
-
-// storeVersions stores the bodies of request, which body has, and applies it if they match the checksums of their uploads.
-func (s *Service) storeVersions(ctx context.Context, target catalog.Target, request *catalog.MirrorVersions, body io.Reader) (count int, err error) {
-	var crc uint64
-	var size int64
-	for _, version := range request.Versions {
-		if summary := version.Value.DecodeSummary(); version.HasBody && size == 0 {
-			crc, size = summary.BodyCRC, summary.Size
-		} else if version.HasBody {
-			crc, size = checksum.CombineCRC64(crc, summary.BodyCRC, summary.Size), size+summary.Size
-		}
-	}
-	err = s.config.Objects.StoreChecked(ctx, target, body, size, crc, func(stored catalog.Body) (err error) {
-		count, err = s.config.Catalog.MirrorVersions(ctx, target, request.Encode(), stored)
-		return err
-	})
-	return count, err
 }

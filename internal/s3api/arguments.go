@@ -50,10 +50,10 @@ var headerRules = func() []headerRule {
 	withAttributes := []string{put, form, copyObject, create, part, copyPart, complete, abort, deleteObject, deleteObjects, "DeleteBucket"}
 	bucketPuts := []string{operationCreateBucket, "PutBucketVersioning", "PutBucketTagging", "PutBucketCors",
 		"PutBucketLifecycleConfiguration", "PutObjectLockConfiguration", "PutBucketAcl", "PutBucketNotificationConfiguration",
-		"PutBucketPolicy", "PutPublicAccessBlock", "PutBucketOwnershipControls", "PutBucketReplication"}
+		"PutBucketPolicy", "PutPublicAccessBlock", "PutBucketOwnershipControls", "PutBucketReplication", "PutBucketEncryption"}
 	// A bucket has tags and a lock configuration, but no metadata.
 	withMetadata := slices.Concat(withAttributes, bucketPuts, []string{"DeleteBucketTagging", "DeleteBucketCors", "DeleteBucketLifecycle",
-		"DeleteBucketPolicy", "DeletePublicAccessBlock", "DeleteBucketOwnershipControls", "DeleteBucketReplication"})
+		"DeleteBucketPolicy", "DeletePublicAccessBlock", "DeleteBucketOwnershipControls", "DeleteBucketReplication", "DeleteBucketEncryption"})
 	withVerifiedBody := slices.Concat(bucketPuts, []string{put, part, deleteObjects, "PutObjectTagging", "PutObjectRetention",
 		"PutObjectLegalHold", "PutObjectAcl", "RestoreObject"})
 	withBody := slices.Concat(withVerifiedBody, []string{form, complete})
@@ -87,6 +87,8 @@ var headerRules = func() []headerRule {
 		{"X-Amz-Meta-", anyValues, withMetadata},
 		{"X-Amz-Tagging", singleValue, withAttributes},
 		{"X-Amz-Object-Lock-", singleValue, withAttributes},
+		{encryptionHeader, singleValue, withAttributes},
+		{encryptionHeader + "-", singleValue, withAttributes},
 		{"X-Amz-Website-Redirect-Location", singleValue, withMetadata},
 		{"X-Amz-Storage-Class", singleValue, withMetadata},
 		{"X-Amz-Bypass-Governance-Retention", singleValue, every},
@@ -152,7 +154,7 @@ func isWriteArgument(canonicalName string) bool {
 
 // checkArguments fails an authenticated request with a header or parameter that its operation cannot honor.
 func (r *request) checkArguments() error {
-	if err := refuseUnsupportedProtections(r.Header); err != nil {
+	if err := refuseUnsupportedProtections(r.Method, r.Header); err != nil {
 		return err
 	}
 	// The unknown route has no method, and refuses every request.

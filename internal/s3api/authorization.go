@@ -32,6 +32,10 @@ type authorization struct {
 	bucketID                      clustermap.BucketID // zero until bindBucket
 	furtherActions                []auth.Action       // that an argument needs
 	attributes                    *record.Mutable     // that the request stores; nil until authorizeAttributes
+	// uploadKey is that of the upload which the request continues. It is nil until lookUpUpload.
+	uploadKey *record.KeyReference
+	// defaultEncryption is the bucket's, if the request has taken its key from that.
+	defaultEncryption *clustermap.EncryptionChoice
 
 	// version is the selected one, or nil if there is none. It is valid if isVersionKnown is set.
 	version        *catalog.Version
@@ -99,6 +103,8 @@ func (a *authorization) evaluate(current *settings.Settings) (err error) {
 		// The policy of a later bucket with the same name does not decide about this one.
 		if bucket := current.GetBucket(a.bucketName); bucket == nil || bucket.ID != a.bucketID {
 			return catalog.ErrNoSuchBucket
+		} else if a.defaultEncryption != nil && *a.defaultEncryption != bucket.Access.Encryption.EncryptionChoice {
+			return errDefaultEncryptionChanged
 		}
 	}
 	a.settings = current

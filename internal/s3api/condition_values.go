@@ -35,6 +35,9 @@ func (a *authorization) GetConditionValue(key iam.Key, argument string) iam.Valu
 		}
 		return iam.Value{IsUnknown: a.action.hasAttributes}
 	case iam.KeyHeader:
+		if argument == encryptionHeader || argument == kmsKeyIDHeader {
+			return a.getEncryptionValue(argument)
+		}
 		return iam.NewValue(strings.Join(slices.Compact(slices.Clone(r.Header[argument])), ","))
 	case iam.KeyCopySource:
 		return iam.NewValue(r.formatCopySource())

@@ -12,6 +12,7 @@ import (
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/encryption"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/iam"
@@ -29,6 +30,7 @@ var translations = []struct {
 	response apiError
 }{
 	{socket.ErrClientDisconnected, errClientDisconnected},
+	{encryption.ErrRootKeyMissing, errServiceUnavailable.withMessage("")},
 	{catalog.ErrNoSuchKey, errNoSuchKey},
 	{catalog.ErrNoSuchVersion, apiError{http.StatusNotFound, "NoSuchVersion", "The specified version does not exist."}},
 	{catalog.ErrPreconditionFailed, errPreconditionFailed},
@@ -60,6 +62,9 @@ var translations = []struct {
 	{catalog.ErrStaleSettings, errServiceUnavailable},
 	{settings.ErrAuthorizationOutdated, errPoliciesUnconfirmed},
 	{settings.ErrFormatTooOld, errNotImplemented},
+	{settings.ErrNoEncryption, errNotImplemented.withMessage("")},
+	{settings.ErrNoSuchKeyName, apiError{status: http.StatusBadRequest, code: "KMS.NotFoundException"}},
+	{settings.ErrKeyPending, errServiceUnavailable.withMessage("")},
 	{usage.ErrQuotaExceeded, apiError{status: http.StatusForbidden, code: "QuotaExceeded"}},
 	{iam.ErrMalformed, errMalformedPolicy},
 	{sdkattempt.ErrSuperseded, errServiceUnavailable.withMessage("")},

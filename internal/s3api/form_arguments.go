@@ -11,7 +11,7 @@ import (
 
 // checkFormRequest refuses the headers and parameters that a form must carry as fields, where its policy covers them.
 func checkFormRequest(r *request) error {
-	if err := refuseUnsupportedProtections(r.Header); err != nil {
+	if err := refuseUnsupportedProtections(r.Method, r.Header); err != nil {
 		return err
 	}
 	for name, values := range r.Header {

@@ -170,6 +170,9 @@ func (h *Handler) serveRequest(r *request) error {
 	if r.settings == nil {
 		return errServiceUnavailable.withMessage("This node has not joined a cluster; run 'poolstore cluster init' or 'poolstore pool add'.")
 	}
+	if err := r.settings.CheckRootKey(); err != nil {
+		return err
+	}
 	if r.isSTS {
 		return translateSTSError(h.serveSTS(r))
 	}

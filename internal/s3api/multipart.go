@@ -54,13 +54,18 @@ func (h *Handler) createMultipartUpload(r *request) error {
 	if err := cmp.Or(attributesErr, checksumErr); err != nil {
 		return err
 	}
-	if err := r.access.authorizeAttributes(r.Context(), &attributes.Mutable); err != nil {
+	err := r.access.authorizeAttributes(r.Context(), &attributes.Mutable)
+	if err == nil {
+		attributes.EncryptionKey, err = h.selectEncryptionKey(r)
+	}
+	if err != nil {
 		return err
 	}
 	upload, err := h.objects.CreateUpload(r.Context(), r.getTarget(), attributes, uploadChecksum)
 	if err != nil {
 		return err
 	}
+	r.setEncryptionHeaders(attributes.EncryptionKey)
 	if uploadChecksum.Algorithm != record.ChecksumNone {
 		r.setHeader("X-Amz-Checksum-Algorithm", checksum.GetName(uploadChecksum.Algorithm))
 		r.setHeader("X-Amz-Checksum-Type", formatChecksumType(uploadChecksum))
@@ -81,14 +86,16 @@ func (h *Handler) parsePartRequest(r *request) (*objects.PutRequest, record.Chec
 	if err := cmp.Or(numberErr, uploadErr); err != nil {
 		return nil, 0, err
 	}
-	page, err := h.objects.ListParts(r.Context(), &catalog.ListPartsRequest{Target: r.getTarget(), Upload: upload})
+	stored, err := r.access.lookUpUpload(upload, false)
 	if err == nil {
-		err = h.checkUploadAttributes(r, &page.Upload)
+		err = h.checkUploadAttributes(r, stored)
 	}
 	if err != nil {
 		return nil, 0, err
 	}
-	return &objects.PutRequest{Target: r.getTarget(), Upload: upload, PartNumber: number}, page.Upload.Checksum.Algorithm, nil
+	put := &objects.PutRequest{Target: r.getTarget(), Upload: upload, PartNumber: number}
+	put.EncryptionKey = stored.Transform.Key
+	return put, stored.Checksum.Algorithm, nil
 }
 
 func (h *Handler) uploadPart(r *request) error {

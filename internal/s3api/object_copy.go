@@ -130,10 +130,10 @@ func (h *Handler) attemptCopy(r *request) error {
 		return err
 	}
 	algorithm = cmp.Or(algorithm, version.Checksum.Algorithm)
-	changesVersion := replaceMetadata || replaceTags || algorithm != version.Checksum.Algorithm ||
+	changesVersion := replaceMetadata || replaceTags || algorithm != version.Checksum.Algorithm || r.getHeader(encryptionHeader) != "" ||
 		r.getHeader("X-Amz-Storage-Class") != "" || r.getHeader("X-Amz-Website-Redirect-Location") != ""
 	if source == (copySource{bucketName: r.bucketName, key: r.key}) && !changesVersion {
-		return errInvalidRequest.withMessage("A copy of an object to itself must change its metadata, tags, checksum algorithm or storage class.")
+		return errInvalidRequest.withMessage("A copy of an object to itself must change its metadata, tags, checksum algorithm, encryption or storage class.")
 	}
 	if !replaceMetadata {
 		put.Headers = copyStoredHeaders(version.Headers, put.Headers)
@@ -214,6 +214,7 @@ func (h *Handler) copyBody(r *request, copyRequest *objects.CopyRequest) (catalo
 		return catalog.PutResult{}, err
 	}
 	defer stopWatching()
+	r.setEncryptionHeaders(copyRequest.EncryptionKey) // A keep-alive sends the headers before the copy ends.
 	return runWithKeepAlive(r, func() (catalog.PutResult, error) {
 		result, err := h.objects.Copy(r.Context(), copyRequest)
 		r.quota.releaseRoom(mayBeApplied(err))

@@ -91,6 +91,7 @@ func (h *Handler) startObjectResponse(r *request, version *catalog.Version, sele
 	r.setStoredHeaders(version.Headers)
 	r.isolatePage()
 	r.setMutableHeaders(&version.Mutable)
+	r.setEncryptionHeaders(version.Transform.Key)
 	if !r.query.Has("versionId") {
 		r.setExpirationHeader(h.getCurrentLifecycle(r), &version.Record)
 	}

@@ -18,6 +18,9 @@ import (
 // parsePutRequest returns everything that PutObject, CopyObject and PostObject store, except the body.
 func (h *Handler) parsePutRequest(r *request) (*objects.PutRequest, error) {
 	attributes, err := h.parseAttributes(r)
+	if err == nil {
+		attributes.EncryptionKey, err = h.selectEncryptionKey(r)
+	}
 	return &objects.PutRequest{Target: r.getTarget(), Attributes: attributes, Conditions: parseWriteConditions(r)}, err
 }
 
@@ -73,6 +76,7 @@ func (h *Handler) storeBody(r *request, put *objects.PutRequest, body *requestBo
 	if err == nil {
 		r.setHeader("ETag", quoteETag(result.ETag))
 		r.setChecksumHeaders(result.Checksum, 0)
+		r.setEncryptionHeaders(put.EncryptionKey)
 	} else if errors.Is(err, extent.ErrNoSpace) || errors.Is(err, catalog.ErrUnavailable) || errors.Is(err, catalog.ErrOverloaded) ||
 		errors.Is(err, usage.ErrQuotaExceeded) && r.getHeader("Expect") == "" {
 		// Closing the connection while the client still sends would reset it and hide the error.

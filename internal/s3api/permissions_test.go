@@ -35,7 +35,7 @@ var documentedAccess = []struct{ permission, insidePrefix, anyPrefix, noPrefix s
 	{"admin", "", "",
 		"CreateBucket DeleteBucket PutBucketVersioning PutBucketTagging DeleteBucketTagging PutBucketCors " +
 			"DeleteBucketCors PutBucketLifecycleConfiguration DeleteBucketLifecycle PutObjectLockConfiguration PutBucketAcl " +
-			"PutBucketNotificationConfiguration PutBucketReplication DeleteBucketReplication " +
+			"PutBucketNotificationConfiguration PutBucketReplication DeleteBucketReplication PutBucketEncryption DeleteBucketEncryption " +
 			"PutBucketPolicy DeleteBucketPolicy PutPublicAccessBlock DeletePublicAccessBlock PutBucketOwnershipControls DeleteBucketOwnershipControls"},
 }
 

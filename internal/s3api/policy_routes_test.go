@@ -36,6 +36,7 @@ var documentedActions = map[string]string{
 	"GetBucketNotificationConfiguration": "GetBucketNotification", "PutBucketNotificationConfiguration": "PutBucketNotification",
 	"GetBucketReplication": "GetReplicationConfiguration", "PutBucketReplication": "PutReplicationConfiguration",
 	"DeleteBucketReplication": "PutReplicationConfiguration",
+	"PutBucketEncryption":     "PutEncryptionConfiguration", "DeleteBucketEncryption": "PutEncryptionConfiguration",
 }
 
 // parseTestPolicy takes statements without their braces, and with ' for ". It returns nil for none.

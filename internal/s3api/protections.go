@@ -9,7 +9,7 @@ import (
 
 // refuseUnsupportedProtections fails a request that asks for a protection or an access
 // grant that poolstore lacks, because ignoring it would mislead the client.
-func refuseUnsupportedProtections(header http.Header) error {
+func refuseUnsupportedProtections(method string, header http.Header) error {
 	for name, values := range header {
 		feature, isAmzHeader := strings.CutPrefix(name, "X-Amz-")
 		if !isAmzHeader {
@@ -17,7 +17,9 @@ func refuseUnsupportedProtections(header http.Header) error {
 		}
 		switch value := strings.Join(values, ","); {
 		case strings.HasPrefix(feature, "Server-Side-Encryption"), strings.HasPrefix(feature, "Copy-Source-Server-Side-Encryption"):
-			return errNotImplemented.withMessage("Server-side encryption (%s) is not implemented.", strings.ToLower(name))
+			if err := checkEncryptionHeader(method, name); err != nil {
+				return err
+			}
 		case strings.HasPrefix(feature, "Grant-"):
 			return errACLNotSupported
 		case feature == "Acl":
@@ -104,6 +106,3 @@ func (h *Handler) checkACLTarget(r *request) (err error) {
 	}
 	return err
 }
-
-// getBucketEncryption reports that there is no encryption, which is true of every bucket.
-func (h *Handler) getBucketEncryption(*request) error { return errNoEncryptionConfiguration }

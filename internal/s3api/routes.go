@@ -117,7 +117,9 @@ func newRouteTable() routeTable {
 			(*Handler).putOwnershipControls},
 		{"DeleteBucketOwnershipControls", del, "ownershipControls", manageBucket(iam.PutBucketOwnershipControls), current,
 			(*Handler).deleteOwnershipControls},
-		{"GetBucketEncryption", get, "encryption", readBucket(iam.GetEncryptionConfiguration), current, (*Handler).getBucketEncryption},
+		{"GetBucketEncryption", get, "encryption", readBucket(iam.GetEncryptionConfiguration), applied, (*Handler).getBucketEncryption},
+		{"PutBucketEncryption", put, "encryption", manageBucket(iam.PutEncryptionConfiguration), current, (*Handler).putBucketEncryption},
+		{"DeleteBucketEncryption", del, "encryption", manageBucket(iam.PutEncryptionConfiguration), current, (*Handler).deleteBucketEncryption},
 		preflight,
 	}
 	table.byTarget[targetObject] = []route{

@@ -15,7 +15,8 @@ import (
 // The standard headers are not included: in a later request, they can describe that request.
 func isUploadAttribute(canonicalName string) bool {
 	switch canonicalName {
-	case "X-Amz-Tagging", "X-Amz-Storage-Class", "X-Amz-Website-Redirect-Location", lockModeHeader, retainUntilHeader, legalHoldHeader:
+	case "X-Amz-Tagging", "X-Amz-Storage-Class", "X-Amz-Website-Redirect-Location", lockModeHeader, retainUntilHeader, legalHoldHeader,
+		encryptionHeader, kmsKeyIDHeader:
 		return true
 	}
 	return strings.HasPrefix(canonicalName, "X-Amz-Meta-")
@@ -30,13 +31,13 @@ func hasUploadAttributes(r *request) bool {
 	return false
 }
 
-// checkUploadAttributes fails a part or a complete that asks for metadata, tags or a lock that its upload lacks.
+// checkUploadAttributes fails a part or a complete that asks for metadata, tags, a lock or an encryption that its upload lacks.
 func (h *Handler) checkUploadAttributes(r *request, upload *record.Record) error {
 	if !hasUploadAttributes(r) {
 		return nil
 	}
 	requested, err := h.parseAttributes(r)
-	if err != nil {
+	if err := cmp.Or(err, r.checkUploadEncryption(upload.Transform.Key)); err != nil {
 		return err
 	}
 	isMissing := func(pair clustermap.Pair) bool {
@@ -54,22 +55,26 @@ func (h *Handler) checkUploadAttributes(r *request, upload *record.Record) error
 	return nil
 }
 
-// checkCompleteHeaders compares a complete's headers with its upload. That cannot race, because an upload never changes.
+// checkCompleteHeaders compares a complete's headers with its upload, and sets the response headers of its encryption.
+// That cannot race, because an upload never changes.
 func (h *Handler) checkCompleteHeaders(r *request, complete *catalog.CompleteRequest) error {
 	checksumType := r.getHeader("X-Amz-Checksum-Type")
-	if checksumType == "" && !hasUploadAttributes(r) {
+	if checksumType == "" && !hasUploadAttributes(r) && !r.settings.IsEncrypting() && !r.access.decision.IsUndetermined {
 		return nil
 	}
-	page, err := h.objects.ListParts(r.Context(), &catalog.ListPartsRequest{Target: complete.Target, Upload: complete.Upload})
-	if errors.Is(err, catalog.ErrNoSuchUpload) {
+	upload, err := r.access.lookUpUpload(complete.Upload, true)
+	if upload != nil && (err == nil || errors.Is(err, catalog.ErrNoSuchUpload)) {
+		r.setEncryptionHeaders(upload.Transform.Key)
+	}
+	if errors.Is(err, catalog.ErrNoSuchUpload) && !r.access.decision.IsUndetermined {
 		return nil // the complete fails too, or repeats an earlier one and changes nothing
 	} else if err != nil {
 		return err
 	}
 	// A version without a chosen algorithm has a CRC64NVME of the full object.
-	actualType := cmp.Or(formatChecksumType(page.Upload.Checksum), checksumTypeFullObject)
+	actualType := cmp.Or(formatChecksumType(upload.Checksum), checksumTypeFullObject)
 	if checksumType != "" && !strings.EqualFold(checksumType, actualType) {
 		return errBadDigest.withMessage("x-amz-checksum-type is %q, but the upload was created with %s.", checksumType, actualType)
 	}
-	return h.checkUploadAttributes(r, &page.Upload)
+	return h.checkUploadAttributes(r, upload)
 }

@@ -51,7 +51,7 @@ func TestInvalidRequestsAreRefusedBeforeStorage(t *testing.T) {
 		{"PUT", "/absent/key", "", "NoSuchBucket"},
 		{"PUT", "/Videos", "", "InvalidBucketName"},
 		{"PUT", "/10.0.0.1", "", "InvalidBucketName"},
-		{"PUT", "/videos?encryption", "", "NotImplemented"},
+		{"PUT", "/videos?encryption", "", "MalformedXML"},
 		{"PUT", "/videos?website", "{}", "NotImplemented"},
 		{"GET", "/videos?website", "", "NotImplemented"},
 		{"GET", "/videos?max-keys=-1", "", "InvalidArgument"},

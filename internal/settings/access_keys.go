@@ -12,7 +12,8 @@ import (
 
 var (
 	// Keys has the access keys by ID.
-	Keys = DefineKind(Definition{Number: 3, Name: "access key"}, deriveFromKey)
+	Keys = DefineKind(Definition{Number: 3, Name: "access key"}, deriveFromKey).
+		withSecrets(func(key *clustermap.AccessKey) []*string { return []*string{&key.Secret} })
 	// keySummaries has an entry for each access key, role and OIDC provider, with its revision.
 	keySummaries = DefineKind[KeySummary](Definition{Number: 4, Name: "set's access key", IsSentToSets: true}, nil)
 	// revokedKeys has the IDs that cannot be used for a new key.

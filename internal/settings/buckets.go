@@ -24,7 +24,7 @@ var (
 
 var (
 	// Buckets has the buckets by name.
-	Buckets = DefineKind(Definition{Number: 1, Name: "bucket"}, deriveFromBucket)
+	Buckets = DefineKind(Definition{Number: 1, Name: "bucket"}, deriveFromBucket).withSecrets(listImportSecrets)
 	// bucketSummaries has an entry for each bucket, with the bucket's revision, by its ID in decimal.
 	bucketSummaries = DefineKind[BucketSummary](Definition{Number: 2, Name: "set's bucket", IsSentToSets: true}, nil)
 )
@@ -44,6 +44,14 @@ type BucketSummary struct {
 	IsMirror    bool                `json:"IsMirror,omitempty"`    // likewise; the bucket has a clustermap.Mirror
 	// AccessRevision is the revision that last changed which requests the bucket's policy and quota allow, or zero.
 	AccessRevision uint64 `json:"AccessRevision,omitempty"`
+}
+
+func listImportSecrets(bucket *clustermap.Bucket) []*string {
+	if bucket.Import == nil {
+		return nil
+	}
+	bucket.Import = new(*bucket.Import)
+	return []*string{&bucket.Import.Source.SecretKey, &bucket.Import.Source.SessionToken}
 }
 
 func formatBucketID(id clustermap.BucketID) string { return strconv.FormatUint(uint64(id), 10) }
@@ -141,6 +149,9 @@ func (command UpdateBucket) Apply(c *Change) error {
 	if current == nil {
 		return ErrNoSuchBucket
 	}
+	if err := c.CheckRootKey(); err != nil && current.IsImporting() { // Its credentials could never equal those of Expected.
+		return fmt.Errorf("the control leader cannot change an importing bucket: %w", err)
+	}
 	// Both values were decoded from JSON.
 	if Buckets.GetRevision(c.Settings, command.Name) != command.ExpectedRevision || !reflect.DeepEqual(current, command.Expected) {
 		return ErrBucketChanged
@@ -153,6 +164,11 @@ func (command UpdateBucket) Apply(c *Change) error {
 	for _, name := range updated.ListTransitionTiers() {
 		if c.GetTier(name) == nil {
 			return fmt.Errorf("%w: %s", ErrNoSuchTier, name)
+		}
+	}
+	if choice := updated.Access.Encryption.EncryptionChoice; choice != current.Access.Encryption.EncryptionChoice {
+		if _, err := c.SelectKey(choice); err != nil {
+			return err
 		}
 	}
 	if err := cmp.Or(c.checkNotificationTargets(&updated), c.checkReplication(&updated)); err != nil {

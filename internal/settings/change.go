@@ -50,6 +50,9 @@ func (c *Change) changeEntry(key entryKey, next *entry) {
 	c.changedKeys = append(c.changedKeys, key)
 }
 
+// IsEmpty reports whether no entry has been stored or deleted.
+func (c *Change) IsEmpty() bool { return len(c.changedKeys) == 0 && c.err == nil }
+
 // Commit returns the new revision, and ends the use of c.
 func (c *Change) Commit() (*Settings, error) {
 	next := c.Settings

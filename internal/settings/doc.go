@@ -11,6 +11,6 @@
 //   - Equal Versions with a Digest have equal entries. A Revision alone does not, because it can
 //     repeat after the control group has lost a part of its log.
 //   - A Delta applies only to the Position that it names. Any other holder gets all entries, in pages.
-//   - A set gets only the kinds with IsSentToSets, which hold no secrets.
+//   - A set gets only the kinds with IsSentToSets, whose only secrets are wrapped encryption keys.
 //   - An unknown kind or field is an error, and is never skipped.
 package settings

@@ -80,7 +80,7 @@ func TestDecoderRejectsWhatItDoesNotKnow(t *testing.T) {
 	_, err := DecodeDelta(valid.Encode())
 	require.NoError(t, err)
 	for message, encoded := range map[string][]byte{
-		"kind 40":            newDelta(newEntry(40, "a", `{}`)).Encode(),
+		"kind 62":            newDelta(newEntry(62, "a", `{}`)).Encode(),
 		"kind 200":           newDelta(keyedEntry{key: entryKey{200, "deleted"}}).Encode(),
 		`unknown field "X"`:  newDelta(newEntry(Buckets.number, "a", `{"X":1}`)).Encode(),
 		"versioning state 9": newDelta(newEntry(Buckets.number, "a", `{"Versioning":9}`)).Encode(),

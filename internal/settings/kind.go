@@ -21,13 +21,14 @@ type Definition struct {
 	Name   string
 	// MinFormat is the format version that must be active before an entry is stored.
 	MinFormat clustermap.FormatVersion
-	// IsSentToSets puts the entries into every set's log and database. They must be small, and hold no secret.
+	// IsSentToSets puts the entries into every set's log and database. They must be small, and hold no secret but wrapped keys.
 	IsSentToSets bool
 }
 
 type definedKind struct {
 	Definition
 	decodeValue func([]byte) (any, error)
+	copySecrets func(value any) (any, []*string) // nil if the kind has no secrets
 }
 
 var kinds [maxKindNumber + 1]*definedKind
@@ -44,7 +45,7 @@ func DefineKind[T any](definition Definition, updateDerived func(c *Change, prev
 	if definition.Number == 0 || kinds[definition.Number] != nil {
 		panic(fmt.Sprintf("settings: number %d of kind %q is zero or already defined", definition.Number, definition.Name))
 	}
-	kinds[definition.Number] = &definedKind{definition, func(encoded []byte) (any, error) {
+	kinds[definition.Number] = &definedKind{Definition: definition, decodeValue: func(encoded []byte) (any, error) {
 		value := new(T)
 		return value, codec.DecodeJSON(encoded, value)
 	}}
@@ -108,17 +109,27 @@ func (k Kind[T]) ListChanged(s, earlier *Settings) iter.Seq2[string, *T] {
 
 // Put creates or replaces the named entry. Change.Commit returns its error.
 func (k Kind[T]) Put(c *Change, name string, value T) {
+	stored, err := c.encodeEntry(entryKey{k.number, name}, &value)
+	k.putEntry(c, name, &value, stored, err)
+}
+
+// putWrapped is Put for a value whose secrets are in their stored form.
+func (k Kind[T]) putWrapped(c *Change, name string, value T) {
 	encoded, err := json.Marshal(&value)
+	k.putEntry(c, name, &value, &entry{value: &value, encoded: encoded}, err)
+}
+
+func (k Kind[T]) putEntry(c *Change, name string, value *T, stored *entry, err error) {
 	switch kind := kinds[k.number]; {
 	case err != nil:
-		c.err = fmt.Errorf("encode %s %q: %w", kind.Name, name, err)
+		c.err = fmt.Errorf("store %s %q: %w", kind.Name, name, err)
 	case !utf8.ValidString(name):
 		c.err = fmt.Errorf("the name %q of a %s is not UTF-8", name, kind.Name)
 	case kind.MinFormat > c.format:
 		c.err = fmt.Errorf("a %s needs format version %d, and the cluster has %d; install this release on every node, "+
 			"and run `poolstore cluster upgrade`", kind.Name, kind.MinFormat, c.format)
 	default:
-		k.replace(c, name, &value, &entry{value: &value, encoded: encoded})
+		k.replace(c, name, value, stored)
 	}
 }
 

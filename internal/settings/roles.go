@@ -26,7 +26,8 @@ const (
 )
 
 // Roles has the roles by name.
-var Roles = DefineKind(Definition{Number: 21, Name: "role", MinFormat: clustermap.FormatVersion5}, deriveFromRole)
+var Roles = DefineKind(Definition{Number: 21, Name: "role", MinFormat: clustermap.FormatVersion5}, deriveFromRole).
+	withSecrets(func(role *Role) []*string { return []*string{&role.SealingSecret, &role.PreviousSealingSecret} })
 
 var roleNamePattern = regexp.MustCompile(`^[\w+=,.@-]{1,64}$`)
 

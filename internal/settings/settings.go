@@ -8,6 +8,7 @@ import (
 	"github.com/RaduBerinde/btreemap"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/encryption"
 )
 
 const (
@@ -38,6 +39,8 @@ type Settings struct {
 	history                 *step
 	entryCounts             [maxKindNumber + 1]int32
 	byteCount, setByteCount int
+	rootKeys                *encryption.RootKeys // may be nil
+	lockedCount             int                  // of the entries that fail CheckRootKey
 }
 
 type entryKey struct {
@@ -55,7 +58,8 @@ func compareKeys(a, b entryKey) int {
 type entry struct {
 	revision uint64 // of the last change; zero if that preceded format version 5
 	value    any    // a pointer to the type of the kind
-	encoded  []byte // the JSON of value
+	encoded  []byte // the JSON of value, with its secrets wrapped if the cluster has a root key
+	secretState
 }
 
 func (e *entry) countBytes(key entryKey) int {
@@ -108,12 +112,14 @@ func (s *Settings) setEntry(key entryKey, next *entry) {
 	if next == nil {
 		_, previous, _ = s.entries.Delete(key)
 	} else {
+		next = s.unwrapSecrets(key, next)
 		_, previous, _ = s.entries.ReplaceOrInsert(key, next)
 		s.entryCounts[key.Kind]++
 	}
 	if previous != nil {
 		s.entryCounts[key.Kind]--
 	}
+	s.lockedCount += next.countLocks(key) - previous.countLocks(key)
 	addedBytes := next.countBytes(key) - previous.countBytes(key)
 	s.byteCount += addedBytes
 	if kinds[key.Kind].IsSentToSets {

@@ -22,7 +22,8 @@ const (
 var ErrReplicated = rpc.NewError("control.replicated", "bucket is replicated")
 
 // Sites has the other poolstore clusters by name.
-var Sites = DefineKind(Definition{Number: 38, Name: "site", MinFormat: clustermap.FormatVersion5}, deriveFromSite)
+var Sites = DefineKind(Definition{Number: 38, Name: "site", MinFormat: clustermap.FormatVersion5}, deriveFromSite).
+	withSecrets(func(site *Site) []*string { return []*string{&site.SecretKey} })
 
 func init() {
 	DefineCommand[AddSite]("site add")

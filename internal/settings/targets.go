@@ -33,7 +33,8 @@ var targetNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,79}$`)
 
 var (
 	// Targets has the receivers of events by name.
-	Targets = DefineKind(Definition{Number: 35, Name: "target", MinFormat: clustermap.FormatVersion5}, deriveFromTarget)
+	Targets = DefineKind(Definition{Number: 35, Name: "target", MinFormat: clustermap.FormatVersion5}, deriveFromTarget).
+		withSecrets(func(target *Target) []*string { return []*string{&target.Token, &target.URL} }) // Some services expect a secret in the URL.
 	// backlogLimits has each Target.MaxBacklog by the target's name.
 	backlogLimits = DefineKind[int64](Definition{Number: 36, Name: "target's backlog limit", MinFormat: clustermap.FormatVersion5, IsSentToSets: true}, nil)
 	// backlogDrops has the revision of the last DropBacklog, by "TARGET" or "TARGET/BUCKET-ID". An entry outlives its target.

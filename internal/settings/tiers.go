@@ -14,7 +14,8 @@ var ErrNoSuchTier = rpc.NewError("control.no_such_tier", "tier does not exist")
 
 var (
 	// Tiers has the tiers by name, which is also the S3 storage class.
-	Tiers = DefineKind[clustermap.Tier](Definition{Number: 6, Name: "tier"}, nil)
+	Tiers = DefineKind[clustermap.Tier](Definition{Number: 6, Name: "tier"}, nil).
+		withSecrets(func(tier *clustermap.Tier) []*string { return []*string{&tier.SecretKey} })
 	// tierUsers has, for each tier that a lifecycle rule names, the number of buckets with such a rule.
 	tierUsers = DefineKind[int](Definition{Number: 7, Name: "tier's bucket count", IsSentToSets: true}, nil)
 )

@@ -19,6 +19,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/encryption"
 	"github.com/poolstore/poolstore/internal/migration"
 	"github.com/poolstore/poolstore/internal/node"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
@@ -46,7 +47,8 @@ type cluster struct {
 	tierTransport      http.RoundTripper // leads to tier, and to any other store of a scenario
 	tierHang           gate
 	webhooks           webhooktest.Receiver
-	otherSite          *site // nil in a scenario with one cluster
+	otherSite          *site                // nil in a scenario with one cluster
+	rootKeys           *encryption.RootKeys // of the servers that start from now on; may be nil
 	servers            []*server
 	parityShards       int
 	setSizes           map[string]int // by pool
@@ -163,6 +165,7 @@ func (c *cluster) start(servers ...*server) {
 			Drives:             drives,
 			CatalogFS:          catalogFS,
 			Secret:             "simulation",
+			RootKeys:           c.rootKeys,
 			CacheBytes:         1 << 20,
 			LogBytes:           c.logBytes,
 			MigrationLimits:    c.migrationLimits,

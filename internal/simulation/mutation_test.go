@@ -214,6 +214,7 @@ func TestCheckersCatchBrokenBuilds(t *testing.T) {
 	checkMutationsAreCaught(t, "TestPolicyChanges", listPolicyMutations())
 	checkMutationsAreCaught(t, "TestEvents", listEventMutations())
 	checkMutationsAreCaught(t, "TestLostSSDs", listLostSSDMutations())
+	checkMutationsAreCaught(t, "TestEncryptionKeys", listEncryptionMutations())
 	checkMutationsAreCaught(t, "TestSecondSite", listSecondSiteMutations())
 }
 

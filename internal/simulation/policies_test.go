@@ -168,12 +168,6 @@ func (s *policyScenario) parseAccessPolicy(isAllowed bool) *iam.Policy {
 	return policy
 }
 
-func (s *policyScenario) buildRequest(command settings.Command) control.Request {
-	request, err := control.NewSettingsRequest(command)
-	require.NoError(s.test, err)
-	return request
-}
-
 func (s *policyScenario) createSubjectKey(name string, permission clustermap.Permission) *policySubject {
 	s.executeUntilApplied(control.Request{Kind: control.KindKeyCreate, Key: clustermap.AccessKey{ID: name, Secret: secretKey, Permission: permission}})
 	return &policySubject{name: name, credentials: s3client.Credentials{AccessKey: name, SecretKey: secretKey}}

@@ -49,7 +49,11 @@ func NewRegistry(config Config) *Registry {
 
 // GetClient returns the client of the named tier.
 func (r *Registry) GetClient(name string) (*Client, error) {
-	config := r.config.View.GetSettings().GetTier(name)
+	current := r.config.View.GetSettings()
+	if err := current.CheckRootKey(); err != nil {
+		return nil, err
+	}
+	config := current.GetTier(name)
 	if config == nil {
 		r.config.View.RequestRefresh()
 		return nil, fmt.Errorf("%w: %q", ErrUnknownTier, name)

@@ -87,7 +87,11 @@ func (s *Sender) IsDropped(stored *catalog.OutboxRecord) bool {
 
 // Send implements outbox.Sender. Any status from 200 to 299 acknowledges the request. A redirect is a failure.
 func (s *Sender) Send(ctx context.Context, batch *outbox.Batch) error {
-	target := settings.Targets.Get(s.config.View.GetSettings(), batch.Target)
+	current := s.config.View.GetSettings()
+	if err := current.CheckRootKey(); err != nil {
+		return err
+	}
+	target := settings.Targets.Get(current, batch.Target)
 	if target == nil {
 		return fmt.Errorf("target %s does not exist", batch.Target)
 	}

@@ -195,7 +195,7 @@ func StartPoolstore(ctx context.Context, config Config) (*Poolstore, error) {
 func (c Config) GetDevConfig(cli *CLI) devcluster.Config {
 	return devcluster.Config{
 		Directory: c.Directory, Executable: cli.GetBinary(), BasePort: c.BasePort,
-		DriveDirectories: c.DriveDirectories, CatalogDirectory: c.CatalogDirectory, HasAuditLogs: c.HasAuditLogs,
+		DriveDirectories: c.DriveDirectories, CatalogDirectory: c.CatalogDirectory, HasAuditLogs: c.HasAuditLogs, HasRootKey: c.HasRootKey,
 	}
 }
 

@@ -33,6 +33,7 @@ type Config struct {
 	DriveDirectories []string
 	CatalogDirectory string
 	HasAuditLogs     bool // likewise
+	HasRootKey       bool // likewise
 }
 
 // Node is one server process.

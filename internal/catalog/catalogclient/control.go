@@ -18,6 +18,11 @@ func (c *ControlClient) ApplySettings(ctx context.Context, set clustermap.SetID,
 	return c.sendSettings(ctx, set, current)
 }
 
+// ListEncryptionKeys returns the wrapped keys that set holds.
+func (c *ControlClient) ListEncryptionKeys(ctx context.Context, set clustermap.SetID) (settings.RecoverKeys, error) {
+	return callSetJSON[settings.RecoverKeys](ctx, c.router, set, catalog.OpListEncryptionKeys, struct{}{})
+}
+
 // ApplyEpoch records a map epoch and its run (zero for none) unless the set has an
 // equal or later epoch.
 func (c *ControlClient) ApplyEpoch(ctx context.Context, set clustermap.SetID, command catalog.EpochCommand) error {

@@ -45,6 +45,10 @@ func (c *ObjectClient) CreateUpload(
 	upload := record.Record{
 		Immutable: record.Immutable{Headers: attributes.Headers, Checksum: checksum}, Mutable: attributes.Mutable,
 	}
+	upload.Transform.Key = attributes.EncryptionKey
+	if err := c.checkStorable(&upload.Immutable); err != nil {
+		return record.Sequence{}, err
+	}
 	result, err := catalog.DecodeWriteResult(c.callKey(ctx, &keyCall{
 		op: catalog.OpCreateUpload, target: target, payload: upload.AppendValue(nil),
 	}))

@@ -37,7 +37,7 @@ func TestSetServesNothingUntilItsLogIsRaised(t *testing.T) {
 
 func TestTransformedBodyNeedsFormatVersion5(t *testing.T) {
 	runAtFormat(t, 1, clustermap.FormatVersion4, func(t *testing.T, f *fixture) {
-		transform := record.Transform{StoredSize: 6, PlainCRC: 1}
+		transform := record.Transform{Key: record.KeyReference{ID: 1}, StoredSize: 6, PlainCRC: 1}
 		put := newPutRequest("key", "stored")
 		put.Immutable.Size, put.Immutable.Transform = 5, transform
 		imported := newForeignAppend(1, "stored", record.Sequence{})

@@ -69,16 +69,18 @@ func addRecordUsage(usage *catalog.BucketUsage, kind record.Kind, value record.V
 	if value.IsTiered() {
 		tier = value.TierName()
 	}
-	counted := editTierUsage(usage, tier)
+	counted := editTierUsage(usage, tier, value.IsTransformed())
 	counted.Versions += sign
 	counted.Markers += sign * tally.Markers
 	counted.Bytes += sign * value.PlainSize()
 }
 
-func editTierUsage(usage *catalog.BucketUsage, tier []byte) *catalog.TierUsage {
-	index := slices.IndexFunc(usage.Tiers, func(counted catalog.TierUsage) bool { return counted.Tier == string(tier) })
+func editTierUsage(usage *catalog.BucketUsage, tier []byte, isEncrypted bool) *catalog.TierUsage {
+	index := slices.IndexFunc(usage.Tiers, func(counted catalog.TierUsage) bool {
+		return counted.IsEncrypted == isEncrypted && counted.Tier == string(tier)
+	})
 	if index < 0 {
-		index, usage.Tiers = len(usage.Tiers), append(usage.Tiers, catalog.TierUsage{Tier: string(tier)})
+		index, usage.Tiers = len(usage.Tiers), append(usage.Tiers, catalog.TierUsage{Tier: string(tier), IsEncrypted: isEncrypted})
 	}
 	return &usage.Tiers[index]
 }
@@ -104,15 +106,15 @@ func encodeUsageKey(bucket clustermap.BucketID) []byte {
 // batched. It returns nil if the set stores nothing of the bucket.
 func encodeBucketUsage(usage *catalog.BucketUsage) []byte {
 	usage.Tiers = slices.DeleteFunc(usage.Tiers, func(counted catalog.TierUsage) bool {
-		return counted == catalog.TierUsage{Tier: counted.Tier}
+		return counted == catalog.TierUsage{Tier: counted.Tier, IsEncrypted: counted.IsEncrypted}
 	})
 	if len(usage.Tiers) == 0 && usage.UploadBytes == 0 {
 		return nil
 	}
-	slices.SortFunc(usage.Tiers, func(a, b catalog.TierUsage) int { return cmp.Compare(a.Tier, b.Tier) })
+	slices.SortFunc(usage.Tiers, func(a, b catalog.TierUsage) int { return cmp.Compare(a.FormatClass(), b.FormatClass()) })
 	data := codec.AppendVarint(codec.AppendUvarint(make([]byte, 0, 48), usage.ChangePosition), usage.UploadBytes)
 	for _, counted := range usage.Tiers {
-		data = codec.AppendVarint(codec.AppendString(data, counted.Tier), counted.Versions)
+		data = codec.AppendVarint(codec.AppendString(data, counted.FormatClass()), counted.Versions)
 		data = codec.AppendVarint(codec.AppendVarint(data, counted.Markers), counted.Bytes)
 	}
 	return data
@@ -126,9 +128,7 @@ func (r *reader) decodeBucketUsage(bucket clustermap.BucketID, data []byte) cata
 	fields := codec.NewReader(data)
 	usage.ChangePosition, usage.UploadBytes = fields.Uvarint(), fields.Varint()
 	for fields.Len() > 0 {
-		usage.Tiers = append(usage.Tiers, catalog.TierUsage{
-			Tier: fields.String(), Versions: fields.Varint(), Markers: fields.Varint(), Bytes: fields.Varint(),
-		})
+		usage.Tiers = append(usage.Tiers, catalog.NewTierUsage(fields.String(), fields.Varint(), fields.Varint(), fields.Varint()))
 	}
 	r.check(fields.Err())
 	return usage

@@ -191,6 +191,7 @@ func hasSameImmutable(a, b record.Value) bool {
 		if err != nil {
 			return nil
 		}
+		decoded.RemoveTransform()
 		decoded.Origin, decoded.Foreign.Pass, decoded.Foreign.ID = record.Sequence{}, record.NativePass, ""
 		return (&record.Record{Immutable: decoded.Immutable}).AppendValue(nil)
 	}

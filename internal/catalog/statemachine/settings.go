@@ -34,6 +34,9 @@ func applySettingsDelta(a *applyContext, delta *settings.Delta) ([]byte, error) 
 		return nil, nil
 	}
 	next, err := a.state.settings.ApplyDelta(delta)
+	if err == nil && delta.ReplacesAll() { // No change deletes a key, so only another history can lack one.
+		err = a.state.settings.CheckKeysKept(next)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -92,4 +95,13 @@ func (s *setState) checkSettingsRevision(required uint64) error {
 		return fmt.Errorf("%w: it has revision %d and needs %d", catalog.ErrStaleSettings, s.settings.Revision, required)
 	}
 	return nil
+}
+
+// ListEncryptionKeys returns the wrapped keys of the locally applied settings.
+func (s *Store) ListEncryptionKeys() settings.RecoverKeys {
+	return settings.RecoverKeys{Keys: s.state.Load().settings.ListWrappedKeys()}
+}
+
+func serveListEncryptionKeys(s *Store, _ struct{}) (settings.RecoverKeys, error) {
+	return s.ListEncryptionKeys(), nil
 }

@@ -115,13 +115,11 @@ func getPartChecksum(part *record.Record, algorithm record.ChecksumAlgorithm) []
 	return nil
 }
 
-// appendPartBody extends the sizes and CRCs of version by those of part. One transformed part makes version transformed.
+// appendPartBody extends the sizes and CRCs of version by those of part, which has the same key.
 func appendPartBody(version, part *record.Immutable) {
-	if version.IsTransformed() || part.IsTransformed() {
-		version.Transform = record.Transform{
-			StoredSize: version.GetStoredSize() + part.GetStoredSize(),
-			PlainCRC:   checksum.CombineCRC64(version.GetPlainCRC(), part.GetPlainCRC(), part.Size),
-		}
+	if transform := &version.Transform; version.IsTransformed() {
+		transform.StoredSize += part.Transform.StoredSize
+		transform.PlainCRC = checksum.CombineCRC64(transform.PlainCRC, part.Transform.PlainCRC, part.Size)
 	}
 	version.BodyCRC = checksum.CombineCRC64(version.BodyCRC, part.BodyCRC, part.GetStoredSize())
 	version.Size += part.Size
@@ -135,13 +133,16 @@ func assembleVersion(version *record.Record, parts []record.Record, request *cat
 	}
 	for index := range parts {
 		part := &parts[index]
+		if actual, expected := part.Transform.Key.ID, version.Transform.Key.ID; actual != expected {
+			return fmt.Errorf("%w: part %d has encryption key %s, and its upload %s", catalog.ErrInvalidPart, part.PartNumber, actual, expected)
+		}
 		partChecksum := getPartChecksum(part, algorithm)
 		if partChecksum == nil && algorithm != record.ChecksumNone {
 			return fmt.Errorf("%w: part %d has no %s checksum", catalog.ErrInvalidPart, part.PartNumber,
 				checksum.GetName(algorithm))
 		}
 		version.Parts = append(version.Parts, record.Part{
-			Number: part.PartNumber, Size: part.Size, Checksum: partChecksum, StoredSize: part.Transform.StoredSize,
+			Number: part.PartNumber, Size: part.Size, Checksum: partChecksum, Salt: part.Transform.Salt,
 		})
 		version.Location = append(version.Location, part.Location...)
 		appendPartBody(&version.Immutable, &part.Immutable)

@@ -90,7 +90,7 @@ func (t *recordTotals) appendTo(dst []byte) []byte {
 		dst = codec.AppendUvarint(codec.AppendUint32(dst, uint32(usage.Bucket)), usage.UploadBytes)
 		dst = codec.AppendUvarint(dst, len(usage.Tiers))
 		for _, counted := range usage.Tiers {
-			dst = codec.AppendUvarint(codec.AppendString(dst, counted.Tier), counted.Versions)
+			dst = codec.AppendUvarint(codec.AppendString(dst, counted.FormatClass()), counted.Versions)
 			dst = codec.AppendUvarint(codec.AppendUvarint(dst, counted.Markers), counted.Bytes)
 		}
 	}
@@ -121,7 +121,7 @@ func readRecordTotals(r *codec.Reader, slots clustermap.SlotRange) (t recordTota
 	for range r.Count() {
 		usage := catalog.BucketUsage{Bucket: clustermap.BucketID(r.Uint32()), UploadBytes: r.Size()}
 		for range r.Count() {
-			usage.Tiers = append(usage.Tiers, catalog.TierUsage{Tier: r.String(), Versions: r.Size(), Markers: r.Size(), Bytes: r.Size()})
+			usage.Tiers = append(usage.Tiers, catalog.NewTierUsage(r.String(), r.Size(), r.Size(), r.Size()))
 		}
 		t.buckets = append(t.buckets, usage)
 	}
@@ -155,7 +155,7 @@ func (a *applyContext) subtractTotals(totals *recordTotals) {
 		usage := a.editUsage(total.Bucket)
 		usage.UploadBytes -= total.UploadBytes
 		for _, subtracted := range total.Tiers {
-			counted := editTierUsage(usage, []byte(subtracted.Tier))
+			counted := editTierUsage(usage, []byte(subtracted.Tier), subtracted.IsEncrypted)
 			counted.Versions -= subtracted.Versions
 			counted.Markers -= subtracted.Markers
 			counted.Bytes -= subtracted.Bytes

@@ -1,6 +1,8 @@
 package drivetest
 
 import (
+	"errors"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"path"
@@ -136,4 +138,38 @@ func (f *FS) FailBlock(name string, offset int64) {
 // matchBlocks returns a test of whether the block at an offset overlaps a span.
 func matchBlocks(start, length int) func(offset int) bool {
 	return func(offset int) bool { return offset < start+length && start < offset+drive.BlockSize }
+}
+
+// ReplaceDirectory durably gives directory the files that it has in image, as a restore of that directory from a backup does.
+func (f *FS) ReplaceDirectory(directory string, image *FS) error {
+	err := f.RemoveAll(directory)
+	for _, name := range image.ListFiles(directory) {
+		err = errors.Join(err, f.MkdirAll(path.Dir(name)), f.copyFile(name, image))
+	}
+	f.SyncAll()
+	return err
+}
+
+func (f *FS) copyFile(name string, image *FS) error {
+	content, err := image.ReadRawFile(name)
+	if err != nil {
+		return err
+	}
+	file, err := f.Open(name, drive.Create)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(content, 0)
+	return errors.Join(err, file.Close())
+}
+
+// ReadRawFile returns all bytes of a file.
+func (f *FS) ReadRawFile(name string) ([]byte, error) {
+	file, err := f.Open(name, 0)
+	if err != nil {
+		return nil, err
+	}
+	size, sizeErr := file.Size()
+	content, err := io.ReadAll(io.NewSectionReader(file, 0, size))
+	return content, errors.Join(sizeErr, err, file.Close())
 }

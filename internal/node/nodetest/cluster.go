@@ -23,6 +23,7 @@ import (
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/encryption"
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/node"
 	"github.com/poolstore/poolstore/internal/rpc"
@@ -50,6 +51,8 @@ type Server struct {
 	Drives        []*drivetest.FS
 	SSD           *drivetest.FS // holds the catalogs, unless it is nil
 
+	RootKeys *encryption.RootKeys // take effect at the next start
+
 	AdvertisedAddress string // defaults to Address
 	accessKey         string // replaces AccessKey once an override has revoked that
 }
@@ -61,16 +64,17 @@ type Cluster struct {
 	Servers      []*Server
 	Tier         lateTier
 	Webhooks     webhooktest.Receiver
-	OtherSite    http.RoundTripper // of the servers that start from now on; may be nil
-	ImportSource http.RoundTripper // of the servers that start from now on; may be nil
-	DriveCount   int               // of each new server
-	DriveLimit   drive.VolumeLimit // of each server that starts
-	Link         rpc.LinkConfig    // likewise
-	RackCount    int               // if not zero, new servers go into this many racks in turn
-	Parity       int               // of the pools of CreateCluster, unless zero
-	HasSSDs      bool              // of the servers that are added from now on
-	JoinServers  []*Server         // if not nil, --join names only these
-	Objects      map[string][]byte // the acknowledged writes
+	OtherSite    http.RoundTripper    // of the servers that start from now on; may be nil
+	ImportSource http.RoundTripper    // of the servers that start from now on; may be nil
+	DriveCount   int                  // of each new server
+	DriveLimit   drive.VolumeLimit    // of each server that starts
+	Link         rpc.LinkConfig       // likewise
+	RackCount    int                  // if not zero, new servers go into this many racks in turn
+	Parity       int                  // of the pools of CreateCluster, unless zero
+	HasSSDs      bool                 // of the servers that are added from now on
+	RootKeys     *encryption.RootKeys // likewise; may be nil
+	JoinServers  []*Server            // if not nil, --join names only these
+	Objects      map[string][]byte    // the acknowledged writes
 }
 
 // RunWithCluster runs test on pools of the given node counts, each one set. pool-1
@@ -136,7 +140,7 @@ func NewCluster(t *testing.T) *Cluster {
 func (c *Cluster) AddServers(count int) []*Server {
 	for range count {
 		name := fmt.Sprintf("node-%d", len(c.Servers)+1)
-		added := &Server{Name: name, Address: name + ":9001"}
+		added := &Server{Name: name, Address: name + ":9001", RootKeys: c.RootKeys}
 		if len(c.Servers) > 0 {
 			added.accessKey = c.Servers[0].accessKey
 		}
@@ -175,6 +179,7 @@ func (c *Cluster) StartServer(s *Server) (err error) {
 		Join: ListAddresses(c.Servers), Secret: ClusterSecret, Region: "us-east-1", CacheBytes: 1 << 20,
 		ImportTransport: c.ImportSource, TierTransport: &c.Tier, LateUploadWindow: LateUploadWindow, Logger: slog.New(slog.NewTextHandler(io.MultiWriter(c.T.Output(), &s.Log), nil)).With("node", s.Name)}
 	config.WebhookTransport, config.SiteTransport, config.Link = &c.Webhooks, c.OtherSite, c.Link
+	config.RootKeys = s.RootKeys
 	for index, filesystem := range s.Drives {
 		config.Drives = append(config.Drives, node.DriveConfig{Path: fmt.Sprintf("/d%d", index+1), FS: filesystem, Limit: c.DriveLimit})
 	}

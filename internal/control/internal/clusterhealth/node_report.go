@@ -5,6 +5,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
+	"github.com/poolstore/poolstore/internal/encryption"
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/replica"
 )
@@ -27,6 +28,8 @@ type NodeReport struct {
 	// LinkDelay is the node's rpc.Link.GetLongTermDelay.
 	LinkDelay time.Duration `json:"LinkDelay,omitempty"`
 	Load      NodeLoad      `json:"Load,omitzero"`
+	// RootKeyID is that of the node's --encryption-key-file, or empty.
+	RootKeyID encryption.RootKeyID `json:"RootKeyID,omitempty"`
 }
 
 // DriveReport is the measured state of one local drive.

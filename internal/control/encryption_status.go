@@ -1,0 +1,95 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/encryption"
+	"github.com/poolstore/poolstore/internal/settings"
+)
+
+// EncryptionStatus describes the root key and the named keys.
+type EncryptionStatus struct {
+	// IsEncrypting reports whether new bodies are encrypted.
+	IsEncrypting bool                 `json:"encrypting"`
+	RootKeyID    encryption.RootKeyID `json:"root_key_id,omitempty"`
+	// NeededRootKeyIDs are the earlier root keys that a node or a restore may still need.
+	NeededRootKeyIDs []encryption.RootKeyID `json:"needed_previous_root_key_ids"`
+	// IsRewrapping is set until RootKeyID wraps every secret.
+	IsRewrapping bool `json:"rewrapping"`
+	// WaitingSets have yet to store or archive a pending key, or the rewrapped ones. WaitingNodes have yet to store the latter.
+	WaitingSets  []clustermap.SetID `json:"waiting_sets"`
+	WaitingNodes []string           `json:"waiting_nodes"`
+	// LockedNodes lack a root key, and answer clients with 503.
+	LockedNodes []string         `json:"nodes_without_root_key"`
+	Keys        []NamedKeyStatus `json:"keys"`
+}
+
+// NamedKeyStatus describes one named key.
+type NamedKeyStatus struct {
+	Name string `json:"name"`
+	ARN  string `json:"arn"`
+	// ActiveID names the generation that encrypts new bodies. It is empty until the first one is stored and archived.
+	ActiveID        string    `json:"active_id,omitempty"`
+	IsPending       bool      `json:"pending"` // a newer generation waits for WaitingSets
+	GenerationCount int       `json:"generations"`
+	RotationTime    time.Time `json:"rotation_time"` // of the newest generation
+}
+
+// GetEncryptionStatus asks the control leader, which asks every node and set.
+func (a *Agent) GetEncryptionStatus(ctx context.Context) (EncryptionStatus, error) {
+	if a.hasJoined() && !a.hasFormatVersion5() { // A leader of the last release would not know the method.
+		return describeEncryption(a.GetSettings()), nil
+	}
+	return queryLeader[EncryptionStatus](ctx, a, methodGetEncryptionStatus, struct{}{})
+}
+
+func describeEncryption(current *settings.Settings) EncryptionStatus {
+	state := current.GetEncryption()
+	status := EncryptionStatus{IsEncrypting: current.IsEncrypting(), RootKeyID: state.RootKeyID,
+		IsRewrapping: state.RootKeyID != "" && state.RewrapRevision == 0, NeededRootKeyIDs: current.ListOtherRootKeyIDs(),
+		WaitingSets: []clustermap.SetID{}, WaitingNodes: []string{}, LockedNodes: []string{}, Keys: []NamedKeyStatus{}}
+	generationTimes := map[string][]time.Time{}
+	for _, key := range settings.EncryptionKeys.List(current) {
+		generationTimes[key.Name] = append(generationTimes[key.Name], key.CreationTime)
+	}
+	for name, named := range settings.NamedKeys.List(current) {
+		key := NamedKeyStatus{Name: name, ARN: settings.KeyARNPrefix + name, IsPending: named.PendingID != 0,
+			GenerationCount: len(generationTimes[name]), RotationTime: slices.MaxFunc(generationTimes[name], time.Time.Compare)}
+		if named.ActiveID != 0 {
+			key.ActiveID = named.ActiveID.String()
+		}
+		status.Keys = append(status.Keys, key)
+	}
+	return status
+}
+
+func (c *coordinator) handleGetEncryptionStatus(ctx context.Context, _ struct{}) (EncryptionStatus, error) {
+	s := c.getState()
+	status, state := describeEncryption(s.Settings), s.Settings.GetEncryption()
+	c.monitor.pollNodesWithin(ctx, getStatusPollAge(s.Map))
+	var rewrapRevision uint64
+	if state.PreviousRootKeyID != "" {
+		rewrapRevision = state.RewrapRevision
+	}
+	for _, node := range s.Map.ListMemberNodes() {
+		report := c.monitor.getNodeObservation(node.ID).Report
+		if lacksRootKey(&report) {
+			status.LockedNodes = append(status.LockedNodes, node.Name)
+		}
+		if rewrapRevision != 0 && (report.Stamp.SettingsRevision < rewrapRevision || report.Problem != "") {
+			status.WaitingNodes = append(status.WaitingNodes, node.Name)
+		}
+	}
+	if revision := max(s.Settings.GetPendingRevision(), rewrapRevision); revision != 0 {
+		status.WaitingSets = append(status.WaitingSets, c.listUnarchivedSets(ctx, revision)...)
+	}
+	isRewrapStored := !status.IsRewrapping && len(status.WaitingNodes) == 0 &&
+		(len(status.WaitingSets) == 0 || s.Settings.GetPendingRevision() > rewrapRevision && len(c.listUnarchivedSets(ctx, rewrapRevision)) == 0)
+	if id := state.PreviousRootKeyID; id != "" && !isRewrapStored && !slices.Contains(status.NeededRootKeyIDs, id) {
+		status.NeededRootKeyIDs = append(status.NeededRootKeyIDs, id)
+	}
+	return status, nil
+}

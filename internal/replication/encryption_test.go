@@ -1,0 +1,96 @@
+package replication_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/node/nodetest"
+	"github.com/poolstore/poolstore/internal/replication"
+	"github.com/poolstore/poolstore/internal/settings"
+)
+
+const (
+	sseHeader    = "X-Amz-Server-Side-Encryption"
+	kmsKeyHeader = sseHeader + "-Aws-Kms-Key-Id"
+	masterText   = "plaintext-of-a-master "
+)
+
+func (s *site) startEncryption() {
+	s.RestartWithRootKeys(nodetest.GenerateRootKeys(s.T), s.Servers...)
+	s.WaitUntilKeysAreActive()
+}
+
+func (s *site) setOtherSiteScheme(scheme string) {
+	other := *settings.Sites.Get(s.GetAgent().GetSettings(), s.other.name)
+	other.URLs = []string{scheme + "://" + s.other.name}
+	s.RequireApplied(s.newRequest(settings.AddSite{Site: other}))
+}
+
+// Another store's replicas have lost the boundaries of parts, which it needed for decryption.
+func TestEachSiteEncryptsWithItsOwnKeys(t *testing.T) {
+	runWithSites(t, []int{3}, func(t *testing.T, east, west *site) {
+		for _, s := range []*site{east, west} {
+			s.startEncryption()
+			s.CreateEncryptionKey("studio")
+			s.setOtherSiteScheme("https")
+		}
+		east.putMultipart("parts", strings.Repeat(masterText, catalog.MinPartBytes/len(masterText)+1), masterText)
+		east.putVersion("small", masterText)
+		east.startReplication(bucketName)
+		east.waitUntilSynchronized(bucketName)
+		for _, count := range []int{0, 1, 10_000} {
+			east.putVersion("small", strings.Repeat(masterText, count), sseHeader, "aws:kms", kmsKeyHeader, "studio")
+		}
+		east.requireSuccess(http.MethodDelete, bucketPath+"/small", "")
+		east.requireMirrored(bucketName, 6)
+		require.Equal(t, masterText, west.requireSuccess(http.MethodGet, bucketPath+"/parts?partNumber=2", "").Body.String())
+
+		// A version that only the old primary has goes into its quarantine.
+		west.isUnreachable.Store(true)
+		east.isUnreachable.Store(true)
+		east.putVersion("stranded", masterText)
+		west.requirePromotion(true)
+		west.putVersion("later", masterText)
+		west.isUnreachable.Store(false)
+		east.isUnreachable.Store(false)
+		west.requireMirrored(bucketName, 7)
+		require.Empty(t, append(east.FindStoredTexts(masterText), west.FindStoredTexts(masterText)...))
+
+		west.CreateEncryptionKey("only-west")
+		path := west.putVersion("other-key", masterText, sseHeader, "aws:kms", kmsKeyHeader, "only-west")
+		west.waitUntilSynchronized(bucketName)
+		require.Equal(t, "AES256", east.requireSuccess(http.MethodGet, path, "").Header().Get(sseHeader))
+	})
+}
+
+func TestEncryptedBodyNeedsTLSAndAReplicaThatEncrypts(t *testing.T) {
+	runWithReplica(t, []int{3}, func(t *testing.T, east, west *site) {
+		east.startEncryption()
+		west.setInterceptor(func(request siteRequest) error {
+			require.NotContains(t, string(request.body), masterText)
+			return nil
+		})
+		path := east.putVersion("key", masterText)
+		requireBacklog := func(cause string) {
+			time.Sleep(2 * time.Minute)
+			status := east.getStatus(bucketName)
+			require.NotEqual(t, replication.StateSynchronized, status.State)
+			require.Contains(t, fmt.Sprint(status), cause)
+			require.Equal(t, http.StatusNotFound, west.sendRequest(http.MethodGet, path, "").Code)
+		}
+		requireBacklog("only over TLS")
+		require.Contains(t, east.sendRequest(http.MethodPut, bucketPath+"?replication", east.formatConfiguration(bucketName, "")).Body.String(), "only over TLS")
+		west.setInterceptor(nil)
+		east.setOtherSiteScheme("https")
+		requireBacklog("would be stored as plaintext")
+		require.Empty(t, west.FindStoredTexts(masterText))
+		west.startEncryption()
+		east.requireMirrored(bucketName, 1)
+	})
+}

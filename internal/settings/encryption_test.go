@@ -1,0 +1,157 @@
+package settings
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/encryption"
+)
+
+func generateRootKey(t *testing.T) *encryption.RootKey {
+	key, err := encryption.ParseRootKey(encryption.GenerateRootKey())
+	require.NoError(t, err)
+	return key
+}
+
+func applyToSettings(base *Settings, commands ...Command) (*Settings, error) {
+	change := base.BeginChange(clustermap.FormatVersion5)
+	for _, command := range commands {
+		if err := command.Apply(change); err != nil {
+			return nil, err
+		}
+	}
+	return change.Commit()
+}
+
+func mustApplyToSettings(t *testing.T, base *Settings, commands ...Command) *Settings {
+	next, err := applyToSettings(base, commands...)
+	require.NoError(t, err)
+	return next
+}
+
+// reloadWithRootKeys returns s as a node reads it from its drive.
+func reloadWithRootKeys(t *testing.T, s *Settings, current, previous *encryption.RootKey) *Settings {
+	encoded, err := s.MarshalJSON()
+	require.NoError(t, err)
+	loaded := new(Settings)
+	require.NoError(t, loaded.UnmarshalJSON(encoded))
+	if current == nil {
+		return loaded
+	}
+	return loaded.WithRootKeys(&encryption.RootKeys{Current: current, Previous: previous})
+}
+
+func newReadKey(index int) Command {
+	return CreateKey{clustermap.AccessKey{ID: fmt.Sprint("key-", index), Secret: fmt.Sprint("secret-of-", index), Permission: clustermap.PermissionRead}}
+}
+
+func buildEncryptingSettings(t *testing.T, rootKey *encryption.RootKey, keyCount int) *Settings {
+	s := mustApplyToSettings(t, new(Settings).WithRootKeys(&encryption.RootKeys{Current: rootKey}), RotateKeys{})
+	for index := range keyCount {
+		s = mustApplyToSettings(t, s, newReadKey(index))
+	}
+	return mustApplyToSettings(t, s, ActivateKeys{Revision: s.Revision})
+}
+
+func TestRootKeyIsReplacedInBatches(t *testing.T) {
+	defer func(original int) { rewrapBatchBytes = original }(rewrapBatchBytes)
+	rewrapBatchBytes = 1000
+	first, second := generateRootKey(t), generateRootKey(t)
+	original := buildEncryptingSettings(t, first, 20)
+	reference, err := original.SelectKey(clustermap.EncryptionChoice{})
+	require.NoError(t, err)
+	expectedKey, err := original.FindKey(reference)
+	require.NoError(t, err)
+
+	s := mustApplyToSettings(t, reloadWithRootKeys(t, original, second, first), RotateKeys{})
+	require.ErrorContains(t, reloadWithRootKeys(t, s, second, nil).CheckRootKey(), string(first.GetID())+"; restart it with that key in --previous")
+	_, err = applyToSettings(reloadWithRootKeys(t, s, first, second), RotateKeys{})
+	require.ErrorContains(t, err, "still rewrapping")
+	for s.CheckRootKey() == nil && reloadWithRootKeys(t, s, second, nil).CheckRootKey() != nil {
+		require.Zero(t, s.GetEncryption().RewrapRevision)
+		s = mustApplyToSettings(t, s, RewrapSecrets{})
+		rewrapBatchBytes = 1 // The bodies' keys then get a batch of their own.
+	}
+
+	// A leader without the previous root key cannot rewrap the last key, and a later one does.
+	s = mustApplyToSettings(t, reloadWithRootKeys(t, s, second, nil), RewrapSecrets{})
+	require.Error(t, s.CheckEveryKey())
+	require.False(t, s.NeedsRewrap())
+	require.Equal(t, []encryption.RootKeyID{first.GetID()}, s.ListOtherRootKeyIDs())
+	s = mustApplyToSettings(t, reloadWithRootKeys(t, s, second, first), RewrapSecrets{})
+	require.Equal(t, s.Revision, s.GetEncryption().RewrapRevision)
+
+	s = reloadWithRootKeys(t, s, second, nil)
+	require.NoError(t, s.CheckEveryKey())
+	require.Equal(t, "secret-of-19", s.GetKey("key-19").Secret)
+	actualKey, err := s.FindKey(reference)
+	require.NoError(t, err)
+	require.Equal(t, expectedKey, actualKey)
+	require.NoError(t, s.CheckAuthorization("key-19", "", &BucketSummary{}, original.Revision))
+}
+
+func TestLeaderWithoutTheRootKeyStoresNoPlainSecret(t *testing.T) {
+	rootKey := generateRootKey(t)
+	unlocked := buildEncryptingSettings(t, rootKey, 2)
+	locked := reloadWithRootKeys(t, unlocked, nil, nil)
+	for _, command := range []Command{newReadKey(2), CreateEncryptionKey{Name: "studio"}, RotateKeys{}} {
+		_, err := applyToSettings(locked, command)
+		require.ErrorIs(t, err, encryption.ErrRootKeyMissing, "%T", command)
+	}
+	change := locked.BeginChange(clustermap.FormatVersion5)
+	edited := *locked.GetKey("key-0")
+	edited.Permission = clustermap.PermissionWrite
+	change.PutKey(edited)
+	require.NoError(t, RevokeKey{ID: "key-1"}.Apply(change))
+	next, err := change.Commit()
+	require.NoError(t, err)
+	require.Equal(t, "secret-of-0", reloadWithRootKeys(t, next, rootKey, nil).GetKey("key-0").Secret)
+
+	// A secret in the wrapped form would lock every node.
+	for _, base := range []*Settings{unlocked, new(Settings)} {
+		_, err = applyToSettings(base, AddTier{clustermap.Tier{Name: "COLD", Endpoint: "http://tier", Bucket: "b", AccessKey: "a", SecretKey: edited.Secret}})
+		require.ErrorContains(t, err, "control character")
+	}
+}
+
+func TestRootKeyStaysReplaceableAtTheLimitOfGenerations(t *testing.T) {
+	defer func(original int) { maxGenerations = original }(maxGenerations)
+	maxGenerations = 2
+	first, second := generateRootKey(t), generateRootKey(t)
+	s := mustApplyToSettings(t, buildEncryptingSettings(t, first, 1), RotateKeys{})
+	for _, command := range []Command{RotateKeys{}, CreateEncryptionKey{Name: "studio"}} {
+		_, err := applyToSettings(s, command)
+		require.ErrorContains(t, err, "maximum of 2")
+	}
+	s = mustApplyToSettings(t, reloadWithRootKeys(t, s, second, first), RotateKeys{})
+	require.NoError(t, reloadWithRootKeys(t, s, second, nil).CheckEveryKey())
+}
+
+func TestKeysAreRecoveredIntoSettingsFromBeforeTheEncryption(t *testing.T) {
+	rootKey := generateRootKey(t)
+	lost := buildEncryptingSettings(t, rootKey, 0)
+	reference, err := lost.SelectKey(clustermap.EncryptionChoice{})
+	require.NoError(t, err)
+	set, err := new(Settings).ApplyEncoded(lost.BuildSetDelta(Version{}).Encode())
+	require.NoError(t, err)
+	s := mustApplyToSettings(t, new(Settings), newReadKey(0))
+	require.ErrorIs(t, set.CheckKeysKept(s), ErrKeysDropped)
+	s = mustApplyToSettings(t, s, RecoverKeys{Keys: set.ListWrappedKeys()})
+	require.NoError(t, set.CheckKeysKept(s))
+	s = mustApplyToSettings(t, reloadWithRootKeys(t, s, rootKey, nil), RewrapSecrets{}, ActivateKeys{Revision: s.Revision})
+	require.True(t, s.IsEncrypting())
+	require.Error(t, reloadWithRootKeys(t, s, nil, nil).CheckRootKey())
+	_, err = s.FindKey(reference)
+	require.NoError(t, err)
+}
+
+func FuzzParseKeyName(f *testing.F) {
+	f.Add(KeyARNPrefix + "studio")
+	f.Add(KeyARNPrefix)
+	f.Fuzz(func(t *testing.T, kmsKeyID string) {
+		require.Equal(t, kmsKeyID == "", ParseKeyName(kmsKeyID) == "", "only an absent ID may select the default key")
+	})
+}

@@ -1,0 +1,81 @@
+//go:build clients
+
+package clients
+
+import (
+	"bytes"
+	"crypto/rand"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/bench"
+	"github.com/poolstore/poolstore/internal/devcluster"
+	"github.com/poolstore/poolstore/internal/settings"
+	"github.com/poolstore/poolstore/test/harness"
+)
+
+func TestClientsEncryptDuringADecommissionWithANodeKilled(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartConfiguredCluster(t, devcluster.Config{Directory: t.TempDir(), HasRootKey: true}, 1, harness.SmallShape)
+	session := cluster.LoadVersions(bench.Small(), 5000)
+	_, err := cluster.AddPool(t.Context(), harness.SmallShape)
+	require.NoError(t, err)
+	target, directory := newPlainEndpoint(cluster, cluster.Nodes[3].Endpoint), t.TempDir()
+	aws, mc := newCommandRunner(t, target, "aws"), newCommandRunner(t, target, "mc")
+	master, masterPath := make([]byte, 20<<20+1), filepath.Join(directory, "master.mov")
+	_, _ = rand.Read(master)
+	writeFile(t, directory, "master.mov", master)
+	requireMaster := func(key, expectedEncryption string) {
+		t.Helper()
+		require.Equal(t, expectedEncryption, aws.runCommand("s3api", "head-object", "--bucket", "masters", "--key", key,
+			"--query", "[ServerSideEncryption, SSEKMSKeyId]", "--output", "text"))
+		aws.runCommand("s3", "cp", "s3://masters/"+key, filepath.Join(directory, key)) // in ranges
+		actual, err := os.ReadFile(filepath.Join(directory, key))
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(master, actual), key)
+	}
+	aws.runCommand("s3", "mb", "s3://masters")
+	aws.runCommand("s3", "cp", "--sse", "AES256", masterPath, "s3://masters/before")
+
+	cluster.MustRunCLI("migration", "throttle", "16KiB/s")
+	cluster.MustRunCLI("decommission", "start", "pool-1")
+	require.NoError(t, devcluster.KillNodes(cluster.Nodes[1]))
+	const studioARN = settings.KeyARNPrefix + "studio"
+	require.Contains(t, cluster.MustRunCLI("encryption", "create-key", "studio"), studioARN)
+	aws.runCommand("s3", "cp", "--sse", "aws:kms", masterPath, "s3://masters/kms")
+	aws.runCommand("s3", "cp", "--sse", "aws:kms", "--sse-kms-key-id", studioARN, "s3://masters/before", "s3://masters/copied")
+	require.Contains(t, aws.requireFailure("s3", "cp", "--sse", "aws:kms", "--sse-kms-key-id", "absent", masterPath, "s3://masters/"), "encryption create-key")
+
+	mc.runCommand("alias", "set", "store", target.url, target.accessKey, target.secretKey)
+	mc.runCommand("encrypt", "set", "sse-s3", "store/masters")
+	require.Contains(t, mc.runCommand("encrypt", "info", "store/masters"), "sse-s3")
+	mc.runCommand("cp", "--enc-kms", "store/masters=studio", masterPath, "store/masters/mc-kms")
+	mc.runCommand("encrypt", "set", "sse-kms", "studio", "store/masters")
+	require.Contains(t, mc.runCommand("encrypt", "info", "store/masters"), "studio")
+	mc.runCommand("cp", masterPath, "store/masters/mc-default")
+	mc.runCommand("encrypt", "clear", "store/masters")
+
+	terraform := newTerraformWithFile(t, target, "testdata/encryption.tf")
+	for _, variables := range [][]string{nil, {"-var=kms_key=" + studioARN}} {
+		terraform.runCommand(append([]string{"apply", "-auto-approve"}, variables...)...)
+		terraform.runCommand(append([]string{"plan", "-detailed-exitcode"}, variables...)...)
+	}
+	terraform.runCommand("destroy", "-auto-approve")
+	requireMasters := func() {
+		requireMaster("before", "AES256\tNone")
+		requireMaster("kms", "aws:kms\t"+settings.KeyARNPrefix+settings.DefaultKeyName)
+		requireMaster("copied", "aws:kms\t"+studioARN)
+		requireMaster("mc-kms", "aws:kms\tstudio")
+		requireMaster("mc-default", "aws:kms\tstudio")
+	}
+	requireMasters()
+	require.Contains(t, cluster.MustRunCLI("decommission", "status", "pool-1", "--json"), `"running"`)
+	cluster.MustRunCLI("migration", "throttle", "max")
+	require.NoError(t, cluster.StartNodes(t.Context(), cluster.Nodes[1]))
+	cluster.MustRunCLI("decommission", "status", "pool-1", "--wait")
+	requireMasters()
+	cluster.RequireCleanAudit(session)
+}
