@@ -148,3 +148,14 @@ func TestBackgroundRequestsDoNotQueueInAStalledVolume(t *testing.T) {
 		require.EqualValues(t, 1, volume.requestCount.Load())
 	})
 }
+
+func TestVolumeWithADeclaredLimitIsNeverAHardDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limit := drive.VolumeLimit{ReadsPerSecond: 150, WritesPerSecond: 150, CountRequests: func() (float64, float64) { return 0, 0 }}
+		load := &schedulerLoad{scheduler: drive.NewScheduler(admission.NewGate(admission.Resource{}), limit), disk: &stalledVolume{}}
+		for index := range int64(50) {
+			require.False(t, load.scheduler.MayBeHardDisk())
+			load.read(t.Context(), make([]byte, drive.BlockSize), index<<30)
+		}
+	})
+}

@@ -104,7 +104,8 @@ func (s *Scheduler) IsHardDisk() bool {
 func (s *Scheduler) MayBeHardDisk() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.device.isHardDisk || s.device.operationCount < initialOperationCount && s.device.slowShare >= initialSlowShare
+	return s.device.isHardDisk ||
+		!s.hasVolumeLimit && s.device.operationCount < initialOperationCount && s.device.slowShare >= initialSlowShare
 }
 
 // IsIdle reports whether no run is using the drive.
@@ -318,8 +319,12 @@ func updateCredit(credit time.Duration, share float64, elapsed, usedTime time.Du
 	return min(max(credit+time.Duration(share*float64(elapsed))-usedTime, -limit), limit)
 }
 
-// updateDevice passes a measurement to the device model.
+// updateDevice passes a measurement to the device model. A volume with a declared limit needs none, and on a
+// starved virtual machine it would pass for a hard disk, whose short transfers exceed that limit.
 func (s *Scheduler) updateDevice(update func(*deviceModel)) {
+	if s.hasVolumeLimit {
+		return
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.accountElapsedTime()

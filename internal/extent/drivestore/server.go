@@ -33,7 +33,7 @@ type DriveConfig struct {
 	// Path names the drive in fault reports.
 	Path string
 	FS   drive.FS
-	// Limit applies unless the drive is a hard disk.
+	// Limit, if set, also says that the drive is not a hard disk.
 	Limit drive.VolumeLimit
 	// IsHung, if set, makes the drive refuse all requests while it returns true.
 	IsHung func() bool
