@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -17,7 +18,6 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
-	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/settings"
 )
@@ -548,16 +548,39 @@ func newDrainRequest(pool, target string) control.Request {
 	return control.Request{Kind: control.KindDecommissionStart, Drain: clustermap.Drain{Pools: []string{pool}, Targets: []string{target}}}
 }
 
-func TestKnownIssueFirstPoolIsLostBeforeAnotherHasAControlVote(t *testing.T) {
-	nodetest.RunWithNetwork(t, func(t *testing.T, c *nodetest.Cluster) {
+func TestFirstPoolThatIsLostJustAfterPoolAddCanBeAbandoned(t *testing.T) {
+	nodetest.RunWithNetwork(t, func(_ *testing.T, c *nodetest.Cluster) {
 		c.CreateCluster(6)
 		c.AddServers(6)
 		c.RequireApplied(control.Request{Kind: control.KindPoolAdd, Pool: control.PoolRequest{NodeCount: 6, Parity: c.Parity}})
 		losePool(c, "pool-1")
-		_, err := c.GetAgent().PlanAbandonment(t.Context(), control.AbandonmentTargets{Pools: []string{"pool-1"}})
-		if err != nil {
-			require.ErrorContains(t, err, "the control group has no quorum, and cannot be overridden")
+		require.True(c.T, abandonPool(c, "pool-1").OverridesControlGroup)
+	})
+}
+
+func TestSecondPoolTakesNoSlotsUntilItHasAControlVote(t *testing.T) {
+	nodetest.RunWithNetwork(t, func(t *testing.T, c *nodetest.Cluster) {
+		c.CreateCluster(6)
+		c.AddServers(6)
+		setFaultHook := func(hook func(drivetest.Operation, string) error) {
+			for _, s := range c.Servers[6:] {
+				s.Drives[0].SetFaultHook(hook)
+			}
 		}
-		knownissue.ExpectFailure(t, "bug-first-pool-lost-with-every-control-vote.md", err)
+		setFaultHook(func(operation drivetest.Operation, name string) error {
+			if operation == drivetest.OperationWrite && strings.HasPrefix(name, "control/") && strings.Contains(name, "/log/") {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		added := c.ExecuteCommand(control.Request{Kind: control.KindPoolAdd, Pool: control.PoolRequest{NodeCount: 6, Parity: c.Parity}})
+		require.Contains(t, added.Message, "pool-2 takes no data until")
+		require.Contains(t, c.ExecuteCommand(startDecommission).Message, "pool-2 takes no data until")
+		require.NoError(t, c.GetAgent().DivertFullSets(1))
+		require.Zero(t, c.GetStatus().Pools[1].SlotCount)
+
+		setFaultHook(nil)
+		c.WaitUntil("the start is accepted", func() bool { return c.ExecuteCommand(startDecommission).State == control.OperationApplied })
+		c.RequireRunCompletes()
 	})
 }

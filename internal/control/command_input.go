@@ -36,7 +36,9 @@ func (c *mapChanger) gatherInput(ctx context.Context, request controlstate.Reque
 	case controlstate.KindClusterUpgrade:
 		input.Health = c.monitor.takeSnapshot(c.monitor.pollNodes(ctx))
 	case controlstate.KindRebalanceStart, controlstate.KindDecommissionStart:
-		input.Measured, input.Err = c.monitor.measureCluster(ctx, m)
+		if input.Measured, input.Err = c.monitor.measureCluster(ctx, m); input.Err == nil {
+			input.Err = c.spreadControlVotes(ctx)
+		}
 	}
 	if input.Err == nil {
 		input.Err = c.agent.enrollment.reserveServers(ctx, input.Servers.Nodes, claim{m.ClusterID, m.LastIDs.Node + 1})

@@ -96,6 +96,11 @@ func (d *slotDiverter) tryUpdateDiversions(refusing clustermap.SetID) (isStale b
 	snapshot := d.monitor.takeSnapshot(0)
 	measured := snapshot.MeasureSpace()
 	measured.RefusingSet, measured.RecentRefusals = refusing, d.findRecentRefusals()
+	for _, pool := range d.listPoolsAwaitingVote(snapshot.Map) {
+		for _, set := range snapshot.Map.ListPoolSets(pool.ID) {
+			measured.Unavailable[set] = true
+		}
+	}
 	hasUnavailableSet := slices.Contains(slices.Collect(maps.Values(measured.Unavailable)), true)
 	if hasUnavailableSet && slices.ContainsFunc(snapshot.Map.ListLiveSets(), d.maps.needsAlignment) {
 		return true, nil // checkSealable could withhold the seal, and the slots would have no owner.

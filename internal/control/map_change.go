@@ -50,6 +50,13 @@ func (c *mapChanger) executeMapChange(ctx context.Context, request controlstate.
 			c.monitor.describeSets(c.getState().Map, lagging))
 	}
 	c.monitor.waitForDelivery(policy.AcknowledgementTimeout)
+	if request.Kind == controlstate.KindPoolAdd {
+		if err := c.spreadControlVotes(ctx); c.ctx.Err() != nil {
+			return controlstate.Operation{}, errInterrupted
+		} else if err != nil && len(lagging) == 0 {
+			operation.Message = err.Error()
+		}
+	}
 	return operation, nil
 }
 
