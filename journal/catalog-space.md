@@ -50,3 +50,30 @@ Deletes are still not slowed for one voter that falls behind, since that voter m
 
 Once, on a machine with a load above 100, `status` did not show `catalog_full` after a 507. The level can fall again
 when the log is truncated, which may be the cause. See [bug-status-after-507](bugs/bug-status-after-507.md).
+
+## Room for a second copy
+
+Two open bugs had one cause: catalogs could fill all of their filesystem but a compaction's worth. A returning voter then had no room for a snapshot,
+and a slow voter none for the tombstones of mass deletes.
+
+| Option | Verdict |
+|---|---|
+| Delete the old replica once the leader says that the new one fits | Not built. It deletes an intact replica before its successor votes, which [replica-deletion](replica-deletion.md) rules out. |
+| Call a set full when the catalogs take 40% of the SSD | Not built. It needs an account across replicas, and staging or another program could still take the rest. |
+| Each replica's reserve holds 9/8 of its catalog | Chosen. It replaces the estimate of the largest compaction, and adds up by itself for several replicas on one SSD. |
+
+The reserve is allocated from a third full, not half, or it would take all free space in one step. Delete markers may use only the last eighth.
+
+**Cost.** Catalogs can fill about 45% of an SSD. The sizing guide already asked for twice their size. A cluster that is above that refuses new versions after the upgrade.
+
+That alone did not save the slow voter: 6 of 6 runs still failed. A trace showed its log at 6.5 MB of 16 MiB, because only a flush shortens the log and the follower kept
+appending. A full follower now declines appends while its log waits for a flush, and those that are already committed while it has a backlog. It then lags, and delays no commit.
+
+| `TestSlowVoterOfAFullSetHasRoomForMassDeletes`, 4 ms for each write of one voter's tables | Filesystem | Failed runs |
+|---|---|---|
+| Before | 32 MiB | 2 of 2 |
+| With the larger reserve | 16 MiB | 6 of 6 |
+| With both changes | 16 MiB | SV16 |
+| With both changes | 32 MiB | SV32 |
+
+Its course depends on Pebble's scheduling, so it runs only with `-slow-voter`. The failure at 16 MiB did not recur with tracing; the reserve's protected part is 2 MiB there, and 16 MiB on a real SSD.

@@ -9,8 +9,8 @@ import (
 const (
 	// recordBytes is the approximate cost of one version's replicated catalog record.
 	recordBytes = 256
-	// minRecordBytes is the least that a record takes in a catalog, so that no move that fits is refused.
-	minRecordBytes = 100
+	// minRecordBytes is the least that a record takes in a catalog and its reserve, so that no move that fits is refused.
+	minRecordBytes = 200
 	// fullFraction is the free fraction below which a set diverts its slots while no run is active.
 	fullFraction = 0.05
 	// A drive with less than fullDriveBytes refuses a large stripe's cells, and writers go around it.

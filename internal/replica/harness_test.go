@@ -25,6 +25,7 @@ import (
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/replica/recovery"
+	"github.com/poolstore/poolstore/internal/reserve"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
 
@@ -176,6 +177,7 @@ type testCluster struct {
 	format               atomic.Uint32 // the newest, unless set
 	keepsSuperseded      bool          // of the replicas that start from now on
 	logBytes             int64         // of the replicas that start from now on, unless zero
+	getSpace             func() reserve.Space
 }
 
 // runCluster runs body in a synctest bubble, with nodes 1 to voterCount as the voters.
@@ -236,7 +238,7 @@ func (c *testCluster) start(nodes ...nodeID) {
 				return cmp.Or(clustermap.FormatVersion(c.format.Load()), clustermap.NewestFormatVersion)
 			},
 			HasConflict: bytes.Equal, KeepsSuperseded: c.keepsSuperseded,
-			Witness: testWitness{c, node},
+			Witness: testWitness{c, node}, GetSpace: c.getSpace,
 		})
 		require.NoError(c.test, err)
 		c.replicas[node].Store(&testReplica{group, machine})

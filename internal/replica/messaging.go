@@ -154,7 +154,7 @@ func (l *raftLoop) receiveLeaderMessage(m *raftpb.Message) {
 	default:
 		// A dropped append is sent again after a later heartbeat.
 		isBacklogged := l.state.commit > l.dispatchedIndex+maxApplyLag && l.dispatchedIndex > l.storage.appliedIndex
-		if !l.restoring && !isBacklogged && len(l.appender.pending.responses) < maxQueuedResponses {
+		if !l.restoring && !isBacklogged && !l.mustWaitForSpace(m) && len(l.appender.pending.responses) < maxQueuedResponses {
 			l.step(m)
 		}
 	}

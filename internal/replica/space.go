@@ -1,6 +1,10 @@
 package replica
 
-import "github.com/poolstore/poolstore/internal/reserve"
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/poolstore/poolstore/internal/reserve"
+)
 
 // On a full filesystem the log is cut to fullSegmentCount segments of at most fullSegmentBytes.
 // Each sync pads a block, so a normal log would spend the whole reserve on a few thousand deletes.
@@ -29,4 +33,15 @@ func (g *Group) getSegmentBytes() int64 {
 		return min(segmentBytes, fullSegmentBytes)
 	}
 	return segmentBytes
+}
+
+// mustWaitForSpace reports whether a follower on a full filesystem declines the append m, because it would otherwise
+// use up its reserve faster than it frees space. It then lags, instead of stopping.
+//
+// Only a flush shortens the log, so the log waits for that. The leader slows new entries for a backlog of compactions,
+// so only those that it has committed without this follower wait for them.
+func (l *raftLoop) mustWaitForSpace(m *raftpb.Message) bool {
+	space := l.group.getLocalSpace()
+	return space.Level >= reserve.LevelFull && len(m.Entries) > 0 &&
+		(l.truncation.flushing && len(l.storage.segments) > 2*fullSegmentCount || space.HasBacklog && m.GetIndex() < m.GetCommit())
 }

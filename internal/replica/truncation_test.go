@@ -2,6 +2,7 @@ package replica
 
 import (
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -72,4 +73,24 @@ func TestLogForARestoringFollowerTakesAThirdOfLowSpace(t *testing.T) {
 			c.waitUntilSettled()
 		})
 	}
+}
+
+func TestFullFollowerCatchesUpOnlyAfterItsCompactionsButDelaysNoCommit(t *testing.T) {
+	runCluster(t, 3, 3, func(t *testing.T, c *testCluster) {
+		var hasBacklog atomic.Bool
+		hasBacklog.Store(true)
+		c.getSpace = func() reserve.Space { return reserve.Space{Level: reserve.LevelFull, HasBacklog: hasBacklog.Load()} }
+		c.crash(1, 2, 3)
+		c.start(1, 2, 3)
+		c.commitCommands(1)
+		time.Sleep(time.Second)
+		follower := c.findLeader()%3 + 1
+		c.crash(follower)
+		require.Less(t, c.commitCommands(3), time.Second)
+		c.start(follower)
+		time.Sleep(time.Minute)
+		require.Less(t, c.getReplica(follower).GetStatus().AppliedIndex, c.getReplica(c.findLeader()).GetStatus().AppliedIndex)
+		hasBacklog.Store(false)
+		c.waitUntilSettled()
+	})
 }

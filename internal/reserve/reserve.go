@@ -44,6 +44,8 @@ const (
 	// A backlog above 1/backlogDivisor of the usable space sets Space.HasBacklog. Its compaction
 	// also rewrites the next level, runs beside others, and must leave protectedBytes.
 	backlogDivisor = 5
+	// The reserve exceeds Demand.CopyBytes by 1/slackDivisor, for the writes that LevelFull still admits.
+	slackDivisor = 8
 )
 
 // Demand is what a service needs from its reserve.
@@ -52,8 +54,9 @@ type Demand struct {
 	BaseBytes int64
 	// FlushBytes is held in addition.
 	FlushBytes int64
-	// CompactionBytes replaces FlushBytes, if it is larger, once the filesystem is half full.
-	CompactionBytes int64
+	// CopyBytes is the size of a second copy of the service's data, as a snapshot or a compaction writes it.
+	// New data must always leave that room. It is held once a third of the filesystem is in use.
+	CopyBytes int64
 	// InodeCount is held if it exceeds minFileCount.
 	InodeCount int64
 	// TransientBytes is in use now and will be freed without any delete.
@@ -62,12 +65,11 @@ type Demand struct {
 	BacklogBytes int64
 }
 
-func (d Demand) computeTarget(totalBytes, freeBytes int64) int64 {
-	extraBytes := d.FlushBytes
-	if freeBytes < totalBytes/2 {
-		extraBytes = max(extraBytes, d.CompactionBytes)
-	}
-	return min(min(d.BaseBytes, totalBytes/16)+extraBytes, totalBytes/3)
+// computeTargets returns the size of the reserve without and with room for a copy.
+func (d Demand) computeTargets(totalBytes int64) (minBytes, neededBytes int64) {
+	baseBytes := min(d.BaseBytes, totalBytes/16)
+	minBytes = min(baseBytes+d.FlushBytes, totalBytes/3)
+	return minBytes, max(minBytes, baseBytes+d.CopyBytes+d.CopyBytes/slackDivisor)
 }
 
 func (d Demand) computeFileCount(totalInodes int64) int64 {
@@ -144,7 +146,10 @@ func (r *Reserve) Refill(demand Demand) error {
 	}
 	free := measureFreeSpace(usage)
 	r.fileCount = demand.computeFileCount(usage.TotalInodes)
-	target := demand.computeTarget(usage.TotalBytes, free.byteCount+r.heldBytes)
+	target, neededBytes := demand.computeTargets(usage.TotalBytes)
+	if free.byteCount+r.heldBytes < usage.TotalBytes/3*2 {
+		target = neededBytes
+	}
 	for r.heldBytes > 2*target {
 		free.byteCount += r.files[len(r.files)-1].byteCount
 		if err := r.removeFile(len(r.files) - 1); err != nil {
@@ -163,7 +168,7 @@ func (r *Reserve) Refill(demand Demand) error {
 			free.byteCount, free.inodeCount = free.byteCount-fileBytes, free.inodeCount-1
 		}
 	}
-	space := r.classifySpace(free, target, demand)
+	space := r.classifySpace(free, neededBytes, demand)
 	space.HasBacklog = space.Level > LevelNormal &&
 		demand.BacklogBytes > (free.byteCount+r.heldBytes+demand.TransientBytes)/backlogDivisor
 	r.space.Store(space.Encode())
@@ -192,17 +197,18 @@ func (f freeSpace) hasSpaceFor(fileBytes int64) bool {
 	return f.byteCount-fileBytes >= f.marginBytes && f.inodeCount > f.marginInodes
 }
 
-func (r *Reserve) classifySpace(free freeSpace, target int64, demand Demand) Space {
+func (r *Reserve) classifySpace(free freeSpace, neededBytes int64, demand Demand) Space {
 	usableBytes, usableInodes := free.byteCount+r.heldBytes, free.inodeCount+int64(len(r.files))
-	spareBytes := usableBytes + demand.TransientBytes - target - free.marginBytes
+	spareBytes := usableBytes + demand.TransientBytes - neededBytes - free.marginBytes
 	if r.GetSpace().Level >= LevelFull {
 		spareBytes -= free.marginBytes / 2 // hysteresis
 	}
-	wholeBytes := max(r.wholeBytes, min(demand.BaseBytes, target))
+	wholeBytes := max(r.wholeBytes, min(demand.BaseBytes, neededBytes))
+	criticalBytes := max(wholeBytes/2, min(demand.CopyBytes, wholeBytes-wholeBytes/slackDivisor))
 	switch {
 	case usableBytes < min(finalBytes, wholeBytes/8) || usableInodes < r.fileCount/8:
 		return Space{Level: LevelExhausted}
-	case usableBytes+demand.TransientBytes < wholeBytes/2 || usableInodes < r.fileCount/2:
+	case usableBytes+demand.TransientBytes < criticalBytes || usableInodes < r.fileCount/2:
 		return Space{Level: LevelCritical}
 	case spareBytes <= 0 || usableInodes <= r.fileCount+free.marginInodes:
 		return Space{Level: LevelFull}

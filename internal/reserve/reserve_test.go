@@ -14,7 +14,7 @@ import (
 
 const testCapacity = 1 << 30
 
-var testDemand = Demand{BaseBytes: 16 << 20, FlushBytes: 16 << 20, CompactionBytes: 64 << 20}
+var testDemand = Demand{BaseBytes: 16 << 20, FlushBytes: 16 << 20, CopyBytes: 57 << 20}
 
 func openFilled(t *testing.T, filesystem drive.FS) *Reserve {
 	r, err := Open(filesystem, "reserve")
@@ -47,7 +47,7 @@ func TestLevelsFollowTheSpaceThatIsLeft(t *testing.T) {
 	fillFromOutside(t, filesystem, 200<<20)
 	require.NoError(t, r.Refill(testDemand))
 	require.Equal(t, LevelLow, r.GetSpace().Level)
-	require.InDelta(t, 80<<20, r.heldBytes, 3<<20, "the reserve for compactions")
+	require.InDelta(t, 80<<20, r.heldBytes, 3<<20, "the room for a copy")
 
 	fillFromOutside(t, filesystem, 0)
 	var levels []Level

@@ -16,7 +16,7 @@ const (
 	LevelLow
 	// LevelFull refuses new data. Only the reserve and its margin are left.
 	LevelFull
-	// LevelCritical admits only what frees space. Half of the reserve is gone.
+	// LevelCritical admits only what frees space. Half of the reserve is gone, or the room for a copy.
 	LevelCritical
 	// LevelExhausted refuses every client write. The rest is for restarts and elections.
 	LevelExhausted

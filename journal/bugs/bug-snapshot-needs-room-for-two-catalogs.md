@@ -1,4 +1,4 @@
-# Open: a snapshot needs room for a second copy of the catalog
+# A snapshot needed room for a second copy of the catalog
 
 **Found by** a model testing replicas on real processes.
 
@@ -12,4 +12,6 @@
 **Tried.** Deleting a replica that stops for lack of space, after the removal of its vote. That can [leave a set with one catalog](bug-compaction-backlog-exhausts-catalog.md), because the node cannot know that the new copy will fit.
 The leader would have to tell it the snapshot's size, which was not built.
 
-**Test.** `TestKnownIssueSnapshotNeedsRoomForASecondCatalog`, an expected failure. It also requires that advice, and follows it.
+**Fix.** The reserve now holds room for a second copy, and a set is full without it: see [catalog-space](../catalog-space.md#room-for-a-second-copy).
+
+**Tests.** `TestVoterOfAFullSetHasRoomForASnapshot` failed 3 of 3 runs before. `TestVoterWithoutRoomForASnapshotRecoversByTheAdviceOfStatus` covers an SSD that is smaller than its peers'.

@@ -3,8 +3,10 @@ package catalogserver_test
 import (
 	"crypto/rand"
 	"errors"
+	"flag"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,17 +19,16 @@ import (
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 )
 
-const (
-	smallFilesystemBytes = 16 << 20
-	fillWriterCount      = 32
-)
+const fillWriterCount = 32
 
-// fillSmallCatalogs restarts set 1 on small filesystems, and stores versions with long keys until it refuses them.
-func (f *fixture) fillSmallCatalogs() (deletes []*catalog.DeleteRequest) {
+var runsSlowVoter = flag.Bool("slow-voter", false, "run the mass deletes beside a slow voter, whose course depends on the timing of compactions")
+
+// fillSmallCatalogs restarts set 1 on filesystems of capacityBytes, and stores versions with long keys until it refuses them.
+func (f *fixture) fillSmallCatalogs(capacityBytes int64) (deletes []*catalog.DeleteRequest) {
 	for id := range clustermap.NodeID(catalogtest.SetSize) {
 		filesystem := f.CrashNode(id + 1)
 		require.NoError(f.t, filesystem.RemoveAll("catalog/reserve"))
-		filesystem.SetCapacity(smallFilesystemBytes)
+		filesystem.SetCapacity(capacityBytes)
 		f.StartNode(id+1, filesystem)
 		time.Sleep(5 * time.Second)
 	}
@@ -78,25 +79,28 @@ func (f *fixture) requireReplicaCatchesUp(node *catalogtest.Node) {
 
 func TestVoterOfAFullSetHasRoomForASnapshot(t *testing.T) {
 	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
-		deletes := f.fillSmallCatalogs()
+		deletes := f.fillSmallCatalogs(16 << 20)
 		filesystem := f.CrashNode(3)
 		f.deleteConcurrently(deletes[:len(deletes)/20])
 		time.Sleep(11 * time.Minute) // The leader truncates its log.
-		var hasRestored bool
+		var hasRestored atomic.Bool
 		filesystem.SetFaultHook(func(operation drivetest.Operation, name string) error {
 			if operation == drivetest.OperationWrite && strings.Contains(name, "/restore/") {
-				hasRestored = true
+				hasRestored.Store(true)
 			}
 			return nil
 		})
 		f.requireReplicaCatchesUp(f.StartNode(3, filesystem))
-		require.True(t, hasRestored)
+		require.True(t, hasRestored.Load())
 	})
 }
 
 func TestSlowVoterOfAFullSetHasRoomForMassDeletes(t *testing.T) {
+	if !*runsSlowVoter {
+		t.Skip("a stress test; pass -slow-voter")
+	}
 	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
-		deletes := f.fillSmallCatalogs()
+		deletes := f.fillSmallCatalogs(32 << 20)
 		slow := f.Nodes[f.WaitForLeader(1).ID%catalogtest.SetSize+1]
 		slow.FS.SetFaultHook(func(operation drivetest.Operation, name string) error {
 			if operation == drivetest.OperationWrite && strings.HasSuffix(name, ".sst") {

@@ -23,10 +23,6 @@ const (
 	reserveInodeCount = 128
 	// reserveFlushBytes holds the compressed tables of two full memtables.
 	reserveFlushBytes = 32 << 20
-	// The largest compaction rewrites level 0 and the base level, or about eleven tables
-	// of a deeper level, whose size grows with the database.
-	reserveCompactionBytes   = 2 * baseLevelBytes
-	reserveCompactionDivisor = 32
 
 	// baseLevelBytes wrote the fewest bytes per record: see journal/serving-speed.md.
 	baseLevelBytes = 256 << 20
@@ -45,17 +41,17 @@ func fitToFilesystem(options *pebble.Options, totalBytes int64) {
 // GetPinnedBytes returns the size of the replaced tables that open iterators keep from being deleted.
 func (s *Store) GetPinnedBytes() int64 { return int64(s.db.Metrics().Table.ZombieSize) }
 
-// GetSpaceDemand returns what the store needs from a reserve to apply deletes and to reclaim their space.
+// GetSpaceDemand returns what the store needs from a reserve to apply deletes, to reclaim their space, and to restore a snapshot.
 func (s *Store) GetSpaceDemand() reserve.Demand {
 	metrics := s.db.Metrics()
-	storedBytes := metrics.Total().TablesSize + int64(metrics.MemTable.Size)
+	tableBytes := metrics.Total().TablesSize
 	return reserve.Demand{
-		BaseBytes:       reserveBaseBytes,
-		InodeCount:      reserveInodeCount,
-		FlushBytes:      min(storedBytes, reserveFlushBytes),
-		CompactionBytes: min(storedBytes, reserveCompactionBytes+storedBytes/reserveCompactionDivisor),
-		TransientBytes:  metrics.Compact.InProgressBytes + int64(metrics.Table.ObsoleteSize+metrics.Table.ZombieSize),
-		BacklogBytes:    s.computeBacklogBytes(metrics),
+		BaseBytes:      reserveBaseBytes,
+		InodeCount:     reserveInodeCount,
+		FlushBytes:     min(tableBytes+int64(metrics.MemTable.Size), reserveFlushBytes),
+		CopyBytes:      tableBytes,
+		TransientBytes: metrics.Compact.InProgressBytes + int64(metrics.Table.ObsoleteSize+metrics.Table.ZombieSize),
+		BacklogBytes:   s.computeBacklogBytes(metrics),
 	}
 }
 
