@@ -103,3 +103,17 @@ func TestNoRackOrPoolHasAControlMajorityIfTheNodesAllowIt(t *testing.T) {
 		require.Equal(t, canAvoidMajority(nil, m.Drives), !hasMajority(m.ControlVoters), "seed %d", seed)
 	}
 }
+
+// The second pool takes no data without a vote, so no arrangement of racks may deny it one.
+func TestSecondPoolGetsAControlVoteWhateverItsRacks(t *testing.T) {
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		m := buildVoterMap(t, 1+int(seed%2), 5+random.IntN(3), 5)
+		rackCounts := []int{1 + random.IntN(6), 1 + random.IntN(2)}
+		for index := range m.Nodes {
+			m.Nodes[index].Rack = fmt.Sprint("rack-", random.IntN(rackCounts[m.Nodes[index].Pool-1]))
+		}
+		moveVotes(t, m, func(member Member) bool { return m.GetNode(member.Node).Pool == 1 })
+		require.Len(t, moveVotes(t, m, isAlwaysHealthy), 2, "seed %d", seed)
+	}
+}

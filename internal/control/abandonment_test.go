@@ -8,7 +8,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -562,24 +561,16 @@ func TestSecondPoolTakesNoSlotsUntilItHasAControlVote(t *testing.T) {
 	nodetest.RunWithNetwork(t, func(t *testing.T, c *nodetest.Cluster) {
 		c.CreateCluster(6)
 		c.AddServers(6)
-		setFaultHook := func(hook func(drivetest.Operation, string) error) {
-			for _, s := range c.Servers[6:] {
-				s.Drives[0].SetFaultHook(hook)
-			}
-		}
-		setFaultHook(func(operation drivetest.Operation, name string) error {
-			if operation == drivetest.OperationWrite && strings.HasPrefix(name, "control/") && strings.Contains(name, "/log/") {
-				return syscall.ENOSPC
-			}
-			return nil
-		})
+		blockControlReplicas(c.Servers[6:]...)
 		added := c.ExecuteCommand(control.Request{Kind: control.KindPoolAdd, Pool: control.PoolRequest{NodeCount: 6, Parity: c.Parity}})
 		require.Contains(t, added.Message, "pool-2 takes no data until")
 		require.Contains(t, c.ExecuteCommand(startDecommission).Message, "pool-2 takes no data until")
 		require.NoError(t, c.GetAgent().DivertFullSets(1))
 		require.Zero(t, c.GetStatus().Pools[1].SlotCount)
 
-		setFaultHook(nil)
+		for _, s := range c.Servers[6:] {
+			s.Drives[0].SetFaultHook(nil)
+		}
 		c.WaitUntil("the start is accepted", func() bool { return c.ExecuteCommand(startDecommission).State == control.OperationApplied })
 		c.RequireRunCompletes()
 	})

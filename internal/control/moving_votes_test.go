@@ -34,13 +34,15 @@ func TestNodeCheckRefusesAControlVoterWhoseSuccessorsDoNotVoteYet(t *testing.T) 
 			return response.Body.String()
 		}
 		blockControlReplicas(c.AddServers(3)...)
-		c.RequireApplied(control.Request{Kind: control.KindPoolAdd, Pool: control.PoolRequest{NodeCount: 3}})
-		c.RequireApplied(startDecommission)
-		time.Sleep(5 * time.Second)
+		c.ExecuteCommand(control.Request{Kind: control.KindPoolAdd, Pool: control.PoolRequest{NodeCount: 3}})
+		require.Len(t, c.GetAgent().GetMap().ControlVoters, 5, "the assigned voters keep a quorum without two")
+		c.WaitUntil("the drives are checked", func() bool { return !strings.Contains(checkNodes(), "is unknown") })
 		require.Contains(t, checkNodes(), "control group")
 		for _, s := range c.Servers[3:] {
 			s.Drives[0].SetFaultHook(nil)
 		}
+		c.WaitUntilVotesAreSpread()
+		c.RequireApplied(startDecommission)
 		c.RequireRunCompletes()
 		require.NotContains(t, checkNodes(), "control group")
 	})
