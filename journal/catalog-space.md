@@ -73,7 +73,8 @@ appending. A full follower now declines appends while its log waits for a flush,
 |---|---|---|
 | Before | 32 MiB | 2 of 2 |
 | With the larger reserve | 16 MiB | 6 of 6 |
-| With both changes | 16 MiB | SV16 |
-| With both changes | 32 MiB | SV32 |
+| With both changes | 16 MiB | 1 of 56 |
+| With both changes | 32 MiB | 1 of 40 |
+| Also with one write at a time while it catches up (not kept) | 32 MiB | 3 of 38 |
 
-Its course depends on Pebble's scheduling, so it runs only with `-slow-voter`. The failure at 16 MiB did not recur with tracing; the reserve's protected part is 2 MiB there, and 16 MiB on a real SSD.
+Its course depends on Pebble's scheduling, so it runs only with `-slow-voter`. The failure is rarer, not gone, so it stays a known issue.
