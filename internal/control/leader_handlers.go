@@ -68,6 +68,9 @@ func (c *coordinator) handleGetStatus(ctx context.Context, query statusQuery) (c
 	}
 	pollNumber := c.monitor.pollNodesWithin(ctx, maxAge)
 	c.monitor.checkSets(ctx, c.monitor.takeSnapshot(pollNumber).ListUnsettledSets(), statusTimeout)
+	if !c.confirmLeadership(ctx) { // If this node has stalled meanwhile, the others' silence says nothing about them.
+		return clusterhealth.ClusterStatus{}, errNotLeader
+	}
 	status := c.describeCluster(pollNumber)
 	ctx, cancel := context.WithTimeout(ctx, waitingListTimeout)
 	defer cancel()

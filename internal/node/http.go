@@ -45,13 +45,19 @@ func (n *Node) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		n.management.ServeHTTP(writer, request)
 	case isBrowserAtRoot(request, services):
 		http.Redirect(writer, request, console.PathPrefix, http.StatusTemporaryRedirect)
+	case n.transport.IsEvicted():
+		writeUnavailable(writer, "this node was evicted or removed from the cluster; use the endpoint of another node")
 	case services != nil:
 		services.s3.ServeHTTP(writer, request)
 	default:
-		writer.Header().Set("Content-Type", "application/xml")
-		writer.WriteHeader(http.StatusServiceUnavailable)
-		_, _ = fmt.Fprintf(writer, "<Error><Code>ServiceUnavailable</Code><Message>%s</Message></Error>\n", control.ErrNotJoined)
+		writeUnavailable(writer, control.ErrNotJoined.Error())
 	}
+}
+
+func writeUnavailable(writer http.ResponseWriter, message string) {
+	writer.Header().Set("Content-Type", "application/xml")
+	writer.WriteHeader(http.StatusServiceUnavailable)
+	_, _ = fmt.Fprintf(writer, "<Error><Code>ServiceUnavailable</Code><Message>%s</Message></Error>\n", message)
 }
 
 // isBrowserAtRoot recognizes a person who has typed a node's address. S3 would refuse the request, because it is unsigned.

@@ -83,3 +83,21 @@ func TestProbesOfAnEvictedNodeAnswerGone(t *testing.T) {
 		requireProbes(t, c.Servers[0], http.StatusOK, "ready")
 	})
 }
+
+func TestRemovedNodeRefusesS3RequestsAtOnce(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.RequireApplied(control.Request{Kind: control.KindDecommissionStart, Name: "pool-1"})
+		c.RequireRunCompletes()
+		c.RequireApplied(control.Request{Kind: control.KindPoolRemove, Name: "pool-1"})
+		time.Sleep(time.Second)
+		for index, method := range []string{http.MethodGet, http.MethodPut, http.MethodDelete} {
+			for range 2 { // The first request reveals the removal to the node.
+				startTime := time.Now()
+				response := c.Servers[index].SendS3Request(method, "/"+nodetest.BucketName+"/key", make([]byte, index%2<<20))
+				require.Equal(t, http.StatusServiceUnavailable, response.Code, method)
+				require.Less(t, time.Since(startTime), time.Second, method)
+			}
+			require.Contains(t, c.Servers[index].SendS3Request(method, "/"+nodetest.BucketName+"/key", nil).Body.String(), "removed from the cluster")
+		}
+	})
+}

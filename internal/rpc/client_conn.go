@@ -94,10 +94,7 @@ func (c *clientConn) dialPeer() error {
 	if errors.Is(err, ErrDuplicateNode) {
 		t.recordDuplicate(err)
 	}
-	// A node that is dialled by its address may itself be evicted, and have any map.
-	if errors.Is(err, ErrEvicted) && c.destination.node != 0 {
-		t.MarkEvicted()
-	}
+	c.recordEviction(err)
 	if err != nil || c.destination.node == 0 {
 		return err
 	}
@@ -105,6 +102,13 @@ func (c *clientConn) dialPeer() error {
 		return errPeerSuperseded
 	}
 	return err
+}
+
+// recordEviction ignores a node that was dialled by its address, which may itself be evicted, and have any map.
+func (c *clientConn) recordEviction(refusal error) {
+	if errors.Is(refusal, ErrEvicted) && c.destination.node != 0 {
+		c.transport.MarkEvicted()
+	}
 }
 
 func (c *clientConn) checkProcesses() error {
@@ -160,7 +164,9 @@ func (c *clientConn) readReplies() error {
 		case frame.Failure:
 			payload, err = nil, decodeError(payload)
 		case frame.Refusal:
-			payload, err = nil, c.wrapError(ErrNotSent, decodeError(payload))
+			refusal := decodeError(payload)
+			c.recordEviction(refusal)
+			payload, err = nil, c.wrapError(ErrNotSent, refusal)
 		default:
 			return fmt.Errorf("%w: kind %d", errMalformedFrame, header.Kind)
 		}

@@ -187,6 +187,9 @@ type retryState struct {
 // waitForRetry returns nil when it is time to retry a request that failed with cause.
 // The first retry is immediate.
 func (c *router) waitForRetry(ctx context.Context, b *retryState, set clustermap.SetID, cause error) error {
+	if c.transport.IsEvicted() {
+		return fmt.Errorf("%w: set %d: %v", catalog.ErrUnavailable, set, rpc.ErrEvicted)
+	}
 	c.retries.Inc()
 	if b.deadline.IsZero() {
 		b.deadline = time.Now().Add(retryDuration)
