@@ -99,7 +99,7 @@ func TestSlowVoterOfAFullSetHasRoomForMassDeletes(t *testing.T) {
 	if !*runsSlowVoter {
 		t.Skip("a stress test; pass -slow-voter")
 	}
-	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+	runWithFixture(t, 1, func(_ *testing.T, f *fixture) {
 		deletes := f.fillSmallCatalogs(32 << 20)
 		slow := f.Nodes[f.WaitForLeader(1).ID%catalogtest.SetSize+1]
 		slow.FS.SetFaultHook(func(operation drivetest.Operation, name string) error {
