@@ -66,6 +66,7 @@ type Store struct {
 	corruptReports    chan CorruptReport
 
 	compactions  compactionPause
+	scheduler    *compactionScheduler
 	isReclaiming atomic.Bool // ReclaimSpace is running
 
 	// applier belongs to the goroutine that calls Apply and Restore.
@@ -127,7 +128,8 @@ func Open(set clustermap.SetID, fs vfs.FS, directory string, resources Resources
 	if _, isSimulated := vfs.Root(fs).(interface{ MarkSimulated() }); isSimulated {
 		s.options.Experimental.EnableColumnarBlocks = func() bool { return true }
 	}
-	s.options.Experimental.CompactionScheduler = newFailStopScheduler(s)
+	s.scheduler = newCompactionScheduler(s)
+	s.options.Experimental.CompactionScheduler = s.scheduler
 	// The replica has acknowledged nothing for a snapshot that it has not ingested.
 	if err := fs.RemoveAll(s.getRestoreDirectory()); err != nil {
 		return nil, fmt.Errorf("remove the partial snapshot of set %d: %w", set, err)

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/poolstore/poolstore/internal/drive"
@@ -162,31 +161,4 @@ type yieldingFile struct {
 func (f *yieldingFile) Write(data []byte) (int, error) {
 	f.yielder.YieldIfDue()
 	return f.File.Write(data)
-}
-
-// failStopScheduler starts no compaction in a failed store, where Pebble would retry it in a busy loop.
-type failStopScheduler struct {
-	pebble.CompactionScheduler
-	pebble.DBForCompaction
-	store *Store
-}
-
-// newFailStopScheduler wraps the only scheduler that Pebble exports. It grants
-// whenever a compaction ends, without the default's additional 100 ms ticker.
-func newFailStopScheduler(s *Store) *failStopScheduler {
-	return &failStopScheduler{
-		CompactionScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest(), store: s,
-	}
-}
-
-func (s *failStopScheduler) Register(goroutinesPerCompaction int, db pebble.DBForCompaction) {
-	s.DBForCompaction = db
-	s.CompactionScheduler.Register(goroutinesPerCompaction, s)
-}
-
-func (s *failStopScheduler) GetAllowedWithoutPermission() int {
-	if s.store.health.Err() != nil {
-		return 0
-	}
-	return s.DBForCompaction.GetAllowedWithoutPermission()
 }

@@ -144,6 +144,9 @@ func readRemovalAccount(r *codec.Reader) removalAccount {
 func (a *applyContext) finishRemoval(bound catalog.ReceiptBound, lower, upper []byte, account *removalAccount) {
 	a.recordSpanChange(bound.Slots, lower, upper)
 	a.recordRemoval(bound, lower, upper)
+	if a.state.Run != 0 {
+		a.store.scheduler.deferOptionalCompactions()
+	}
 	a.updateWalkReport(func(report *clustermap.WalkReport) {
 		report.Moved.Add(account.moved)
 		report.Deleted.Add(account.deleted)

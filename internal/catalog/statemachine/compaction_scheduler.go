@@ -1,0 +1,92 @@
+package statemachine
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Pebble compacts each flushed table that is dense with deletions, although no level is too large. With the clients' writes
+// in it, that rewrites the whole base level, and a source flushes such a table every few seconds. The deletions can wait for
+// a compaction that is due anyway. So these optional compactions wait for a delay after the walk's last removal, which each replica
+// draws from this range so that they do not all start together. See journal/small-version-costs.md.
+const (
+	minOptionalCompactionDelay = time.Minute
+	maxOptionalCompactionDelay = 5 * time.Minute
+	// grantInterval is the longest that another compaction waits behind a deferred one.
+	grantInterval = 250 * time.Millisecond
+)
+
+// compactionScheduler defers optional compactions, and starts none in a failed store, where Pebble would retry it in a busy loop.
+type compactionScheduler struct {
+	pebble.CompactionScheduler
+	pebble.DBForCompaction
+	store *Store
+
+	delay         time.Duration
+	deferralEnd   atomic.Pointer[time.Time]
+	hasGrantTimer atomic.Bool
+}
+
+// newCompactionScheduler wraps the only scheduler that Pebble exports. It grants
+// whenever a compaction ends, without the default's additional 100 ms ticker.
+func newCompactionScheduler(s *Store) *compactionScheduler {
+	return &compactionScheduler{
+		CompactionScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest(), store: s,
+		delay: minOptionalCompactionDelay + rand.N(maxOptionalCompactionDelay-minOptionalCompactionDelay),
+	}
+}
+
+func (s *compactionScheduler) deferOptionalCompactions() {
+	s.deferralEnd.Store(new(time.Now().Add(s.delay)))
+}
+
+func (s *compactionScheduler) isDeferring() bool {
+	end := s.deferralEnd.Load()
+	return end != nil && time.Now().Before(*end) && !s.store.isReclaiming.Load()
+}
+
+func (s *compactionScheduler) Register(goroutinesPerCompaction int, db pebble.DBForCompaction) {
+	s.DBForCompaction = db
+	s.CompactionScheduler.Register(goroutinesPerCompaction, s)
+}
+
+func (s *compactionScheduler) GetAllowedWithoutPermission() int {
+	if s.store.health.Err() != nil {
+		return 0
+	}
+	return s.DBForCompaction.GetAllowedWithoutPermission()
+}
+
+// TrySchedule is called with the database's mutex, and is not told the kind of compaction. After a refusal,
+// Pebble does not call it again until GetWaitingCompaction has found nothing to do.
+func (s *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+	if s.isDeferring() {
+		go s.grantWaitingCompactions()
+		return false, nil
+	}
+	return s.CompactionScheduler.TrySchedule()
+}
+
+func (s *compactionScheduler) GetWaitingCompaction() (bool, pebble.WaitingCompaction) {
+	isWaiting, compaction := s.DBForCompaction.GetWaitingCompaction()
+	if !isWaiting || !compaction.Optional || !s.isDeferring() {
+		return isWaiting, compaction
+	}
+	if !s.hasGrantTimer.Swap(true) {
+		time.AfterFunc(grantInterval, func() {
+			s.hasGrantTimer.Store(false)
+			s.grantWaitingCompactions()
+		})
+	}
+	return false, compaction
+}
+
+// grantWaitingCompactions does what the end of a compaction does. If it gets no grant, such an end will follow.
+func (s *compactionScheduler) grantWaitingCompactions() {
+	if isGranted, grant := s.CompactionScheduler.TrySchedule(); isGranted {
+		grant.Done()
+	}
+}
