@@ -254,7 +254,7 @@ func runServer(ctx context.Context, options *serverOptions) error {
 	if _, isLoopback := findInterface(options.AdvertiseHost); !isLoopback { // On one machine, no node has less steal.
 		var stealMeter governor.StealMeter
 		go stealMeter.Run(ctx)
-		config.GetStealShares = stealMeter.GetShares
+		config.Link.GetStealShares = stealMeter.GetShares
 	}
 	started, err := node.Start(config)
 	if err != nil {

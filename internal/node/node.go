@@ -40,12 +40,11 @@ type Config struct {
 	Secret             string               // authorizes `cluster init`
 	RootKeys           *encryption.RootKeys // may be nil
 	Drives             []DriveConfig
-	CatalogFS          drive.FS                      // if not nil, an SSD that holds the catalogs and the staged bodies
-	CacheBytes         int64                         // as in catalogserver.ServerConfig
-	ProcessorCount     int                           // as in replica.HostConfig
-	GetStealShares     func() (recent, peak float64) // as in replica.HostConfig
-	LogBytes           int64                         // of each catalog's Raft log; zero selects the default
-	MigrationLimits    migration.Limits              // only tests set it
+	CatalogFS          drive.FS         // if not nil, an SSD that holds the catalogs and the staged bodies
+	CacheBytes         int64            // as in catalogserver.ServerConfig
+	ProcessorCount     int              // as in replica.HostConfig
+	LogBytes           int64            // of each catalog's Raft log; zero selects the default
+	MigrationLimits    migration.Limits // only tests set it
 	S3Limits           s3api.Limits
 	AuditLog           audit.Config // without a Path there is none; the node sets Faults and Registerer
 	Region             string

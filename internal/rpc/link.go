@@ -43,6 +43,8 @@ type LinkConfig struct {
 	BytesPerSecond float64
 	// ReadSentBytes and ReadReceivedBytes return the interface's totals, for all processes. They may be nil.
 	ReadSentBytes, ReadReceivedBytes func() float64
+	// GetStealShares, if set, is governor.StealMeter.GetShares.
+	GetStealShares func() (recent, peak float64)
 }
 
 // Link admits a node's background transfers, and the CPU time of its scans.
@@ -58,13 +60,15 @@ type Link struct {
 	sendGate, receiveGate *admission.Gate
 	pieceBytes            int
 	// pieceTime is how long a piece occupies the link. It is zero if the speed is unknown.
-	pieceTime time.Duration
-	transport *Transport
+	pieceTime      time.Duration
+	transport      *Transport
+	getStealShares func() (recent, peak float64) // may be nil
 	probes
 }
 
 func (l *Link) initialize(transport *Transport, config LinkConfig) {
 	l.Gate, l.transport = admission.NewGate(processorResource).ReportUsage(0), transport
+	l.getStealShares = config.GetStealShares
 	newGate := func(name string, readUsage func() float64) *admission.Gate {
 		if config.BytesPerSecond == 0 {
 			return l.NewSibling(admission.Resource{

@@ -25,10 +25,13 @@ const (
 	minSlownessRatio = 1.5
 	// minSlowDelay is the delay below which a node is never slow.
 	minSlowDelay = 2 * time.Millisecond
+	// From minHighStealPercent on, a node's p99 is twice that of one without steal.
+	minHighStealPercent = 25
 	// maxIdleProbeOverhead is twice what two idle processes add to the kernel's round trip.
 	maxIdleProbeOverhead = 200 * time.Microsecond
 
-	// methodProbe has an empty request. Its reply is the node's mean delay in nanoseconds, as a u64.
+	// methodProbe has an empty request. Its reply is the node's mean delay in nanoseconds as a u64, and then
+	// its getStealPercent as a u8, if it measures that.
 	methodProbe Method = 1
 )
 
@@ -44,6 +47,8 @@ type probes struct {
 	probedPeers []*clientConn // the rest of the current round
 
 	longTermDelay, sampleCount atomic.Int64
+	// peerStealSum is averagedProbeCount times a moving average of the peers' steal in percent.
+	peerStealSum atomic.Int64
 }
 
 // movingAverage starts from zero. Concurrent samples may overwrite each other.
@@ -93,8 +98,27 @@ func (t *Transport) IsSlow(node clustermap.NodeID) bool {
 	return client != nil && client.isSlow.Load()
 }
 
-func (p *probes) handleProbe(_ clustermap.NodeID, _ []byte, respond func([]byte, error)) {
-	respond(binary.LittleEndian.AppendUint64(nil, uint64(p.meanDelay.getValue())), nil)
+// getStealPercent returns the recent peak, which does not flap, or zero if the node does not measure it.
+func (l *Link) getStealPercent() byte {
+	if l.getStealShares == nil {
+		return 0
+	}
+	_, peak := l.getStealShares()
+	return byte(100 * peak)
+}
+
+// hasMoreStealThanPeers is true for at most about half of the nodes, however busy their hosts are.
+func (l *Link) hasMoreStealThanPeers() bool {
+	steal := int64(l.getStealPercent())
+	return steal >= minHighStealPercent && steal*averagedProbeCount > l.peerStealSum.Load()
+}
+
+func (l *Link) handleProbe(_ clustermap.NodeID, _ []byte, respond func([]byte, error)) {
+	reply := binary.LittleEndian.AppendUint64(nil, uint64(l.meanDelay.getValue()))
+	if l.getStealShares != nil {
+		reply = append(reply, l.getStealPercent())
+	}
+	respond(reply, nil)
 }
 
 // Ping returns nil when node has answered a probe.
@@ -131,7 +155,10 @@ func (l *Link) recordProbe(peer *clientConn, roundTrip time.Duration, reply []by
 	l.meanDelay.addSample(delay)
 	l.addLongTermSample(delay)
 	l.baseRoundTrip.addSample(peer.estimateIdleRoundTrip())
-	if len(reply) == 8 {
+	if len(reply) > 8 {
+		l.peerStealSum.Add(int64(reply[8]) - l.peerStealSum.Load()/averagedProbeCount)
+	}
+	if len(reply) >= 8 {
 		delay = cmp.Or(time.Duration(binary.LittleEndian.Uint64(reply)), delay)
 	}
 	l.peerDelay.addSample(delay)

@@ -91,6 +91,19 @@ func (t *Transport) PingThroughRelay(relay, node clustermap.NodeID) <-chan error
 	return result
 }
 
+// ProbeRelay is PingThroughRelay, but also fails if relay would decline a request.
+func (t *Transport) ProbeRelay(relay, node clustermap.NodeID) error {
+	result := make(chan error, 1)
+	t.CallThroughRelay(relay, node, methodProbe, func(_ []byte, err error) { result <- err }, []byte{1})
+	return <-result
+}
+
+// isUnfitToRelay includes a node that needs relays itself: a leader that is not the preferred one.
+func (t *Transport) isUnfitToRelay() bool {
+	return t.link.isSlowerThanPeers() || t.link.hasMoreStealThanPeers() || t.mayHoldAbandonedWrites() ||
+		t.fanIn.asksForRelays.Load() && !t.fanIn.isForced.Load()
+}
+
 func (t *Transport) handleRelay(from clustermap.NodeID, request []byte, respond func([]byte, error)) {
 	if len(request) < relayHeaderBytes {
 		respond(nil, fmt.Errorf("%w: %w", errNotRelayed, errMalformedFrame))
@@ -98,8 +111,8 @@ func (t *Transport) handleRelay(from clustermap.NodeID, request []byte, respond 
 	}
 	node, method := clustermap.NodeID(binary.LittleEndian.Uint32(request)), Method(binary.LittleEndian.Uint16(request[4:]))
 	t.fanIn.relayedCount.Add(1)
-	if method != methodProbe && (!t.getHandler(method).isRelayable ||
-		from != t.GetNodeID() && (t.link.isSlowerThanPeers() || t.mayHoldAbandonedWrites())) {
+	isPing := method == methodProbe && len(request) == relayHeaderBytes
+	if method != methodProbe && !t.getHandler(method).isRelayable || !isPing && from != t.GetNodeID() && t.isUnfitToRelay() {
 		respond(nil, errNotRelayed)
 		return
 	}

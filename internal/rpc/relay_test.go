@@ -1,6 +1,7 @@
 package rpc_test
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -55,6 +56,7 @@ func TestNodeAsksForRelaysOnlyWithManyCallersOnASlowNetwork(t *testing.T) {
 			}
 			sendRequests(test.interval)
 			require.Equal(t, test.isExpected, cluster.GetTransport(2).AsksForRelays(1), "%+v", test)
+			require.Equal(t, test.isExpected, cluster.GetTransport(2).ProbeRelay(1, 3) != nil, "a node that needs relays is none")
 			sendRequests(10 * test.interval)
 			require.False(t, cluster.GetTransport(2).AsksForRelays(1))
 		})
@@ -117,4 +119,31 @@ func TestRelayDeclinesTheRequestsThatWaitedDuringItsPause(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		require.NoError(t, callThroughRelay())
 	})
+}
+
+func TestRelayDeclinesWhileItsHostWithholdsMoreCPUTimeThanOthers(t *testing.T) {
+	for _, test := range []struct {
+		relaySteal, peerSteal float64
+		isDeclined            bool
+	}{{0.3, 0.1, true}, {0.1, 0, false}, {0.3, 0.5, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := rpctest.NewCluster(t, 3)
+			for index, steal := range []float64{test.peerSteal, test.relaySteal, test.peerSteal} {
+				cluster.Link.GetStealShares = func() (recent, peak float64) { return steal, steal }
+				cluster.RestartNode(clustermap.NodeID(index+1)).HandleRelayable(testMethod,
+					func(_ clustermap.NodeID, _ []byte, respond func([]byte, error)) { respond(nil, nil) })
+			}
+			relay, gateway := cluster.GetTransport(2), cluster.GetTransport(3)
+			for range 20 {
+				relay.GetLink().RecordClient()
+				require.NoError(t, relay.Ping(t.Context(), 1))
+				time.Sleep(500 * time.Millisecond)
+			}
+			result := make(chan error)
+			gateway.CallThroughRelay(2, 1, testMethod, func(_ []byte, err error) { result <- err })
+			require.Equal(t, test.isDeclined, errors.Is(<-result, rpc.ErrNotSent), "%+v", test)
+			require.Equal(t, test.isDeclined, gateway.ProbeRelay(2, 1) != nil)
+			require.NoError(t, <-gateway.PingThroughRelay(2, 1), "a request that it has accepted is still awaited")
+		})
+	}
 }

@@ -21,7 +21,7 @@ const (
 	relayCount = 3
 	// One call in each directInterval bypasses the relay, and so learns whether the leader still asks for one.
 	directInterval = 2 * time.Second
-	// A relay that has failed or declined is avoided for relayPenalty, and then until the leader answers a probe through it.
+	// A relay that has failed or declined is avoided for relayPenalty, and then until it passes a probe to the leader.
 	relayPenalty = 20 * time.Second
 	// A call that has waited for relayCheckInterval probes the leader through its relay, and gives up if that takes as long again.
 	// Giving up costs the leader a log entry, so a slow leader alone must not cause it.
@@ -135,7 +135,7 @@ func (r *route) chooseRelay(clusterMap *clustermap.Map, leader clustermap.NodeID
 	}
 	for offset := range nodes {
 		node := nodes[(index+offset)%len(nodes)]
-		if !r.relays.failures.IsAvoidedUntilProbed(node, relayPenalty, func() error { return <-r.client.transport.PingThroughRelay(node, leader) }) {
+		if !r.relays.failures.IsAvoidedUntilProbed(node, relayPenalty, func() error { return r.client.transport.ProbeRelay(node, leader) }) {
 			return node
 		}
 	}
