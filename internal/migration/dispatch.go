@@ -142,15 +142,19 @@ func (w *walk) getBatchDuration(isStream bool) time.Duration {
 // It shrinks them again towards the end of the walk, so that all workers finish together.
 func (w *walk) chooseBatchLimit(t *target, isStream bool) batchLimit {
 	maxBytes := int64(w.plannedMap.GetSetPool(t.id).DataShards) * w.limits.BatchShardBytes
-	// Shorter batches cost more seeks, but longer ones would keep a paced worker busy long after the others.
-	// It does not get faster when they end, and takes twice as long for a batch of small bodies.
-	minBytes, endFactor := maxBytes/2, int64(1)
-	if w.hasClients() {
-		minBytes, endFactor = maxBytes/4, 2
+	// Shorter batches cost more seeks and syncs, and a compaction merges extents below a third of maxBytes. But a longer
+	// one would keep a paced worker busy long after the others. In key order it gets no faster when they end.
+	firstBytes, lastBytes, endFactor := maxBytes/2, maxBytes/2, int64(1)
+	if w.hasClients() && isStream {
+		lastBytes = maxBytes / 3
+	} else if w.hasClients() {
+		firstBytes, lastBytes, endFactor = maxBytes/4, maxBytes/4, 2
 	}
-	shareBytes := t.getBytesFromNearerEnd(endFactor) / int64(w.getTaskLimit(t, isStream))
+	taskLimit := int64(w.getTaskLimit(t, isStream))
+	dispatchedBytes, undispatchedBytes := t.getDispatchProgress()
+	shareBytes := min(max(dispatchedBytes/taskLimit, firstBytes), max(undispatchedBytes/endFactor/taskLimit, lastBytes))
 	limit := batchLimit{
-		bytes:   min(max(shareBytes, minBatchBytes, minBytes), maxBytes),
+		bytes:   min(max(shareBytes, minBatchBytes), maxBytes),
 		limiter: w.limiter, duration: w.getBatchDuration(isStream), records: maxBatchRecords,
 	}
 	throttledBytes := max(w.limiter.GetRate()*w.getBatchDuration(true).Seconds(), minBatchBytes)

@@ -62,11 +62,10 @@ func (t *target) setSourceShare(share float64) {
 	t.sourceShare = share
 }
 
-// getBytesFromNearerEnd returns the distance to the start of the walk, or that to its end divided by endFactor.
-func (t *target) getBytesFromNearerEnd(endFactor int64) int64 {
+func (t *target) getDispatchProgress() (dispatchedBytes, undispatchedBytes int64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return min(t.dispatchedBytes, t.undispatched.Bytes/endFactor)
+	return t.dispatchedBytes, t.undispatched.Bytes
 }
 
 // skipWork accounts for work that needs no batch or segment.
