@@ -190,3 +190,13 @@ func TestSetHasHardDisksUntilItsDrivesProveFast(t *testing.T) {
 		require.False(t, c.reader.HasHardDisks(context.Background(), testSet))
 	})
 }
+
+func TestPiecesOfABodyAvoidASlowNode(t *testing.T) {
+	runStagedCluster(t, 12, 4, func(t *testing.T, c *testCluster) {
+		const slowMember = 5
+		c.delayMember(slowMember, 20*time.Millisecond)
+		requests := c.recordRequests(func() { c.packBodies(16, 100_000, 16) })
+		require.NotEmpty(t, requests[protocol.MethodAppendTails])
+		require.NotContains(t, requests[protocol.MethodAppendTails], getAddress(slowMember))
+	})
+}

@@ -102,6 +102,17 @@ func (s *setClient) isOnSlowNode(member uint8) bool {
 	return true
 }
 
+// getAvoidedMembers returns the members that should get no work which another can do: those on slow nodes, and getAvoidedLeaders.
+func (s *setClient) getAvoidedMembers() MemberSet {
+	avoided := s.getAvoidedLeaders()
+	for member := range s.health {
+		if s.isOnSlowNode(uint8(member)) {
+			avoided.Add(member)
+		}
+	}
+	return avoided
+}
+
 // isWritable reports whether member may take new extents, and keeps probing it while it may not.
 func (s *setClient) isWritable(member uint8) bool {
 	if !s.health[member].isDown.Load() && !s.health[member].isFull.Load() {

@@ -248,5 +248,5 @@ func (m *Maintainer) RequestCloseAtAllNodes(first, last record.ExtentID) {
 	}
 }
 
-// GetAvoidedLeaders returns the members whose nodes should transfer no bodies, because they lead a set.
-func (m *Maintainer) GetAvoidedLeaders() MemberSet { return m.set.getAvoidedLeaders() }
+// GetAvoidedMembers returns the members whose nodes lead a set or are slow, and so should do no work that another can do.
+func (m *Maintainer) GetAvoidedMembers() MemberSet { return m.set.getAvoidedMembers() }

@@ -90,7 +90,9 @@ func (s *setClient) sendPieces(
 	// The rotation spreads the pieces of short bodies, and the reads of data pieces, over the members. A leader
 	// gets a piece only if the body needs every other member too, and then parity, which is normally never read.
 	rotation := int(uint64(fragments[0].Offset+int64(id)) * 0x9e3779b97f4a7c15 >> 33)
-	members = moveMembersLast(rotateMembers(members, rotation), s.getAvoidedLeaders())[:dataPieces+s.parityShards]
+	// The body waits for every piece, so slow nodes come last too.
+	members = moveMembersLast(rotateMembers(members, rotation), s.getAvoidedMembers())
+	members = moveMembersLast(members, s.getAvoidedLeaders())[:dataPieces+s.parityShards]
 	buffers, err := staging.EncodePieces(id, fragments, dataPieces, s.parityShards)
 	if err != nil {
 		return nil, err

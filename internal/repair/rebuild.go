@@ -197,10 +197,10 @@ func (w *setWorker) repairNow(ctx context.Context, descriptor extent.Descriptor,
 	}
 }
 
-// getRepairNode returns the node of an online member, if possible of one that leads no set.
+// getRepairNode returns the node of an online member, if possible of one that leads no set and is not slow.
 func (w *setWorker) getRepairNode(index int) clustermap.NodeID {
 	members := w.getMembers(func(state memberState) bool { return state.isOnline })
-	online := cmp.Or(members&^w.drives.GetAvoidedLeaders(), members).ListMembers()
+	online := cmp.Or(members&^w.drives.GetAvoidedMembers(), members).ListMembers()
 	set := w.service.config.View.GetMap().GetSet(w.set.ID())
 	if len(online) == 0 || set == nil {
 		return w.service.config.Transport.GetNodeID()
