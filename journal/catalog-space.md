@@ -76,5 +76,7 @@ appending. A full follower now declines appends while its log waits for a flush,
 | With both changes | 16 MiB | 1 of 56 |
 | With both changes | 32 MiB | 1 of 40 |
 | Also with one write at a time while it catches up (not kept) | 32 MiB | 3 of 38 |
+| With both changes, and the leader's own backlog | 32 MiB | 0 of 120 |
 
-Its course depends on Pebble's scheduling, so it runs only with `-slow-voter`. The failure is rarer, not gone, so it stays a known issue.
+Its course depends on Pebble's scheduling, so it runs only with `-slow-voter`. I guessed that the last failures were bursts while the follower caught up.
+A trace of one showed that the slow voter had become the leader, as the last one that was not full. A leader cannot lag, so its own backlog now always slows the writes.

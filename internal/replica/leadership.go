@@ -94,7 +94,7 @@ func (l *raftLoop) advanceLeadership() time.Time {
 			l.pacing.requestShare = getShare()
 		}
 		s.references.dropExpired(l.now)
-		l.group.voterSpace.Store(l.followers.combineSpace(l.group.getLocalSpace(), l.now).Encode())
+		l.group.voterSpace.Store(l.combineVoterSpace().Encode())
 		l.checkQuorum()
 		l.raft.Tick()
 	}

@@ -43,5 +43,18 @@ func (g *Group) getSegmentBytes() int64 {
 func (l *raftLoop) mustWaitForSpace(m *raftpb.Message) bool {
 	space := l.group.getLocalSpace()
 	return space.Level >= reserve.LevelFull && len(m.Entries) > 0 &&
-		(l.truncation.flushing && len(l.storage.segments) > 2*fullSegmentCount || space.HasBacklog && m.GetIndex() < m.GetCommit())
+		(l.isLogAwaitingFlush() || space.HasBacklog && m.GetIndex() < m.GetCommit())
+}
+
+// isLogAwaitingFlush reports whether the log on a full filesystem has outgrown its limit during a flush.
+func (l *raftLoop) isLogAwaitingFlush() bool {
+	return l.truncation.flushing && len(l.storage.segments) > 2*fullSegmentCount && l.group.isLocallyFull()
+}
+
+// combineVoterSpace returns the value of GetVoterSpace. A leader cannot lag, so its own backlog always slows the writes.
+func (l *raftLoop) combineVoterSpace() reserve.Space {
+	local := l.group.getLocalSpace()
+	space := l.followers.combineSpace(local, l.now)
+	space.HasBacklog = space.HasBacklog || local.HasBacklog && local.Level >= reserve.LevelFull || l.isLogAwaitingFlush()
+	return space
 }

@@ -94,3 +94,14 @@ func TestFullFollowerCatchesUpOnlyAfterItsCompactionsButDelaysNoCommit(t *testin
 		c.waitUntilSettled()
 	})
 }
+
+func TestBacklogOfAFullLeaderSlowsWritesAlthoughItsFollowersHaveAmpleSpace(t *testing.T) {
+	runCluster(t, 3, 3, func(t *testing.T, c *testCluster) {
+		c.waitUntilSettled()
+		synctest.Wait()
+		leader := c.getReplica(c.findLeader())
+		leader.config.GetSpace = func() reserve.Space { return reserve.Space{Level: reserve.LevelFull, HasBacklog: true} }
+		time.Sleep(2 * heartbeatInterval)
+		require.Equal(t, reserve.Space{HasBacklog: true}, leader.GetVoterSpace())
+	})
+}

@@ -22,13 +22,13 @@ in a heartbeat response. Older builds shift that bit out, so it needs no format 
 
 **Tests.** `TestBacklogIsReportedOnlyOnANearlyFullFilesystem` and `TestCombineVoters` cover the report. `TestDeleteWaitsForTheBacklogOfANearlyFullFollower` fails without the delay.
 
-**Still open,** although [room for a second copy](../catalog-space.md#room-for-a-second-copy) has made it much rarer than the figures below.
+**What remained,** until [a larger reserve and back-pressure](../catalog-space.md#room-for-a-second-copy) fixed it:
 
 - The fix makes the failure rarer, and does not exclude it. An in-memory test with 32 MiB filesystems delayed each table write of one
   follower. At 1 ms it failed 3 of 3 runs without the fix. With the fix, 14 of 19 passed, 2 ran out of space, and 3 timed out for an
   unknown reason. At 2 ms and 4 ms most runs failed. The test is not deterministic, so it is not committed. Delaying writes even when
   a quorum has ample space did not help at 4 ms. A voter that has run out needs space freed by hand.
-  `TestKnownIssueReplicaThatDeletesHaveExhaustedStaysStopped`, an expected failure, starts from that state and shows that a new copy would fit.
+  `TestReplicaWithoutReserveOrFreeSpaceKeepsItsFilesUntilAnOperatorRemovesThem` starts from that state and shows that a new copy would fit.
   The replica does not make one by itself: it would have to be deleted, although intact, before a successor votes, which [replica-deletion](../replica-deletion.md) rules out.
 - **Built, and rejected:** treating a replica that stops for lack of space as a corrupt one, so that the leader removes its vote and the node then deletes it. The expected failure then passes.
   But the node cannot know that a new copy will fit. A second test left one SSD of three full for five minutes, emptied another replica, and freed the space:
