@@ -13,7 +13,6 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/objects"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
@@ -133,11 +132,12 @@ func (c *testCluster) putLargeRecord(key string) record.Sequence {
 	return result.Sequence
 }
 
-func TestKnownIssueLargeNewerVersionsOfAMovingKeyDelayItsExpiration(t *testing.T) {
+func TestMovingKeyWithLargeNewerVersionsExpires(t *testing.T) {
 	runAtEachFormat(t, func(t *testing.T, c *testCluster) {
 		oldest := c.putObject("key")
+		var newer []record.Sequence
 		for range 20 {
-			c.putLargeRecord("key")
+			newer = append(newer, c.putLargeRecord("key"))
 		}
 		c.HandOff(catalog.GetAllSlots(), 2)
 		c.putObject("key")
@@ -146,10 +146,11 @@ func TestKnownIssueLargeNewerVersionsOfAMovingKeyDelayItsExpiration(t *testing.T
 		c.startLifecycle()
 		time.Sleep(time.Minute)
 		_, err := c.gateway.GetVersion(t.Context(), &catalog.GetRequest{Target: c.getTarget("key"), Version: catalog.Selector{Sequence: oldest}})
-		var violation error
-		if err == nil {
-			violation = fmt.Errorf("version %v is due and has not expired", oldest)
+		require.ErrorIs(t, err, catalog.ErrNoSuchVersion)
+		for _, sequence := range newer {
+			version, err := c.gateway.GetVersion(t.Context(), &catalog.GetRequest{Target: c.getTarget("key"), Version: catalog.Selector{Sequence: sequence}})
+			require.NoError(t, err)
+			require.Len(t, version.Headers, 1)
 		}
-		knownissue.ExpectFailure(t, "bug-newer-versions-exceed-a-log-entry.md", violation)
 	})
 }

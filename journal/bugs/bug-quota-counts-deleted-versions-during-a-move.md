@@ -11,3 +11,10 @@ Nothing is lost. The room returns as the move reaches the deleted versions, and 
 and a counter that survives a second handoff of the tombstone.
 
 **Test.** `TestKnownIssueQuotaCountsDeletedVersionsUntilAMoveReachesThem`, an expected failure.
+
+**Two more designs, rejected by reading.**
+
+| Design | Why not |
+|---|---|
+| The owner keeps the size in its index of tombstones, and subtracts it | A source removes a deleted record against a read-only receipt, so the owner never learns when to stop. The bucket would count too little for the rest of the run. It needs one more log entry at the target for each batch with a deleted version. |
+| The reclaimer also works in the slots of a run | It rescans a whole range, at 20,000 records a second, whenever the range has a new tombstone. Its removals would also void the walk's spans. |

@@ -71,6 +71,25 @@ func (k *keyContext) checkHistoryConditions(version *mergedRecord, conditions *c
 	return err
 }
 
+// findVersionWithNewerCount returns the only version that q can change, if q counts the newer ones. Otherwise it returns zero.
+func (q *KeyOperation) findVersionWithNewerCount() record.Sequence {
+	var conditions catalog.Conditions
+	switch q = q.removeGuard(); q.Op {
+	case catalog.OpDeleteVersion:
+		if request, err := decodeDelete(q.Header.Payload); err == nil && request.Version.Sequence == request.Conditions.IfSequence {
+			conditions = request.Conditions
+		}
+	case catalog.OpBeginTransition, catalog.OpCommitTransition:
+		if request, err := decodeTransition(q.Header.Payload); err == nil && request.Intent.Version == request.Conditions.IfSequence {
+			conditions = request.Conditions
+		}
+	}
+	if conditions.MinNewerCount == 0 {
+		return record.Sequence{}
+	}
+	return conditions.IfSequence
+}
+
 // checkNewerCount fails unless at least minCount live versions, starting at latest, are newer than version.
 func (k *keyContext) checkNewerCount(latest, version *mergedRecord, minCount int) (err error) {
 	next := latest

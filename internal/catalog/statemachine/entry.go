@@ -96,6 +96,7 @@ func (s *Store) EncodeKeyWrite(buffer []byte, q *KeyOperation, now int64) []byte
 	entry := appendKeyWrite(buffer, q.Op, now, &q.Header, q.Location, &q.sourceRecords)
 	if len(entry) > maxSourcePageBytes {
 		if reduced, err := s.omitDeletedVersions(q.sourceRecords); err == nil {
+			reduced.abridgeCountedVersions(q)
 			entry = appendKeyWrite(buffer, q.Op, now, &q.Header, q.Location, &reduced)
 		}
 	}

@@ -137,6 +137,23 @@ func (s *Store) omitDeletedVersions(records sourceRecords) (sourceRecords, error
 	return records, view.close()
 }
 
+// abridgeCountedVersions replaces the versions that q only counts by records without content. e must own its entries.
+// Such a record conflicts with the owner's revision or import of it, and the version is then live all the same.
+func (e *sourceRecords) abridgeCountedVersions(q *KeyOperation) {
+	selected := q.findVersionWithNewerCount()
+	if selected.IsZero() {
+		return
+	}
+	for _, page := range e.pages {
+		for index, entry := range page.entries {
+			if value := entry.value; entry.key.Kind() == record.KindVersion && entry.key.Sequence().Compare(selected) > 0 && value.IsLive() && value.IsIntact() {
+				abridged := record.Record{Identity: record.Identity{Slot: value.Slot()}, Immutable: record.Immutable{Marker: value.IsMarker(), Null: value.IsNull()}}
+				page.entries[index].value = abridged.Encode()
+			}
+		}
+	}
+}
+
 func readSourceRecords(r *codec.Reader) (e sourceRecords) {
 	e.prefetch, e.sourceCount = readPrefetch(r), int(r.Size())
 	if e.sourceCount == 0 {
