@@ -49,7 +49,9 @@ can lose a tombstone in the same way.
 Settings kind 17 now records, for good, that one of the three has happened. From then on a lookup of the null version also reads
 the key's newest 100 versions (512 KiB at most) from earlier ownership epochs, and a null write or delete removes every null version among them.
 
-- Without the mark, every unversioned write during a move would need its source, also for a key that the owner has already overwritten. With it, they do, in every slot: they fail with 503 while a source is down. Keeping slot ranges in the mark would narrow that.
+- Without the mark, every unversioned write during a move would need its source, also for a key that the owner has already overwritten. With the first mark they did, for good, and failed with 503 while a source was down.
+  The mark now has the epoch of the last loss. A null version from a later epoch was written with that search, so it proves that the key has no orphan. The cost ends with the slot's next change of owner.
+  Slot ranges in the mark would have narrowed it too, but never ended it.
 - A repair pass was rejected: the two versions can be in different sets, and a later move brings them together.
 - An override is marked by the control leader's next maintenance interval, and only in format 5. A DELETE before then can uncover the older version; a second DELETE removes it.
 - The test covers an abandonment. For an override it checks only the mark, and the deletion of two tiered null versions is untested.

@@ -286,7 +286,7 @@ func (c *settingsChanger) placeDeletionHolds() error {
 	defer c.settingsLock.unlock()
 	s := c.getState()
 	change, isNeeded := s.Settings.BeginChange(s.GetFormatVersion()), false
-	change.Time = c.getTime()
+	change.Time, change.Epoch = c.getTime(), s.LastEpoch
 	for _, abandonment := range s.Map.Abandonments {
 		hold := settings.DeletionHolds.GetOrZero(s.Settings, fmt.Sprint(abandonment.Set))
 		if !abandonment.IsPending || slices.Equal(hold.Slots, clustermap.MergeSlotRanges(hold.Slots, abandonment.Slots)) {

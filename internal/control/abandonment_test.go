@@ -575,3 +575,17 @@ func TestSecondPoolTakesNoSlotsUntilItHasAControlVote(t *testing.T) {
 		c.RequireRunCompletes()
 	})
 }
+
+func TestRewrittenUnversionedKeyNeedsNoSourceInAMoveAfterAnAbandonment(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, "/plain", nil).Code)
+		losePool(c, "pool-2")
+		abandonPool(c, "pool-2")
+		putVersion(c, "/plain/key", []byte("first"))
+		c.ExecuteCommand(control.Request{Kind: control.KindPause})
+		require.Equal(t, control.OperationApplied, c.ExecuteCommand(newDrainRequest("pool-1", "pool-3")).State)
+		putVersion(c, "/plain/key", []byte("second"))
+		losePool(c, "pool-1")
+		putVersion(c, "/plain/key", []byte("third"))
+	})
+}

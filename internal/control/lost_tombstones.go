@@ -1,8 +1,6 @@
 package control
 
 import (
-	"slices"
-
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/settings"
 )
@@ -10,18 +8,24 @@ import (
 // watchForOverriddenSets marks tombstones as lost once a set reports an override, which is not in the control log.
 // An abandonment and a restore set the mark with their deletion hold.
 func (c *settingsChanger) watchForOverriddenSets() {
-	isOverridden := func(set clustermap.SetID) bool { return c.monitor.getSetObservation(set).Summary.Generation > 1 }
-	for waitForSignal(c.ctx, nil, getMaintenanceInterval(c.getState().Map)) && !c.getState().Settings.MayHaveLostTombstones() {
-		if s := c.getState(); s.GetFormatVersion() >= clustermap.FormatVersion5 && slices.ContainsFunc(s.Map.ListLiveSets(), isOverridden) {
-			c.logBackgroundError("mark tombstones as lost", c.commitOwnChange(c.ctx, markTombstonesLost{}))
+	for waitForSignal(c.ctx, nil, getMaintenanceInterval(c.getState().Map)) {
+		s := c.getState()
+		for _, set := range s.Map.ListLiveSets() {
+			generation := c.monitor.getSetObservation(set).Summary.Generation
+			if s.GetFormatVersion() >= clustermap.FormatVersion5 && generation > 1 && generation > s.Settings.GetTombstoneLoss(set).Generation {
+				c.logBackgroundError("mark tombstones as lost", c.commitOwnChange(c.ctx, markTombstonesLost{set, generation}))
+			}
 		}
 	}
 }
 
-type markTombstonesLost struct{}
+type markTombstonesLost struct {
+	set        clustermap.SetID
+	generation uint64
+}
 
 // Apply implements settings.Command.
-func (markTombstonesLost) Apply(c *settings.Change) error {
-	c.MarkTombstonesLost()
+func (command markTombstonesLost) Apply(c *settings.Change) error {
+	c.MarkTombstonesLost(command.set, command.generation)
 	return nil
 }

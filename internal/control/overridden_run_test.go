@@ -369,7 +369,7 @@ func TestAccountShowsTheLossOfAnOverrideAfterTheRun(t *testing.T) {
 				}
 				time.Sleep(time.Minute)
 				restoreAndOverride()
-				c.WaitUntil("the settings record the override", func() bool { return c.GetAgent().GetSettings().MayHaveLostTombstones() })
+				c.WaitUntil("the settings record the override", func() bool { return c.GetAgent().GetSettings().GetTombstoneLossEpoch() > 0 })
 				missingCount := int64(len(c.Objects)) - countStoredObjects(c)
 				require.Equal(t, isLossy, missingCount > 0)
 				for range 2 { // The second time, a later run has started.

@@ -125,7 +125,7 @@ func (c *settingsChanger) commitOwnChange(ctx context.Context, command settings.
 	defer c.settingsLock.unlock()
 	s := c.getState()
 	change := s.Settings.BeginChange(s.GetFormatVersion())
-	change.Time = c.getTime()
+	change.Time, change.Epoch = c.getTime(), s.LastEpoch
 	if err := command.Apply(change); err != nil || change.IsEmpty() {
 		return err
 	}

@@ -18,8 +18,9 @@ const MaxChangeBytes = 9 << 20
 // Change builds the next revision. Its embedded Settings include the modifications so far.
 type Change struct {
 	*Settings
-	// Time is the control leader's, for a Command to read.
-	Time time.Time
+	// Time and Epoch, the last that any map has had, are the control leader's, for a Command to read.
+	Time  time.Time
+	Epoch clustermap.Epoch
 	// Subject is set by a Command, for the history of operations.
 	Subject string
 	// NeedsEverySet is set by a Command if a set that lacks the change would contradict a report of it.

@@ -70,7 +70,7 @@ func (command PlaceDeletionHold) Apply(c *Change) error {
 	case slices.ContainsFunc(command.Slots, func(slots clustermap.SlotRange) bool { return slots.First > slots.Last }):
 		return fmt.Errorf("a slot range of the deletion hold of set %d is reversed", command.Set)
 	}
-	c.MarkTombstonesLost()
+	c.MarkTombstonesLost(command.Set, 0)
 	name := fmt.Sprint(command.Set)
 	if slots := clustermap.MergeSlotRanges(DeletionHolds.GetOrZero(c.Settings, name).Slots, command.Slots); len(slots) > 0 {
 		DeletionHolds.Put(c, name, DeletionHold{Set: command.Set, Cause: command.Cause, Slots: slots, Time: c.Time})

@@ -1,14 +1,42 @@
 package settings
 
-import "github.com/poolstore/poolstore/internal/clustermap"
+import (
+	"fmt"
 
-// lostTombstones has at most one entry, with an empty name. It is never deleted.
-var lostTombstones = DefineKind[bool](
+	"github.com/poolstore/poolstore/internal/clustermap"
+)
+
+// tombstoneLosses has an entry for each set that was abandoned, restored or overridden. Its name is the set's ID in decimal.
+// A version that such a set had deleted or overwritten can be live again in another set. No entry is ever deleted.
+var tombstoneLosses = DefineKind[TombstoneLoss](
 	Definition{Number: 17, Name: "lost tombstones", MinFormat: clustermap.FormatVersion5, IsSentToSets: true}, nil)
 
-// MayHaveLostTombstones reports whether a set has ever been abandoned, restored or overridden.
-// A version that such a set had deleted or overwritten can be live again in another set.
-func (s *Settings) MayHaveLostTombstones() bool { return lostTombstones.Count(s) > 0 }
+// TombstoneLoss describes the last time that a set has lost changes.
+type TombstoneLoss struct {
+	// Epoch is the cluster's at that time. A set has this entry before it acquires a slot at a later one.
+	Epoch clustermap.Epoch `json:"epoch"`
+	// Generation is the highest of the set that the entry covers, or zero.
+	Generation uint64 `json:"generation,omitempty"`
+}
 
-// MarkTombstonesLost makes MayHaveLostTombstones true. It needs format version 5.
-func (c *Change) MarkTombstonesLost() { lostTombstones.Put(c, "", true) }
+// GetTombstoneLoss returns the zero value if set has lost nothing.
+func (s *Settings) GetTombstoneLoss(set clustermap.SetID) TombstoneLoss {
+	return tombstoneLosses.GetOrZero(s, fmt.Sprint(set))
+}
+
+// GetTombstoneLossEpoch returns the highest TombstoneLoss.Epoch, or zero if no set has lost changes.
+func (s *Settings) GetTombstoneLossEpoch() (epoch clustermap.Epoch) {
+	if tombstoneLosses.Count(s) == 0 {
+		return 0
+	}
+	for _, loss := range tombstoneLosses.List(s) {
+		epoch = max(epoch, loss.Epoch)
+	}
+	return epoch
+}
+
+// MarkTombstonesLost records a loss of set at c.Epoch. It needs format version 5.
+func (c *Change) MarkTombstonesLost(set clustermap.SetID, generation uint64) {
+	previous := c.GetTombstoneLoss(set)
+	tombstoneLosses.Put(c, fmt.Sprint(set), TombstoneLoss{max(previous.Epoch, c.Epoch), max(previous.Generation, generation)})
+}

@@ -201,7 +201,7 @@ func (k *keyContext) findNullVersion() (*mergedRecord, error) {
 	if err != nil {
 		return nil, err
 	}
-	orphans, err := k.listOrphanedNullVersions()
+	orphans, err := k.listOrphanedNullVersions(indexed)
 	if err != nil {
 		return nil, err
 	}

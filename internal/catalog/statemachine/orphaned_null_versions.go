@@ -13,8 +13,10 @@ const (
 //
 // A null version deletes its predecessor, so the index has one entry for a key. If the set with the predecessor's
 // tombstone loses it, the predecessor is live again. It is from an earlier ownership epoch, or it had needed no tombstone.
-func (k *keyContext) listOrphanedNullVersions() (versions []*mergedRecord, err error) {
-	if !k.reader.state.settings.MayHaveLostTombstones() {
+//
+// known is a live null version of the key, or nil. If it is from an epoch after the last loss, its write has deleted the orphans.
+func (k *keyContext) listOrphanedNullVersions(known *mergedRecord) (versions []*mergedRecord, err error) {
+	if lossEpoch := k.reader.state.settings.GetTombstoneLossEpoch(); lossEpoch == 0 || known != nil && known.key.Sequence().Epoch > lossEpoch {
 		return nil, nil
 	}
 	lower, visitedCount, visitedBytes := k.encodeKey(record.KindVersion, record.Sequence{Epoch: k.slotState.Epoch}), 0, 0
@@ -30,7 +32,7 @@ func (k *keyContext) listOrphanedNullVersions() (versions []*mergedRecord, err e
 
 // deleteOrphanedNullVersions deletes the null versions that are older than newest, so that none takes its role.
 func (k *keyContext) deleteOrphanedNullVersions(newest *mergedRecord, bypassGovernance bool) error {
-	orphans, err := k.listOrphanedNullVersions()
+	orphans, err := k.listOrphanedNullVersions(newest)
 	if err != nil {
 		return err
 	}

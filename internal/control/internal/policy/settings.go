@@ -47,7 +47,7 @@ func (d *SettingsDecider) DecideChange(
 	s *controlstate.State, request controlstate.LeaderRequest, scan TierScan, operation controlstate.Operation,
 ) (entry controlstate.Command, err error) {
 	change := beginChange(s)
-	change.Time, change.Subject = operation.Time, operation.Subject
+	change.Time, change.Epoch, change.Subject = operation.Time, s.LastEpoch, operation.Subject
 	err = d.applyRequest(s, change, request, scan)
 	if operation.Subject = change.Subject; change.NeedsEverySet {
 		operation.MarkUnconfirmed()
