@@ -581,11 +581,16 @@ func TestRewrittenUnversionedKeyNeedsNoSourceInAMoveAfterAnAbandonment(t *testin
 		require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, "/plain", nil).Code)
 		losePool(c, "pool-2")
 		abandonPool(c, "pool-2")
-		putVersion(c, "/plain/key", []byte("first"))
+		putAll := func(body string) {
+			for index := range 20 {
+				putVersion(c, fmt.Sprint("/plain/", index), []byte(body))
+			}
+		}
+		putAll("first")
 		c.ExecuteCommand(control.Request{Kind: control.KindPause})
 		require.Equal(t, control.OperationApplied, c.ExecuteCommand(newDrainRequest("pool-1", "pool-3")).State)
-		putVersion(c, "/plain/key", []byte("second"))
+		putAll("second")
 		losePool(c, "pool-1")
-		putVersion(c, "/plain/key", []byte("third"))
+		putAll("third")
 	})
 }
