@@ -579,6 +579,8 @@ func TestSecondPoolTakesNoSlotsUntilItHasAControlVote(t *testing.T) {
 func TestRewrittenUnversionedKeyNeedsNoSourceInAMoveAfterAnAbandonment(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{3, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
 		require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, "/plain", nil).Code)
+		c.ExecuteCommand(control.Request{Kind: control.KindPause})
+		require.Equal(t, control.OperationApplied, c.ExecuteCommand(newDrainRequest("pool-1", "pool-2")).State)
 		losePool(c, "pool-2")
 		abandonPool(c, "pool-2")
 		putAll := func(body string) {
@@ -587,7 +589,6 @@ func TestRewrittenUnversionedKeyNeedsNoSourceInAMoveAfterAnAbandonment(t *testin
 			}
 		}
 		putAll("first")
-		c.ExecuteCommand(control.Request{Kind: control.KindPause})
 		require.Equal(t, control.OperationApplied, c.ExecuteCommand(newDrainRequest("pool-1", "pool-3")).State)
 		putAll("second")
 		losePool(c, "pool-1")

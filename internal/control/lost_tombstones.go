@@ -26,6 +26,7 @@ type markTombstonesLost struct {
 
 // Apply implements settings.Command.
 func (command markTombstonesLost) Apply(c *settings.Change) error {
+	c.Epoch++ // The set already serves, so the next map may be activated before every set has the mark.
 	c.MarkTombstonesLost(command.set, command.generation)
 	return nil
 }

@@ -13,7 +13,7 @@ var tombstoneLosses = DefineKind[TombstoneLoss](
 
 // TombstoneLoss describes the last time that a set has lost changes.
 type TombstoneLoss struct {
-	// Epoch is the cluster's at that time. A set has this entry before it acquires a slot at a later one.
+	// Epoch is at least the cluster's at that time. A set has this entry before it acquires a slot at a later one.
 	Epoch clustermap.Epoch `json:"epoch"`
 	// Generation is the highest of the set that the entry covers, or zero.
 	Generation uint64 `json:"generation,omitempty"`

@@ -14,7 +14,8 @@ const (
 // A null version deletes its predecessor, so the index has one entry for a key. If the set with the predecessor's
 // tombstone loses it, the predecessor is live again. It is from an earlier ownership epoch, or it had needed no tombstone.
 //
-// known is a live null version of the key, or nil. If it is from an epoch after the last loss, its write has deleted the orphans.
+// known is a live null version of the key, or nil. If it is from an epoch after the last loss, its write has deleted the orphans
+// within the search's bounds, unless it was mirrored or imported. Any others are found once known is deleted.
 func (k *keyContext) listOrphanedNullVersions(known *mergedRecord) (versions []*mergedRecord, err error) {
 	if lossEpoch := k.reader.state.settings.GetTombstoneLossEpoch(); lossEpoch == 0 || known != nil && known.key.Sequence().Epoch > lossEpoch {
 		return nil, nil
