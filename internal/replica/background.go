@@ -16,23 +16,16 @@ import (
 // in the same append and fsync. It so adds no round, and is applied after their replies, while their next entry commits.
 //
 // The unit of cost is the time to apply one record of a sorted run. See journal/leaders-only-order.md.
-// The costs and rates below are those of the reference machine, and background_cost.go scales them.
 const (
-	// MaxBackgroundCost is the cost that may follow one entry of the clients. It is applied in less than a commit.
+	// MaxBackgroundCost is the cost of one entry. It is applied in less than a commit.
 	MaxBackgroundCost = 512
-	// maxIdleBackgroundCost is the cost of one round without clients. The first client then waits about 10 ms.
-	maxIdleBackgroundCost = 8 * MaxBackgroundCost
+	// maxRoundApplyTime bounds the entries that follow one of the clients, unless there is only one.
+	maxRoundApplyTime = 1600 * time.Microsecond
+	// maxIdleRoundApplyTime is the same for a round without clients. The first client waits for it.
+	maxIdleRoundApplyTime = 8 * maxRoundApplyTime
 	// clientEntryTimeout is the time after the clients' last entry from which background commands
 	// start rounds of their own. It exceeds the longest pacing interval.
 	clientEntryTimeout = 25 * time.Millisecond
-	// queuedBackgroundCost admits 19,000 records a second when a commit and its apply queue for 2 ms together.
-	// At 27,000, the clients' p99 on 80 machines rose by a third.
-	queuedBackgroundCost = 190
-	// unseenDelay stands for the CPU time and packets that the records take from clients on other machines. Without it,
-	// quiet machines and draining sets, which have no commits of clients, got rates that raised p99 by a third.
-	unseenDelay = 8 * time.Millisecond
-	// minBackgroundRate takes about 1% of the applier's time, and empties a set of 500 million records in 35 hours.
-	minBackgroundRate = 4000
 )
 
 // BackgroundCommand is a command that no client waits for.
@@ -51,7 +44,7 @@ func (g *Group) ProposeBackground(ctx context.Context, command BackgroundCommand
 	if len(command.Data) > MaxProposalBytes {
 		return nil, ErrTooLarge
 	}
-	if err := g.gate.Wait(ctx, float64(command.Cost)*g.costs.getRelativeTime()/cmp.Or(command.Urgency, 1)); err != nil {
+	if err := g.gate.Wait(ctx, float64(command.Cost)*g.costs.getUnitSeconds()/cmp.Or(command.Urgency, 1)); err != nil {
 		return nil, err
 	}
 	return awaitOutcome(ctx, func(done func(any, error)) {
@@ -74,9 +67,9 @@ func (l *raftLoop) popBackgroundBatches() []*proposalBatch {
 		return nil
 	}
 	if l.group.gate.HasClients() {
-		return l.group.proposals.popBackground(l.group.scaleRoundCost(MaxBackgroundCost))
+		return l.group.proposals.popBackground(l.group.costs.estimateCost(maxRoundApplyTime))
 	}
-	return l.group.proposals.popBackground(l.group.scaleRoundCost(maxIdleBackgroundCost))
+	return l.group.proposals.popBackground(l.group.costs.estimateCost(maxIdleRoundApplyTime))
 }
 
 // advanceBackground proposes the background commands that have no entry of the clients to follow.
@@ -114,8 +107,8 @@ func (h *Host) registerGateMetrics(registerer prometheus.Registerer) {
 		defer h.mutex.RUnlock()
 		for id, g := range h.groups {
 			s := g.gate.GetStatistics()
-			if s.Rate /= g.costs.getRelativeTime(); id != ControlGroup && g.IsLeader() && (lowest.Rate == 0 || s.Rate < lowest.Rate) {
-				lowest = gateState{s, referenceUnitTime.Seconds() * g.costs.getRelativeTime()}
+			if s.Rate /= g.costs.getUnitSeconds(); id != ControlGroup && g.IsLeader() && (lowest.Rate == 0 || s.Rate < lowest.Rate) {
+				lowest = gateState{s, g.costs.getUnitSeconds()}
 			}
 		}
 		return lowest

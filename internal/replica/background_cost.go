@@ -1,29 +1,37 @@
 package replica
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/admission"
 )
 
-// The constants of background.go were measured on machines with referenceProcessors, whose leaders applied one unit
-// of cost in referenceUnitTime. Every voter spends about as long on flushes and compactions, so the applier's time
-// stands for the work of the whole set, and a set admits more where it measures less. See journal/log-admission.md.
+// A set's gate admits the time of its leader's applier, which the leader measures. That time stands for the work of the
+// whole set: each voter spends about three times as long with transfers, flushes and compactions. See journal/log-admission.md.
 const (
-	referenceUnitTime   = 3 * time.Microsecond
-	referenceProcessors = 4
-	// maxUnitTime keeps one stalled entry from holding the next ones back, and so leaves a quarter of the floor.
-	maxUnitTime = 4 * referenceUnitTime
+	// queuedApplyTime admits 5% of the applier's time on four processors, when a commit and its apply queue for 2 ms together.
+	// On four-core machines, 4% raised the p99 of the set's clients by 13%, and 8% by 65%.
+	queuedApplyTime = 500 * time.Microsecond
+	// unseenProcessorTime, divided by the node's processors, stands for the CPU time and packets that the records take
+	// from clients on other machines. The measured delay keeps its weight, because a set has one applier on any machine.
+	unseenProcessorTime = 32 * time.Millisecond
+	minProcessorCount   = 4
+	// minApplierShare empties a set of 500 million records in 18 hours, at 1.5 µs each.
+	minApplierShare = 0.012
+	// initialUnitTime applies until the first measurement. It is twice the time of an imported record on four-core machines.
+	initialUnitTime = 3 * time.Microsecond
+	// maxUnitTime keeps one stalled entry from holding the next ones back.
+	maxUnitTime = 12 * time.Microsecond
 	// meteredCost is the cost over which the measurement is averaged: 16 imports.
 	meteredCost = 16 * MaxBackgroundCost
 )
 
-// costMeter measures the time in which a leader applies background commands. The zero value has measured the reference.
+// costMeter measures the time in which a leader applies background commands. The zero value is ready.
 type costMeter struct {
-	mutex sync.Mutex
-	// excess is a moving average of the time of one unit of cost, relative to referenceUnitTime, less 1.
-	excess float64
+	mutex       sync.Mutex
+	unitSeconds float64 // a moving average, or zero
 }
 
 // recordTask takes the time in which task was applied, if it has only background commands.
@@ -37,28 +45,28 @@ func (m *costMeter) recordTask(task *applyTask, duration time.Duration) {
 	if duration <= 0 || len(task.batches) != len(task.entries) { // a simulated clock stands still
 		return
 	}
-	sample := float64(min(duration, time.Duration(cost)*maxUnitTime)) / float64(time.Duration(cost)*referenceUnitTime)
+	sample, mean := min(duration.Seconds()/float64(cost), maxUnitTime.Seconds()), m.getUnitSeconds()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.excess += (sample - 1 - m.excess) * float64(cost) / float64(cost+meteredCost)
+	m.unitSeconds = mean + (sample-mean)*float64(cost)/float64(cost+meteredCost)
 }
 
-func (m *costMeter) getRelativeTime() float64 {
+// getUnitSeconds returns the time of one unit of cost.
+func (m *costMeter) getUnitSeconds() float64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return 1 + m.excess
+	return cmp.Or(m.unitSeconds, initialUnitTime.Seconds())
 }
 
-// scaleRoundCost returns the cost that this leader applies in the time that the reference takes for referenceCost.
-func (g *Group) scaleRoundCost(referenceCost int) int {
-	return int(float64(referenceCost) / g.costs.getRelativeTime())
+// estimateCost returns the cost that the leader applies in duration.
+func (m *costMeter) estimateCost(duration time.Duration) int {
+	return int(duration.Seconds() / m.getUnitSeconds())
 }
 
-// newLogResource shortens unseenDelay on a node with more processors, from whose clients the same work takes a smaller
-// share. The delay that is measured keeps its weight, because a set has one applier on any machine.
+// newLogResource has a second of the applier as its unit.
 func newLogResource(processorCount int) admission.Resource {
 	return admission.Resource{
-		Name: admission.ResourceLog, QueuedCost: queuedBackgroundCost, MinRate: minBackgroundRate,
-		UnseenDelay: unseenDelay * referenceProcessors / time.Duration(max(processorCount, referenceProcessors)),
+		Name: admission.ResourceLog, QueuedCost: queuedApplyTime.Seconds(), MinRate: minApplierShare,
+		UnseenDelay: unseenProcessorTime / time.Duration(max(processorCount, minProcessorCount)),
 	}
 }

@@ -109,8 +109,7 @@ func TestBackgroundCommandsYieldToClients(t *testing.T) {
 		require.InDelta(t, clientEntryCount, backgroundCount, 20, "one follows each entry of the clients")
 
 		_, admittedCount := runMixedLoad(c, admission.ClassMove, 2)
-		require.Greater(t, admittedCount, int64(minBackgroundRate/MaxBackgroundCost))
-		require.InEpsilon(t, queuedBackgroundCost/unseenDelay.Seconds(), admittedCount*MaxBackgroundCost, 0.25, "the gate starts at its bound")
+		require.InEpsilon(t, 20_800, admittedCount*MaxBackgroundCost, 0.25, "the gate needs no slow start")
 	})
 }
 
@@ -136,11 +135,11 @@ func TestAdmissionFollowsTheMeasuredCostAndTheProcessors(t *testing.T) {
 		})
 		return admittedCount - proposerCount // each has finished one command after the second
 	}
-	referenceCount := countAdmitted(referenceUnitTime, referenceProcessors)
-	assert.InEpsilon(t, 23_750, referenceCount*MaxBackgroundCost, 0.25)
-	assert.InEpsilon(t, 3*referenceCount, countAdmitted(referenceUnitTime/3, referenceProcessors), 0.25)
-	assert.InEpsilon(t, referenceCount/2, countAdmitted(2*referenceUnitTime, referenceProcessors), 0.3)
-	assert.InEpsilon(t, 4*referenceCount, countAdmitted(referenceUnitTime, 4*referenceProcessors), 0.25)
-	require.Greater(t, countAdmitted(referenceUnitTime/3, 8*referenceProcessors)*MaxBackgroundCost, int64(200_000),
+	referenceCount := countAdmitted(initialUnitTime, minProcessorCount)
+	assert.InEpsilon(t, 20_800, referenceCount*MaxBackgroundCost, 0.25)
+	assert.InEpsilon(t, 3*referenceCount, countAdmitted(initialUnitTime/3, minProcessorCount), 0.25)
+	assert.InEpsilon(t, referenceCount/2, countAdmitted(2*initialUnitTime, minProcessorCount), 0.3)
+	assert.InEpsilon(t, 4*referenceCount, countAdmitted(initialUnitTime, 4*minProcessorCount), 0.25)
+	require.Greater(t, countAdmitted(initialUnitTime/3, 8*minProcessorCount)*MaxBackgroundCost, int64(200_000),
 		"a round takes several cheap entries")
 }
