@@ -19,6 +19,8 @@ of writing; [docs/](../docs) describes the current product.
 | [even-voters](even-voters.md) | 2m+2 voters, so that a set starts with m absent |
 | [installation](installation.md) | Installation that converges |
 | [log-admission](log-admission.md) | Admitting a set's background entries by their cost |
+| [cpu-steal](cpu-steal.md) | Leaders and relays leave a host that withholds CPU time |
+| [small-move-latency](small-move-latency.md) | Where clients wait during a move of small versions |
 | [policies](policies.md) | Policies and sessions |
 | [quotas-and-traffic](quotas-and-traffic.md) | Quotas and traffic |
 | [renames](renames.md) | Technical terms for the metaphors among the identifiers; not applied yet |

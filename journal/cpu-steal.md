@@ -41,6 +41,17 @@ The replay ignores that a leader's load raises its steal.
 A review found two faults in the first version. A transfer restarts a checkpoint of the archive, which can take hours, so a leader now stays during one. And any
 preferred voter with some steal was refused, also when the control group had chosen it for another reason. Only a replica that has left for its steal now declines.
 
+## Result
+
+One run on 32 other machines: leaders lost 3 to 4% of their cores to steal, and the other nodes 15 to 17%. With no move, the leaders' p99 was 19 ms for a body and 16 for a commit, against 74 and 51 on the 80 machines,
+whose hosts withheld a similar share. The eight sets made 28 transfers in eight minutes, the load included; about a third were returns to the preferred leader. The rule was not alternated with its absence.
+
+## Relays
+
+The clients' p99 was still 50 to 60 ms in that run. About two fifths of the relayed requests passed a node with 30% steal or more, and others a leader that was not the preferred one.
+The rule that compares round trips rarely refuses such a relay, because a round trip has the delays of both ends. Probes now carry the peak of steal, and a relay declines above 25% and its peers' mean.
+An absolute limit alone would leave a leader without relays when all hosts are busy. A gateway used to learn from a client's request that a relay still declines, which would have delayed about 0.2% of them by estimate; it now asks by a probe.
+
 ## A transfer that waited for its timeout
 
 Raft ignores the order to campaign while a committed membership change is not applied, and a follower applies up to 30 ms late. So a transfer after such a change held
