@@ -60,7 +60,7 @@ func (w *walk) dispatchDense(r *slotRange, isNext <-chan struct{}, onCopiesDispa
 	var after record.Key
 	if w.set.CountBytes(r.Slots) > maxStagedBytes || !w.hasClients() {
 		stages.minCount = stages.remainingCount
-	} else if !hasEarlierCopies {
+	} else if !hasEarlierCopies && len(w.targets) <= maxTargetsWithFirstBatch {
 		var recordCount int64
 		if after, recordCount, err = w.dispatchFirstBatch(r); err != nil {
 			return err
@@ -89,10 +89,9 @@ func (w *walk) dispatchDense(r *slotRange, isNext <-chan struct{}, onCopiesDispa
 // stagePlan divides the records of a dense range into stages.
 type stagePlan struct{ remainingCount, precedingCount, minCount int64 }
 
-// takeStage returns the number of records in the next stage. Each stage reads all extents of the range. So it is as long
-// as all that precedes it in its flow, which takes the logs at least as long as its own copies take the links.
+// takeStage returns the number of records in the next stage. Each stage reads all extents of the range, so they grow with their flow.
 func (p *stagePlan) takeStage() (recordCount int64, isLast bool) {
-	recordCount = max(p.minCount, p.precedingCount)
+	recordCount = max(p.minCount, stageGrowthFactor*p.precedingCount)
 	if isLast = p.remainingCount < recordCount+recordCount/2; isLast {
 		recordCount = p.remainingCount
 	}

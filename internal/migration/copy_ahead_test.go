@@ -156,9 +156,9 @@ func TestRecordsOfAStageMoveWhileTheNextIsCopied(t *testing.T) {
 func TestStagesGrowWithTheirFlow(t *testing.T) {
 	for plan, expected := range map[stagePlan][]int64{
 		{remainingCount: 149, minCount: 100}:                      {149},
-		{remainingCount: 900, minCount: 100}:                      {100, 100, 200, 500},
-		{remainingCount: 900, precedingCount: 300, minCount: 100}: {300, 600},
-		{remainingCount: 900, precedingCount: 700, minCount: 100}: {900},
+		{remainingCount: 900, minCount: 100}:                      {100, 200, 600},
+		{remainingCount: 900, precedingCount: 150, minCount: 100}: {300, 600},
+		{remainingCount: 900, precedingCount: 350, minCount: 100}: {900},
 	} {
 		var counts []int64
 		for count, isLast := int64(0), false; !isLast; counts = append(counts, count) {

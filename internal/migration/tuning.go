@@ -47,7 +47,11 @@ const (
 	maxCopiedAheadRecords = 40_000_000
 	// A stage of minStageRecords keeps a log busy for some seconds, which outlast the syncs of the next one's extents.
 	minStageRecords = 3 * maxBatchRecords
-	// A range of up to maxStagedBytes has at most six stages, each of which reads the source's disks for a few seconds.
+	// A stage has stageGrowthFactor times the records that precede it in its flow. The links copy at least that much faster than a log imports.
+	stageGrowthFactor = 2
+	// A first batch reads its whole range too. With more targets, the source's drives limit the start, and it would delay the first stages.
+	maxTargetsWithFirstBatch = 2
+	// A range of up to maxStagedBytes has at most four stages, each of which reads the source's disks for a few seconds.
 	maxStagedBytes = 2 << 30
 	// maxScansPerStage cost less than the extents' record lists, whose lookups take ten times as long and cover all stages.
 	maxScansPerStage = 4
