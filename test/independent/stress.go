@@ -145,7 +145,7 @@ func runStress(o *stressOptions) (err error) {
 func (r *stressRun) run() error {
 	remoteOptions := *r.stressOptions
 	remoteOptions.driveCount, remoteOptions.hasSSDs = 1, false
-	r.remote = newServer(0, &remoteOptions, r.client.recorder)
+	r.remote = newServer(remoteIndex, &remoteOptions, r.client.recorder)
 	if err := errors.Join(r.remote.drives[0].create(), r.remote.start(nil)); err != nil {
 		return err
 	}

@@ -37,7 +37,11 @@ var faults = map[string]func(*stressRun) error{
 	"packet-loss":    func(r *stressRun) error { return holdFault(r.cutLinks(r.chooseTolerated(), 15, true)) },
 	"empty-devices":  (*stressRun).injectEmptyDevices,
 	"old-devices":    (*stressRun).injectOldDevices,
-	"full-devices":   (*stressRun).injectFullDevices,
+	"full-devices":   func(r *stressRun) error { return fillDevices(r.chooseTolerated()) },
+	"full-many":      func(r *stressRun) error { return fillDevices(r.chooseAny()) },
+	"frozen-devices": (*stressRun).injectFrozenDevices,
+	"failed-devices": (*stressRun).injectFailedDevices,
+	"corruption":     (*stressRun).injectCorruption,
 	"lost-ssds":      (*stressRun).injectLostSSDs,
 	"remote-failure": (*stressRun).injectRemoteFailure,
 }
@@ -250,8 +254,36 @@ func (r *stressRun) injectOldDevices() error {
 	return errors.Join(killServers(servers, "old-devices"), runOnEach(devices, device.restoreSnapshot))
 }
 
-func (r *stressRun) injectFullDevices() error {
+func (r *stressRun) injectFrozenDevices() error {
 	servers := r.chooseTolerated()
+	devices := chooseDevices(servers)
+	markDegraded(servers, "frozen-devices")
+	return errors.Join(holdFault(runOnEach(devices, device.freeze)), runOnEach(devices, device.thaw))
+}
+
+// injectFailedDevices lets servers run on devices that return only errors, and that have lost their unsynced writes afterwards.
+func (r *stressRun) injectFailedDevices() error {
+	servers := r.chooseTolerated()
+	devices := chooseDevices(servers)
+	markDegraded(servers, "failed-devices")
+	return errors.Join(holdFault(runOnEach(devices, device.losePower)), killServers(servers, "kill"), runOnEach(devices, device.remount))
+}
+
+// injectCorruption returns after a scrub, so that no later fault adds to damage that the cluster does not know of.
+func (r *stressRun) injectCorruption() error {
+	servers, err := r.chooseExpendable(r.chooseTolerated)
+	if err != nil {
+		return err
+	}
+	err = errors.Join(killServers(servers, "corruption"), runOnEach(chooseDevices(servers), device.corrupt), r.startServers(servers))
+	markDegraded(servers, "corruption")
+	if err := errors.Join(err, r.waitForSets("rebuild", setStatus.awaitsRebuild), r.repeatCommand(scrubStart)); err != nil {
+		return err
+	}
+	return r.waitForSets("scrub", func(s setStatus) bool { return s.State != "completed" || s.awaitsRebuild() })
+}
+
+func fillDevices(servers []*server) error {
 	devices := chooseDevices(servers)
 	markDegraded(servers, "full-devices")
 	return errors.Join(holdFault(runOnEach(devices, device.fill)), runOnEach(devices, device.removeBallast))

@@ -3,13 +3,17 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"log"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -20,7 +24,9 @@ const (
 	firstGroupID = 5000
 	// deviceSize is that of a sparse file.
 	deviceSize = 8 << 30
-	faultExit  = "exit" // the server has ended by itself
+	// remoteIndex is that of the server outside the cluster, whose outages block no command.
+	remoteIndex = 0
+	faultExit   = "exit" // the server has ended by itself
 )
 
 // runTool returns an error with the output of a program that fails.
@@ -46,7 +52,15 @@ type device string
 func (d device) getImagePath() string    { return string(d) + ".image" }
 func (d device) getSnapshotPath() string { return string(d) + ".snapshot" }
 func (d device) getBallastPath() string  { return filepath.Join(string(d), "ballast") }
-func (d device) unmount() error          { return runTool("umount", string(d)) }
+
+// unmount retries, because a child process holds this one's open files until its exec.
+func (d device) unmount() error {
+	for startTime := time.Now(); ; time.Sleep(pollInterval) {
+		if err := runTool("umount", string(d)); err == nil || time.Since(startTime) > 5*time.Second {
+			return err
+		}
+	}
+}
 
 func (d device) mount() error {
 	return runTool("mount", "-o", "loop,discard,noinit_itable", d.getImagePath(), string(d))
@@ -69,8 +83,37 @@ func (d device) losePower() error { return runTool("xfs_io", "-x", "-c", "shutdo
 func (d device) remount() error   { return errors.Join(d.unmount(), d.mount()) }
 
 func (d device) takeSnapshot() error {
-	return errors.Join(runTool("fsfreeze", "--freeze", string(d)),
-		runTool("cp", "--sparse=always", d.getImagePath(), d.getSnapshotPath()), runTool("fsfreeze", "--unfreeze", string(d)))
+	return errors.Join(d.freeze(), runTool("cp", "--sparse=always", d.getImagePath(), d.getSnapshotPath()), d.thaw())
+}
+
+func (d device) freeze() error { return runTool("fsfreeze", "--freeze", string(d)) }
+func (d device) thaw() error   { return runTool("fsfreeze", "--unfreeze", string(d)) }
+
+// corrupt inverts one byte in each of some files, and remounts the filesystem to empty its cache.
+func (d device) corrupt() error {
+	const maxFileCount = 20
+	var paths []string
+	err := filepath.Walk(string(d), func(path string, info fs.FileInfo, err error) error {
+		if err == nil && info.Mode().IsRegular() && info.Size() > 0 {
+			paths = append(paths, path)
+		}
+		return err
+	})
+	paths = shuffleItems(paths)[:min(len(paths), 1+rand.IntN(maxFileCount))]
+	log.Printf("corrupt %s", paths)
+	return errors.Join(err, runOnEach(paths, invertRandomByte), d.remount())
+}
+
+func invertRandomByte(path string) error {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	size, seekErr := file.Seek(0, io.SeekEnd)
+	offset, data := rand.Int64N(max(size, 1)), []byte{0}
+	_, readErr := file.ReadAt(data, offset)
+	_, err = file.WriteAt([]byte{^data[0]}, offset)
+	return errors.Join(seekErr, readErr, err, file.Close())
 }
 
 func (d device) restoreSnapshot() error {
@@ -130,7 +173,7 @@ func (s *server) listDevices() []device { return append(s.listSSDs(), s.drives..
 
 // markOutage records the start of a fault, or its end if fault is empty.
 func (s *server) markOutage(fault string, isReachable bool) {
-	s.recorder.appendEvent(event{Outage: &outageMark{Node: s.getName(), Fault: fault, Time: getTime(), IsReachable: isReachable}})
+	s.recorder.appendEvent(event{Outage: &outageMark{Node: s.getName(), Fault: fault, Time: getTime(), IsReachable: isReachable || s.index == remoteIndex}})
 }
 
 func (s *server) isRunning() bool {
