@@ -32,6 +32,7 @@ type options struct {
 	prefixCount     int
 
 	requiresAvailableSets bool
+	isEncrypted           bool
 }
 
 func main() {

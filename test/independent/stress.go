@@ -42,6 +42,9 @@ type stressOptions struct {
 	historyLength  int
 	bulkKeyCount   int
 	multipartDelay time.Duration
+
+	// These change under stressRun.membershipMutex.
+	rootKeyFile, previousRootKeyFile string
 }
 
 type pool struct {
@@ -79,6 +82,7 @@ func newStressCommand(outputDirectory *string) *cobra.Command {
 	flags.IntVar(&o.driveCount, "drives", 2, "drives of each server")
 	flags.BoolVar(&o.hasSSDs, "ssds", true, "give each server a catalog-dir")
 	flags.BoolVar(&o.hasSecondSite, "second-site", true, "replicate some buckets")
+	flags.BoolVar(&o.isEncrypted, "encryption", true, "give each server a root key")
 	flags.DurationVar(&o.duration, "duration", 2*time.Minute, "time after which no further pool is added")
 	flags.DurationVar(&o.multipartDelay, "multipart-delay", 10*time.Second, "delay before each multipart upload; with none, they add about 12 MB a second")
 	flags.IntVar(&o.rate, "rate", 600, "operations per second, on short histories and again on long ones")
@@ -142,7 +146,12 @@ func runStress(o *stressOptions) (err error) {
 	return errors.Join(runOnEach(servers, (*server).destroy), os.Remove(o.dataDirectory))
 }
 
-func (r *stressRun) run() error {
+func (r *stressRun) run() (err error) {
+	if r.isEncrypted {
+		if r.rootKeyFile, err = r.createRootKeyFile(); err != nil {
+			return err
+		}
+	}
 	remoteOptions := *r.stressOptions
 	remoteOptions.driveCount, remoteOptions.hasSSDs = 1, false
 	r.remote = newServer(remoteIndex, &remoteOptions, r.client.recorder)
@@ -159,7 +168,7 @@ func (r *stressRun) run() error {
 	w.multipartDelay = r.multipartDelay
 	histories := newLongHistories(w)
 	if err := errors.Join(w.preload(r.preloadCount), histories.preload(r.historyLength, r.bulkKeyCount),
-		r.configureTier(r.remote.getEndpoint(), listWorkloadRules()), r.configureEvents(), r.configureSecondSite()); err != nil {
+		r.configureTier(r.remote.getEndpoint(), listWorkloadRules()), r.writePlaintextMarkers(), r.configureEvents(), r.configureSecondSite()); err != nil {
 		return err
 	}
 	log.Print("preload finished")
@@ -176,7 +185,7 @@ func (r *stressRun) run() error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.injectFaults(ctx) })
 	group.Go(func() error { defer stopFaults(); return r.replacePools(ctx) })
-	err := group.Wait()
+	err = group.Wait()
 	stopLoad()
 	if err != nil {
 		r.runCommand("status")
@@ -203,7 +212,7 @@ func (r *stressRun) auditCluster(s scenario) error {
 	r.setEndpoints(slices.DeleteFunc(r.listMembers(), func(s *server) bool { return slices.Contains(stopped, s) }))
 	r.tierEndpoint = r.remote.getEndpoint()
 	return errors.Join(auditBuckets(r.options, r.client, append(listBucketNames(), historiesBucket)), r.healCluster(),
-		r.repeatCommand("node check "+stopped[0].getName()), runScrub(r.options, r.client), runTierAudit(r.options, r.client))
+		r.repeatCommand("node check "+stopped[0].getName()), runScrub(r.options, r.client), runTierAudit(r.options, r.client), r.requireNoPlaintext(r.listMembers()))
 }
 
 // connectToRemote returns an operator whose commands are not recorded.
@@ -260,7 +269,7 @@ func (r *stressRun) removeOldestPool() error {
 	r.setEndpoints(r.listMembers())
 	markDegraded(p.servers, faultStop)
 	log.Printf("%s is retired", p.name)
-	return errors.Join(runOnEach(p.servers, (*server).destroy), r.repeatCommand("pool remove "+p.name))
+	return errors.Join(r.requireNoPlaintext(p.servers), runOnEach(p.servers, (*server).destroy), r.repeatCommand("pool remove "+p.name))
 }
 
 func (r *stressRun) replacePools(ctx context.Context) error {

@@ -203,6 +203,11 @@ func (s *server) start(peerAddresses []string) error {
 		process.Args = append(process.Args, "--catalog-dir", string(s.ssd))
 	}
 	process.Env = append(os.Environ(), "GOMAXPROCS=2", "POOLSTORE_LIFECYCLE_DAY="+lifecycleDay.String())
+	for flag, path := range map[string]string{"--encryption-key-file": s.options.rootKeyFile, "--previous-encryption-key-file": s.options.previousRootKeyFile} {
+		if path != "" {
+			process.Args = append(process.Args, flag, path)
+		}
+	}
 	process.Stdout, process.Stderr = logFile, logFile
 	process.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Gid: uint32(firstGroupID + s.index)}}
 	if err := errors.Join(process.Start(), logFile.Close()); err != nil {

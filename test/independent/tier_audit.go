@@ -8,6 +8,7 @@ import (
 	"log"
 	"math"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -35,7 +36,7 @@ func runTierAudit(o options, c *client) error {
 				if v.StorageClass != "COLD" {
 					continue
 				}
-				if v.Key = bucket.name + "/" + v.Key; strings.Contains(v.ETag, "-") && bodyETags[v.ETag] == "" {
+				if v.Key = bucket.name + "/" + v.Key; !o.isEncrypted && strings.Contains(v.ETag, "-") && bodyETags[v.ETag] == "" {
 					if bodyETags[v.ETag], err = c.computeBodyETag(v); err != nil {
 						return err
 					}
@@ -48,6 +49,9 @@ func runTierAudit(o options, c *client) error {
 		if err != nil {
 			return err
 		}
+		if o.isEncrypted {
+			pairBySize(tiered, objects)
+		}
 		if len(tiered) == 0 {
 			return fmt.Errorf("no version under the prefix %s is tiered", tieredPrefix)
 		}
@@ -57,6 +61,24 @@ func runTierAudit(o options, c *client) error {
 			return reportViolations(found)
 		}
 		log.Printf("waiting for %d differences to end, such as %v", len(found), found[0])
+	}
+}
+
+// pairBySize replaces each ETag by the size of the encrypted body, whose ETag no client knows. See docs/formats/encryption.md.
+func pairBySize(tiered, objects []listedVersion) {
+	const headerBytes, segmentBytes, segmentOverheadBytes = 25, 64 << 10, 32
+	getStoredSize := func(size int64) int64 {
+		return min(size, 1)*headerBytes + size + (size+segmentBytes-1)/segmentBytes*segmentOverheadBytes
+	}
+	for index, v := range tiered {
+		partCount := int64(1) // Each part is a stream, and all but the last have partSize bytes.
+		if _, suffix, isMultipart := strings.Cut(strings.Trim(v.ETag, `"`), "-"); isMultipart {
+			partCount, _ = strconv.ParseInt(suffix, 10, 64)
+		}
+		tiered[index].ETag = fmt.Sprint((partCount-1)*getStoredSize(partSize) + getStoredSize(v.Size-(partCount-1)*partSize))
+	}
+	for index, object := range objects {
+		objects[index].ETag = fmt.Sprint(object.Size)
 	}
 }
 
