@@ -25,6 +25,7 @@ const roundTrip = 4 * time.Millisecond
 type requestCost struct {
 	roundTrips int
 	addresses  map[catalog.Opcode][]string // of the catalog requests
+	otherCount int                         // of all other requests
 }
 
 // measureCost runs request on a network with roundTrip. An owner takes one for the call and one for its quorum.
@@ -32,20 +33,22 @@ func (f *fixture) measureCost(request func()) requestCost {
 	f.Network.SetConditions(rpctest.Conditions{Delay: roundTrip / 2})
 	time.Sleep(100 * time.Millisecond) // followers apply the handoff
 	var mutex sync.Mutex
-	addresses := map[catalog.Opcode][]string{}
+	addresses, otherCount := map[catalog.Opcode][]string{}, 0
 	f.Network.SetRequestObserver(func(address string, method rpc.Method, payload []byte) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		// The voters compare their copies in the background.
 		if (method == catalog.MethodSetOperation || method == catalog.MethodKeyOperation) && catalog.Opcode(payload[1]) != catalog.OpReadCopy {
 			addresses[catalog.Opcode(payload[1])] = append(addresses[catalog.Opcode(payload[1])], address)
+		} else {
+			otherCount++
 		}
 	})
 	startTime := time.Now()
 	request()
 	synctest.Wait()
 	f.Network.SetRequestObserver(nil)
-	return requestCost{int(time.Since(startTime) / roundTrip), addresses}
+	return requestCost{int(time.Since(startTime) / roundTrip), addresses, otherCount}
 }
 
 // openConnections keeps handshakes out of the measured requests.
