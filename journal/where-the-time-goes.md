@@ -80,3 +80,10 @@ pool of 10.8 million versions in 19 s: 572,000 a second, limited by the CPUs of 
 - We stopped the retired pool in the same step as the `small` traffic. That caused all its 142 errors, in the last second.
 - Each server fetched its own CPU profile. On a capped disk, the reads that start `curl` stalled GETs for over a second, and raised the reference's range GET p99 from 59 to 1,065 ms. The `archive` latencies above
   leave out 20 s around each profile. Earlier runs' untraced "bursts of slow reads" may have had such a cause. The clients now fetch the profiles.
+
+## Questions for 32 servers
+
+One machine has no links and no starved hosts, so these need two pools of 16 machines, with variants that alternate by the clock within one decommission.
+
+1. Do larger pieces, and avoiding starved members, keep the `archive` p99 at a higher rate?
+2. Do a budget in place of the log's gate, and a quicker change of starved leaders, keep the `small` p99 at a higher rate?

@@ -35,6 +35,9 @@ list_addresses() {
   done
 }
 
+# list_pool_urls FIRST_POOL LAST_POOL names one node of each pool.
+list_pool_urls() { list_addresses "$1" "$2" 0 "$POOL_NODES" | sed 's|^|http://|' | paste -sd,; }
+
 list_leader_addresses() {
   local node
   for node in $(poolstore status --json | sed -n 's/.*"leader": "node-\([0-9]*\)".*/\1/p'); do
@@ -151,7 +154,10 @@ run_operator_step() {
   transition) poolstore lifecycle scan ;;
   add-pool) create_pool $((POOLS + 1)) pool add ;;
   rebalance) poolbench phase rebalance --output "$RESULT_DIRECTORY/rebalance.json.gz" "${PHASE_FLAGS[@]}" ;;
-  decommission) poolbench phase decommission pool-1 --output "$RESULT_DIRECTORY/decommission.json.gz" "${PHASE_FLAGS[@]}" ;;
+  decommission)
+    POOLSTORE_ENDPOINT=$(list_pool_urls 2 $((POOLS + 1))) \
+      poolbench phase decommission pool-1 --output "$RESULT_DIRECTORY/decommission.json.gz" "${PHASE_FLAGS[@]}"
+    ;;
   status) poolstore status ;;
   esac
 }
@@ -193,7 +199,7 @@ steps="start init load transition snapshot watch traffic start-new add-pool rout
 [[ " $steps " == *" $step "* ]] || fail "unknown step $step, expected one of: $steps"
 tier_flags=()
 ((${#TIER_HOSTS[@]} == 0)) || tier_flags=(--tier COLD)
-POOLSTORE_ENDPOINT=$(list_addresses $((POOLS > 1 ? 2 : 1)) "$POOLS" 0 "$POOL_NODES" | sed 's|^|http://|' | paste -sd,)
+POOLSTORE_ENDPOINT=$(list_pool_urls $((POOLS > 1 ? 2 : 1)) "$POOLS")
 export POOLSTORE_ENDPOINT
 
 run_server_step
