@@ -87,3 +87,4 @@ One machine has no links and no starved hosts, so these need two pools of 16 mac
 
 1. Do larger pieces, and avoiding starved members, keep the `archive` p99 at a higher rate?
 2. Do a budget in place of the log's gate, and a quicker change of starved leaders, keep the `small` p99 at a higher rate?
+3. Do 1,000 processes of this round's build form a cluster, and finish both moves through a power loss and a partition? 25 machines answer that at a twentieth of the full run's cost.
