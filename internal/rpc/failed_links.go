@@ -25,6 +25,10 @@ const (
 	linkCheckInterval = time.Second
 	// maxRelaySearchInterval bounds the probes that a dead node causes.
 	maxRelaySearchInterval = 4 * time.Second
+	// A search for a relay dials up to ten connections, and overload makes many nodes silent at once. So a search that
+	// finds no relay keeps its slot for maxRelaySearchInterval. Repeated ones have their own, so dead nodes delay no first one.
+	firstSearchSlotCount    = 4
+	repeatedSearchSlotCount = 1
 	// findRelay tries relayCandidateCount each of the target's pool, the connected nodes and all members.
 	relayCandidateCount = 2
 	// linkReportDelay exceeds the time in which a connection is dialled again after its node has returned.
@@ -82,22 +86,45 @@ func (t *Transport) requestLinkCheck(address string) {
 func (c *linkCheck) run() {
 	t := c.transport
 	defer t.linkChecks.Delete(c.address)
+	slots := t.firstSearchSlots
 	for delay := linkCheckInterval; c.isRequested.Swap(false); delay = min(2*delay, maxRelaySearchInterval) {
 		if c.findNode() != nil {
 			if c.answersDirectly(directProbeTimeout) {
 				return
 			}
-			if relay := c.findRelay(); relay != 0 {
+			relay, hasSearched := c.findRelayInSlot(slots, delay)
+			if relay != 0 {
 				if !c.answersDirectly(directProbeTimeout) {
 					c.maintainTunnel(relay)
 				}
 				return
 			}
+			if !hasSearched {
+				continue
+			}
+			slots = t.repeatedSearchSlots
 		}
 		if wait.Sleep(t.ctx, delay) != nil {
 			return
 		}
 	}
+}
+
+// findRelayInSlot calls findRelay if one of slots becomes free within timeout.
+func (c *linkCheck) findRelayInSlot(slots chan struct{}, timeout time.Duration) (relay clustermap.NodeID, hasSearched bool) {
+	select {
+	case slots <- struct{}{}:
+	case <-time.After(timeout):
+		return 0, false
+	case <-c.transport.ctx.Done():
+		return 0, true
+	}
+	if relay = c.findRelay(); relay != 0 {
+		<-slots
+	} else {
+		time.AfterFunc(maxRelaySearchInterval, func() { <-slots })
+	}
+	return relay, true
 }
 
 func (c *linkCheck) findNode() *clustermap.Node {

@@ -88,6 +88,8 @@ type Transport struct {
 	responseConns   sync.Map     // messageOrigin to *serverConn
 	linkChecks      sync.Map     // an address to its *linkCheck
 	failedLinkCount atomic.Int32 // of those with a relay
+	// firstSearchSlots and repeatedSearchSlots are semaphores for the searches for relays.
+	firstSearchSlots, repeatedSearchSlots chan struct{}
 }
 
 type messageOrigin struct {
@@ -119,6 +121,7 @@ func NewTransport(config Config) (*Transport, error) {
 		faults:   config.Faults,
 		tasks:    make(chan func()),
 	}
+	t.firstSearchSlots, t.repeatedSearchSlots = make(chan struct{}, firstSearchSlotCount), make(chan struct{}, repeatedSearchSlotCount)
 	t.startTime, t.incarnation = time.Now(), rand.Uint64()|1
 	t.link.initialize(t, config.Link)
 	registerLinkMetrics(config.Registerer, &t.link)

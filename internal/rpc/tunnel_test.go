@@ -2,6 +2,7 @@ package rpc_test
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -12,6 +13,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 var targetAddress, relayAddress, callerAddress = rpctest.GetAddress(1), rpctest.GetAddress(2), rpctest.GetAddress(3)
@@ -167,6 +169,38 @@ func TestProbesForADeadNodeEndWithItsCalls(t *testing.T) {
 		c.SetRequestObserver(func(string, rpc.Method, []byte) { requestCount.Add(1) })
 		time.Sleep(time.Minute)
 		require.Zero(t, requestCount.Load())
+	})
+}
+
+func TestManySilentNodesCauseFewSearchesAndDelayNoOtherTunnel(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const nodeCount, silentCount, duration = 64, 20, 40 * time.Second
+		c := rpctest.NewCluster(t, nodeCount)
+		caller := c.GetTransport(1)
+		var requestCount atomic.Int64
+		c.SetRequestObserver(func(string, rpc.Method, []byte) { requestCount.Add(1) })
+		ctx, cancel := context.WithCancel(t.Context())
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		defer cancel()
+		for node := clustermap.NodeID(nodeCount - silentCount + 1); node <= nodeCount; node++ {
+			c.Pause(rpctest.GetAddress(node))
+			calls.Go(func() {
+				for wait.Sleep(ctx, 100*time.Millisecond) == nil {
+					_, _ = caller.Call(ctx, node, rpc.ClassInteractive, testMethod) // Only its link check matters.
+				}
+			})
+		}
+		time.Sleep(duration)
+		// Each node's first search, and then one in 5 s, asks six relays. Without slots they were over 900 requests.
+		require.LessOrEqual(t, requestCount.Load(), int64(6*(silentCount+duration/(5*time.Second)+1)))
+
+		c.Partition([]string{rpctest.GetAddress(1)}, []string{rpctest.GetAddress(2)})
+		callContext, cancelCall := context.WithTimeout(ctx, 1300*time.Millisecond)
+		defer cancelCall()
+		_, err := caller.Call(callContext, 2, rpc.ClassInteractive, testMethod)
+		require.Error(t, err)
+		require.True(t, caller.IsTunnelled(rpctest.GetAddress(2)))
 	})
 }
 
