@@ -43,3 +43,22 @@ Tunnels do little for a node whose every link loses packets. I guessed that the 
 What helped is to stop depending on the node. It reads its connections' counts of retransmissions once a second, and if most of its peers, and at least two, need 8% of their segments twice, it
 counts as starved for a minute, so its leaderships leave. The median request then took under 10 ms, where it had taken 100 to 440. One run in twelve still had a request above 2 s, before the transfer.
 A single lossy link is bypassed only while it is silent. A lower `TCP_RTO_MIN_US` needs Linux 6.15, and was not tried.
+
+## A storm of searches on 1,000 processes
+
+In a rehearsal with 1,000 processes on 25 four-core machines and 1,500 requests a second, one machine was cut off for 10 s, just as a decommission ended. The whole cluster then failed for four minutes, until a minute after its
+traffic had stopped. About 10,000 writes had an unknown outcome, and the audit afterwards was clean.
+
+| For each node | Before the partition | After it | The same fault with slots |
+|---|---|---|---|
+| Connections | 111 | 1,919 | at most 400 |
+| Probes and relayed calls a second | 6 | 164 | at most 16 |
+| Failed dials a second | 0 | 64 | at most 1 |
+| Failed requests | | most | none; the slowest took 16 s |
+
+Each peer that is silent for half a second caused a search, every 1 to 4 s. A search dials four random nodes, and six relays dial the target. The handshakes overloaded the machines, which made more peers silent.
+We read that from the counters and the code, and have no profile of it. A node now has four slots for first searches and one for repeated ones, and a search that fails keeps its slot for 4 s.
+The cost: if more than four nodes fall silent together with a failed link, its tunnel is found up to 5 s later for each four.
+
+Each column is one run, and the second had half the versions and its fault earlier in the move. These machines have eight times the processes of the real run.
+**Still open:** in the second run the control group changed its leader six times in 35 s. Each new leader dials all 1,000 nodes.
