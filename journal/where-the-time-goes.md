@@ -88,3 +88,29 @@ One machine has no links and no starved hosts, so these need two pools of 16 mac
 1. Do larger pieces, and avoiding starved members, keep the `archive` p99 at a higher rate?
 2. Do a budget in place of the log's gate, and a quicker change of starved leaders, keep the `small` p99 at a higher rate?
 3. Do 1,000 processes of this round's build form a cluster, and finish both moves through a power loss and a partition? 25 machines answer that at a twentieth of the full run's cost.
+
+Neither alternation was audited. [budgets](budgets.md) and [log-admission](log-admission.md) have the decisions.
+
+| `archive`, 5,000 requests a second on one set; 9 or 10 periods of 6 s each | Shard MB/s on the target | Staged write, p99 in ms | PUT p50, p99 |
+|---|---|---|---|
+| Nearly paused | 73 | 60 | 32.5, 150 |
+| 62.5 MB/s, pieces of 96 KiB | 551 | 98 | 36.9, 201 |
+| Pieces of 256 KiB | 544 | 127 | 33.8, 174 |
+| Nearly paused, avoiding slow nodes | 69 | 40 | 31.5, 135 |
+| 96 KiB, avoiding | 547 | 75 | 33.8, 195 |
+| 512 KiB, avoiding | 531 | 72 | 33.8, 135 |
+| The same at 94 MB/s | 614 | 70 | 34.8, 201 |
+
+| `small`, 12,500 requests a second on four sets; 12 to 16 s each | Imports a second | Commit p99 in ms | PUT p50, p99 |
+|---|---|---|---|
+| No move | | 17 | 23.6, 89 |
+| The log's gate as it is | 102,000 | 19 | 27.9, 90 |
+| Twice its rate | 202,000 | 34 | 34.3, 111 |
+| Four times; the links' budgets then bind | 198,000 | 28 | 34.8, 109 |
+
+The rehearsal with 1,000 processes found a [storm of searches for relays](tunnels.md#a-storm-of-searches-on-1000-processes), and took a second run to check its fix.
+
+## The question for the scored runs
+
+With this round's changes, are the two scored runs on 80 machines valid, and at which rates? A starved client machine doubles its own requests' latency, and so alone set p99 in one run on 32 servers.
+All 12 clients therefore load and audit, and only those whose hosts withheld least during the load send the traffic.

@@ -26,7 +26,7 @@ const (
 	// maxRelaySearchInterval bounds the probes that a dead node causes.
 	maxRelaySearchInterval = 4 * time.Second
 	// A search for a relay dials up to ten connections, and overload makes many nodes silent at once. So a search that
-	// finds no relay keeps its slot for maxRelaySearchInterval. Repeated ones have their own, so dead nodes delay no first one.
+	// finds no relay keeps its slot for maxRelaySearchInterval. Repeated ones have their own, so nodes that stay dead delay no first one.
 	firstSearchSlotCount    = 4
 	repeatedSearchSlotCount = 1
 	// findRelay tries relayCandidateCount each of the target's pool, the connected nodes and all members.

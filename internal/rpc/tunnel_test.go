@@ -192,7 +192,7 @@ func TestManySilentNodesCauseFewSearchesAndDelayNoOtherTunnel(t *testing.T) {
 			})
 		}
 		time.Sleep(duration)
-		// Each node's first search, and then one in 5 s, asks six relays. Without slots they were over 900 requests.
+		// Each node's first search, and then one in 5 s, asks six relays. Without slots they were 736 requests.
 		require.LessOrEqual(t, requestCount.Load(), int64(6*(silentCount+duration/(5*time.Second)+1)))
 
 		c.Partition([]string{rpctest.GetAddress(1)}, []string{rpctest.GetAddress(2)})
