@@ -36,6 +36,7 @@ The target is at most 5% more CPU time for a request, with 10,000 buckets that e
 |---|---|---|---|---|
 | First, three runs | +6.5, +5.9, +7.0% | -15 to +19% | 4.8 + 1.8% | 1.9 + 0.8% |
 | A Deny's conditions first, and needless Allows skipped; one run | +5.2% | -15 to +13% | 3.4 + 2.5% | 1.8 + 0.7% |
+| 81e418b8, on 12 cores that ran nothing else; one run | +3.5% | -14 to +7% | | |
 
 The two clusters differ by more than their policies, since a GET was often cheaper with them. Half of a PUT's difference is not explained by the profiles.
 `BenchmarkAuthorization` in `internal/s3api` times authorization alone. In one run of the first build, a GET's took 2.2 µs without policies and 8.8 µs with them, and a PUT's 2.7 and 12.1 µs.

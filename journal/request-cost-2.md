@@ -106,3 +106,30 @@ with the poller and change 2, and the last from one pair of the final build.
 
 The causes name the functions that gained; none was switched off to confirm it. Nearly every package is a tenth or more slower in the final pair, `auth` included.
 Colder caches without the poller's bursts would explain that, but the machine has no cache counters, so it is not proved.
+
+## Against f5cd6ea, with 2m+2 voters and the features of format 5
+
+`poolbench serve list get put --connections 2048 --duration 2500ms --versions 300000` on an idle 32-vCPU machine, three alternating runs. A temporary patch
+added a pool, decommissioned the oldest and repeated the cases. Thousands a second, and server CPU in µs.
+
+| | GETs | µs | PUTs | µs | Listed entries |
+|---|---|---|---|---|---|
+| f5cd6ea | 122, 133, 150 | 181, 155, 145 | 79, 85, 95 | 263, 218, 204 | 147, 160, 188 |
+| 81e418b8 | 117, 121, 129 | 187, 186, 178 | 76, 77, 78 | 266, 265, 268 | 155, 173, 178 |
+| 81e418b8 with the HTTP fast path | 127, 131, 142 | 171, 162, 157 | 83, 80, 86 | 242, 246, 236 | 163, 165, 188 |
+| After a move: f5cd6ea | 135, 137, 141 | 158, 152, 153 | 88, 91, 97 | 233, 218, 207 | 215, 192, 207 |
+| After a move: with the fast path | 122, 130, 134 | 171, 162, 166 | 83, 86, 85 | 243, 239, 242 | 209, 203, 187 |
+
+**The target of 5% is missed: GETs and PUTs are 9% slower by the medians.** With the [fast path](s3-http-layer.md) they would be 2 to 3% slower, and 6% after a move.
+
+A PUT also takes 11 to 13% more CPU time with the fast path. Profiles of one 4+2 set, on a busy machine, show no large item:
+
+| Cause | Share of a PUT |
+|---|---|
+| The sixth voter: a sixth of the 30% that all voters spend on applying, flushing and their logs | 5%, by that arithmetic |
+| Confirmations of [late writes](late-writes.md): 0.05 more messages, and 0.11 with 20,000 keys | not separated |
+| Settings: the bucket and the key are looked up in a tree, on each voter too | 1.3% |
+| `s3api`: a timer for the owner's budget, and the checks of policies | 1.3% |
+
+None was tuned. At lower rates the sixth voter should weigh more, because a leader now sends each entry at once to four followers instead of two. That may explain why `BenchmarkEvents` went from 289 µs
+to over 317 without a rule; it was not run again.
