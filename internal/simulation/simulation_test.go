@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -54,30 +55,49 @@ func createLog(name string) (*os.File, error) {
 	return os.Create(filepath.Join(*logDirectoryFlag, name+".log"))
 }
 
-// runSeeds runs one seed at a time. Pebble's row writer keeps channels in a global sync.Pool,
-// which synctest bubbles cannot share; two garbage collections empty it.
+// seedProcesses leaves most cores to the other packages' tests.
+var seedProcesses = make(chan struct{}, 4)
+
+// runSeeds gives each seed a process. Pebble's row writer keeps channels in a global sync.Pool, which synctest bubbles cannot share.
 func runSeeds(t *testing.T, logName string, run func(*testing.T, uint64, *slog.Logger)) {
+	if *seedCountFlag == 1 {
+		t.Run(fmt.Sprint(*firstSeedFlag), func(t *testing.T) { runSeedInBubble(t, logName, *firstSeedFlag, run) })
+		return
+	}
+	t.Parallel()
+	arguments := []string{
+		"-test.run=^" + t.Name() + "$", "-test.timeout=20m", "-seeds=1",
+		"-log-dir=" + *logDirectoryFlag, fmt.Sprint("-keep-logs=", *keepLogsFlag), "-faults=" + *faultsFlag,
+	}
 	for seed := *firstSeedFlag; seed < *firstSeedFlag+*seedCountFlag; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			cryptotest.SetGlobalRandom(t, seed)
-			runtime.GC()
-			runtime.GC()
-			log, err := createLog(fmt.Sprintf("%s-%d", logName, seed))
-			require.NoError(t, err)
-			defer func() {
-				require.NoError(t, log.Close())
-				if t.Failed() || *keepLogsFlag {
-					t.Logf("log of all nodes: %s", log.Name())
-				} else {
-					require.NoError(t, os.RemoveAll(log.Name()))
-				}
-			}()
-			synctest.Test(t, func(t *testing.T) { run(t, seed, slog.New(slog.NewTextHandler(log, nil))) })
-			lines, err := os.ReadFile(log.Name())
-			require.NoError(t, err)
-			require.False(t, bytes.Contains(lines, []byte(catalogserver.DivergenceMessage)), catalogserver.DivergenceMessage)
+			seedProcesses <- struct{}{}
+			defer func() { <-seedProcesses }()
+			output, err := exec.CommandContext(t.Context(), os.Args[0], append(arguments, fmt.Sprint("-first-seed=", seed))...).CombinedOutput()
+			require.NoError(t, err, "%s", output)
+			require.NotContains(t, string(output), "no tests to run")
 		})
 	}
+}
+
+func runSeedInBubble(t *testing.T, logName string, seed uint64, run func(*testing.T, uint64, *slog.Logger)) {
+	cryptotest.SetGlobalRandom(t, seed)
+	runtime.GC() // Two collections empty the pool of an earlier scenario.
+	runtime.GC()
+	log, err := createLog(fmt.Sprintf("%s-%d", logName, seed))
+	require.NoError(t, err)
+	defer func() {
+		require.NoError(t, log.Close())
+		if t.Failed() || *keepLogsFlag {
+			t.Logf("log of all nodes: %s", log.Name())
+		} else {
+			require.NoError(t, os.RemoveAll(log.Name()))
+		}
+	}()
+	synctest.Test(t, func(t *testing.T) { run(t, seed, slog.New(slog.NewTextHandler(log, nil))) })
+	lines, err := os.ReadFile(log.Name())
+	require.NoError(t, err)
+	require.False(t, bytes.Contains(lines, []byte(catalogserver.DivergenceMessage)), catalogserver.DivergenceMessage)
 }
 
 func runSeed(t *testing.T, seed uint64, logger *slog.Logger) {
