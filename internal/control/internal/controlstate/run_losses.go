@@ -75,6 +75,9 @@ func (r *RunRecord) computeLoss(kept clustermap.MoveCounts, duplicates clusterma
 	// A target does not count a duplicate again, but a client may have deleted it before this run.
 	uncounted := kept.Moved.GetExcess(kept.Received)
 	missing, unchecked := uncounted.GetExcess(duplicates), getMinimumTally(uncounted, duplicates)
+	if missing.Versions == 0 { // A target does not count the parts that a completion has copied before the walk.
+		missing = clustermap.Tally{}
+	}
 	// A target may have counted a version that its source has not removed as moved, which hides a lost one.
 	unchecked.Add(r.Total.Deleted)
 	unchecked.Add(r.Total.Remaining)
