@@ -272,11 +272,16 @@ func (l *leader) writeLog(ctx context.Context, request writeRequest) error {
 	return nil
 }
 
+// computeMaxLogBytes returns the size of the log at which the checkpoint before it is replaced.
+func computeMaxLogBytes(checkpointBytes int64) int64 {
+	return max(minCheckpointLogBytes, min(checkpointBytes, largeCheckpointBytes), checkpointBytes/largeCheckpointDivisor)
+}
+
 // runCheckpoints replaces the log by a checkpoint when it is due. Log blocks go on meanwhile.
 func (l *leader) runCheckpoints(ctx context.Context) {
 	for backoff := (wait.Backoff{Min: maxRetryDelay, Max: maxCheckpointRetryDelay}); wait.Sleep(ctx, time.Second) == nil; {
 		before := l.getTail()
-		isDue := before.logBytes >= max(before.checkpointBytes, minCheckpointLogBytes) || before.logBlockCount >= maxLogBlocks
+		isDue := before.logBytes >= computeMaxLogBytes(before.checkpointBytes) || before.logBlockCount >= maxLogBlocks
 		if before.lineage == 0 || !isDue && !l.isDamaged.Load() {
 			continue
 		}

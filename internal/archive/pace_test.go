@@ -20,3 +20,9 @@ func TestHardDisksTakeFewBlocksUnlessTheLogGrowsQuickly(t *testing.T) {
 		require.InDelta(t, expectedCount, blockCount, 4*burstBlockCount, "at %v bytes per second", bytesPerSecond)
 	}
 }
+
+func TestLogAfterALargeCheckpointIsLimitedToAFractionOfIt(t *testing.T) {
+	for checkpointBytes, expected := range map[int64]int64{0: 8 << 20, 1 << 30: 1 << 30, 4 << 30: 2 << 30, 16 << 30: 4 << 30} {
+		require.Equal(t, expected, computeMaxLogBytes(checkpointBytes))
+	}
+}

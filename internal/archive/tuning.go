@@ -25,9 +25,13 @@ const (
 	// maxBlockPieces bounds the memory of one block with its parity to about 112 MiB.
 	maxBlockPieces = 12
 
-	// A checkpoint is due when the log is as large as the last one, which at most doubles the bytes written and
-	// keeps the replay within minutes. minCheckpointLogBytes spares a small catalog frequent checkpoints.
+	// A checkpoint is due when the log is as large as the last one, which at most doubles the bytes written.
+	// minCheckpointLogBytes spares a small catalog frequent checkpoints.
 	minCheckpointLogBytes = 8 << 20
+	// A byte of log takes several times as long to restore as one of a checkpoint. So the log after a larger checkpoint than
+	// largeCheckpointBytes is limited to that size, or to 1/largeCheckpointDivisor of the checkpoint.
+	largeCheckpointBytes   = 2 << 30
+	largeCheckpointDivisor = 4
 	// maxLogBlocks keeps a listing below 1 MB, and the seeks of a restore below a minute.
 	maxLogBlocks = 4096
 

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/bench/hdd"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/devcluster"
 	"github.com/poolstore/poolstore/test/harness"
@@ -135,7 +136,7 @@ func TestMaintenanceOfALargeSet(t *testing.T) {
 		t.Skip("a measurement of several minutes; pass -poolbench")
 	}
 	s := startLargeSet(t)
-	loader := s.startLoader()
+	loader := s.startLoader(clustermap.VersioningOff)
 	s.measure(fmt.Sprintf("load %d extents", *extentCount), func() { loader.storeSparseExtents(loader.putVersion) })
 	time.Sleep(verificationTime)
 	require.NoError(t, s.emulator.SetTiming(true))

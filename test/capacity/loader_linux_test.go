@@ -22,7 +22,7 @@ import (
 
 const testSet clustermap.SetID = 1
 
-const loadConcurrency = 1024
+const loadConcurrency = 4096
 
 // loader runs in the place of one of the set's nodes, which gives it the clients of the catalog and the extents.
 type loader struct {
@@ -39,7 +39,7 @@ func (s *largeSet) openFS(path string) drive.FS {
 	return filesystem
 }
 
-func (s *largeSet) startLoader() *loader {
+func (s *largeSet) startLoader(versioning clustermap.Versioning) *loader {
 	s.waitUntilHealthy()
 	l := &loader{largeSet: s, replaced: s.findNode(false)}
 	require.NoError(s.t, devcluster.StopNodes(l.replaced))
@@ -56,7 +56,7 @@ func (s *largeSet) startLoader() *loader {
 	s.t.Cleanup(l.closeNode)
 	s.waitUntilHealthy()
 	agent := l.node.GetAgent()
-	require.NoError(s.t, agent.CreateBucket(s.t.Context(), clustermap.Bucket{Name: "archive"}))
+	require.NoError(s.t, agent.CreateBucket(s.t.Context(), clustermap.Bucket{Name: "archive", Versioning: versioning}))
 	l.bucket = agent.GetSettings().GetBucket("archive").ID
 	for _, member := range agent.GetMap().GetSet(testSet).Members {
 		l.drives = append(l.drives, s.openFS(agent.GetMap().GetDrive(member.Drive).Path))

@@ -15,6 +15,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/archive"
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/devcluster"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/test/harness"
@@ -67,7 +68,7 @@ func TestRestoreOfALargeCatalog(t *testing.T) {
 	}
 	const stagedCount = 500 // They are in every partition, so the restore scans all records for lost bodies.
 	s := startLargeSet(t)
-	loader := s.startLoader()
+	loader := s.startLoader(clustermap.VersioningEnabled)
 	s.measure(fmt.Sprintf("load %d versions", *extentCount**recordCount), func() { loader.storeSparseExtents(loader.putRealisticVersion) })
 	loader.stop()
 	client := s.ConnectS3(s.Nodes[0])
