@@ -35,7 +35,7 @@ The first version also took 30 s, in two waits of 15 s for the lost set to becom
 
 ## Limits
 
-- The lost versions are counted from the set's last report, and located by slot. Their names were only in its catalog.
+- If no replica of the set survives, its lost versions are only counted from its last report, and located by slot.
 - A cluster at format version 4 cannot abandon, and cannot upgrade while the pool is down.
 - The sealed sources of an ownerless slot forget their stored SDK retries, as after an override.
 
@@ -61,3 +61,12 @@ the key's newest 100 versions (512 KiB at most) from earlier ownership epochs, a
 Three of 200 simulated seeds crashed a source's leader: its walk looked up the target in the newest map, from which the abandonment
 had removed it, before `watchState` ended the walk. A walk now takes its sets' shapes from the map of its plan.
 Any code that holds a set's ID across maps must expect `GetSet` to return nil.
+
+## Naming the lost versions
+
+| Surviving record | Used |
+|---|---|
+| A replica of the set. With 12+4, five lost nodes can end a set and leave five of its ten replicas. | `set lost --catalog` replays its log on a copy, and asks the cluster for each version. The command reads it, because its node is usually evicted. |
+| An owner's revision of a version whose body was on the set | `set lost` and `object lost` scan the live sets for records without a body. That also names all that `accept-loss` has given up, with no index to maintain. |
+| The archive on the set's drives | Not used. If it can be read, `set restore` loses less. |
+| A source's record of what it has moved | There is none. Keeping the names until the target is safe would mean keeping them for good. |

@@ -10,9 +10,11 @@ import (
 )
 
 const (
-	routeRestoreSet    = "restore-set"
-	routeRestoreStatus = "restore-status"
-	routeSetLosses     = "set-losses"
+	routeRestoreSet         = "restore-set"
+	routeRestoreStatus      = "restore-status"
+	routeSetLosses          = "set-losses"
+	routeBodilessVersions   = "bodiless-versions"
+	routeSelectLostVersions = "select-lost-versions"
 
 	restorePollInterval = 500 * time.Millisecond
 )
@@ -29,6 +31,12 @@ func (h *Handler) addRestoreRoutes() {
 	h.routes[routeRestoreStatus] = status
 	h.routes[routeSetLosses] = newQueryRoute(func(ctx context.Context, query archive.LossQuery) (archive.LossPage, error) {
 		return getService().ListLosses(ctx, query)
+	})
+	h.routes[routeBodilessVersions] = newQueryRoute(func(ctx context.Context, cursor archive.BodilessCursor) (archive.BodilessPage, error) {
+		return getService().ListBodilessVersions(ctx, cursor)
+	})
+	h.routes[routeSelectLostVersions] = newQueryRoute(func(ctx context.Context, candidates []archive.Candidate) ([]archive.LostVersion, error) {
+		return getService().SelectLostVersions(ctx, candidates)
 	})
 }
 
@@ -67,4 +75,14 @@ func (c *Client) FollowRestore(
 // ListSetLosses returns one page of what the restores of a set have lost.
 func (c *Client) ListSetLosses(ctx context.Context, query archive.LossQuery) (archive.LossPage, error) {
 	return queryRoute[archive.LossPage](ctx, c, routeSetLosses, query)
+}
+
+// ListBodilessVersions returns one page of the versions that have a record and no body.
+func (c *Client) ListBodilessVersions(ctx context.Context, cursor archive.BodilessCursor) (archive.BodilessPage, error) {
+	return queryRoute[archive.BodilessPage](ctx, c, routeBodilessVersions, cursor)
+}
+
+// SelectLostVersions returns those of at most archive.MaxCandidates versions that the cluster lacks, or has without a body.
+func (c *Client) SelectLostVersions(ctx context.Context, candidates []archive.Candidate) ([]archive.LostVersion, error) {
+	return queryRoute[[]archive.LostVersion](ctx, c, routeSelectLostVersions, candidates)
 }

@@ -198,10 +198,7 @@ func (c *bodyCheck) checkSuspects(ctx context.Context, suspects []record.Record)
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	bucketNames := map[clustermap.BucketID]string{}
-	for name, bucket := range c.config.View.GetSettings().ListBuckets() {
-		bucketNames[bucket.ID] = name
-	}
+	bucketNames := c.listBucketNames()
 	for index := range suspects {
 		if bucket := bucketNames[suspects[index].Bucket]; isLost[index] && bucket != "" {
 			if err := c.addVersion(ctx, bucket, &suspects[index]); err != nil {
@@ -228,23 +225,16 @@ func (c *bodyCheck) isBodyLost(ctx context.Context, suspect *record.Record) (boo
 	// A move may have copied the body before the loss, or a client deleted the version since.
 	_, owner := c.config.Versions.GetOwner(suspect.Bucket, suspect.Key)
 	c.owners.Store(owner, nil)
-	current, err := c.config.Versions.GetVersion(ctx, &catalog.GetRequest{
+	current, err := c.findVersion(ctx, &catalog.GetRequest{
 		Target:  catalog.Target{Bucket: suspect.Bucket, Key: suspect.Key},
 		Version: catalog.Selector{Sequence: suspect.Sequence}, AvoidedBodySet: c.set.ID(),
 	})
-	if errors.Is(err, catalog.ErrNoSuchVersion) || errors.Is(err, catalog.ErrNoSuchKey) || errors.Is(err, catalog.ErrNoSuchBucket) {
-		return false, nil
-	}
-	return err == nil && !current.IsTiered() && (len(current.Location) == 0 || current.BodySet == c.set.ID()), err
+	return err == nil && current != nil && !current.IsTiered() && (len(current.Location) == 0 || current.BodySet == c.set.ID()), err
 }
 
 func (c *bodyCheck) addVersion(ctx context.Context, bucket string, lost *record.Record) error {
-	version := LostVersion{
-		Bucket: bucket, Key: lost.Key, PartNumber: int(lost.PartNumber), Size: lost.Location.Size(), ModTime: time.Unix(0, lost.ModTime).UTC(),
-	}
-	if lost.Kind == record.KindVersion {
-		version.VersionID = lost.VersionID()
-	}
+	version := NewCandidate(lost).LostVersion
+	version.Bucket = bucket
 	encoded, err := json.Marshal(version)
 	if err != nil {
 		return fmt.Errorf("encode a lost version of key %q: %w", lost.Key, err)

@@ -70,7 +70,7 @@ type LossPage struct {
 	Restores  []Report      `json:"restores"`
 	Versions  []LostVersion `json:"versions"`
 	PageCount int           `json:"page_count"`
-	// Abandonment is set if an operator has given the set up. No other set knows which versions it held.
+	// Abandonment is set if an operator has given the set up.
 	Abandonment *control.AbandonedSet `json:"abandonment,omitempty"`
 }
 

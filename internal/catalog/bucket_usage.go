@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"github.com/poolstore/poolstore/internal/record"
 	"strings"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -14,7 +15,16 @@ const (
 	OpListBucketUsage = OpcodeBaseReports + iota
 	OpSetProperty
 	OpListProperties
+	OpListBodilessVersions
 )
+
+// BodilessVersions is the reply to OpListBodilessVersions, whose payload is the After of the previous one.
+type BodilessVersions struct {
+	// Keys are those of live versions that have a body, but neither a location nor a tier. A source may hold the body.
+	Keys []record.Key `json:"Keys"`
+	// After is nil at the end of the set's records.
+	After record.Key `json:"After"`
+}
 
 // TierUsage counts the versions of one bucket in one storage class that are encrypted, or those that are not.
 type TierUsage struct {

@@ -49,7 +49,8 @@ func showScrubStatus(s *operatorSession) error {
 
 func newObjectCommand() *cobra.Command {
 	return newParentCommand("object", "Examine stored objects",
-		newOperatorCommand("inspect BUCKET/KEY", "Show every version of a key, where it lives, and the health of its shards", inspectObject))
+		newOperatorCommand("inspect BUCKET/KEY", "Show every version of a key, where it lives, and the health of its shards", inspectObject),
+		newObjectLostCommand())
 }
 
 func inspectObject(s *operatorSession) error {

@@ -2,12 +2,9 @@ package cli
 
 import (
 	"encoding/csv"
-	"errors"
 	"fmt"
 	"net/url"
-	"strconv"
 	"strings"
-	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -135,14 +132,28 @@ func (p *printer) printRestoreReport(report archive.Report) {
 
 func newSetLostCommand() *cobra.Command {
 	var isCSV bool
+	var replicaDirectory string
 	command := newOperatorCommand("lost SET", "List what a set has lost by a restore or its abandonment", func(s *operatorSession) error {
 		set, err := parseSetID(s.getArgument(0))
 		if err != nil {
 			return err
 		} else if isCSV && s.isJSON {
-			return operatorUsageError{errors.New("use either --csv or --json")}
+			return errTwoOutputFormats
 		}
 		losses, err := s.listSetLosses(set)
+		switch {
+		case err != nil:
+			return err
+		case replicaDirectory != "" && losses.Abandonment == nil:
+			return fmt.Errorf("set %d is not abandoned, and --catalog names only the versions of an abandoned set", set)
+		case replicaDirectory != "":
+			return s.streamLostVersions(s.scanStoppedReplica(set, replicaDirectory), isCSV)
+		case losses.Abandonment != nil:
+			err = s.scanBodilessVersions(set)(func(versions []archive.LostVersion) error {
+				losses.Versions = append(losses.Versions, versions...)
+				return nil
+			})
+		}
 		if err != nil {
 			return err
 		} else if isCSV {
@@ -151,7 +162,13 @@ func newSetLostCommand() *cobra.Command {
 		return s.printResult(losses, func() { s.printLosses(set, losses) })
 	})
 	command.Long = `List what a set has lost in its restores: the interval of each, and the versions whose bodies are gone.
-For an abandoned set, show what it last held, and the slots whose keys are affected.
+For an abandoned set, show what it last held, the slots whose keys are affected, and the versions in those that
+another set has a record of, but no body.
+
+If a replica of an abandoned set has survived, run the command on its machine with --catalog. It then lists
+every version of that replica that the cluster lacks, also one that a client has deleted since. The replica's
+directory is catalog-UUID in catalog-dir, or else "catalog" on the drive. It is not changed: the command works
+on a copy in TMPDIR, for which it links the large files if that is the same filesystem.
 
 A listed version keeps its ID, lock and metadata, and a GET of it fails. Upload it again and delete it; a run
 moves its record only after "poolstore migration accept-loss". The list stays as it was after the restore,
@@ -160,6 +177,7 @@ also once the set's pool is retired. The audit log names the requests of an inte
 --csv writes one row for each interval, version, part and slot range. A key that a spreadsheet would take for a formula
 starts with an apostrophe there; the column key_url has every key exactly, percent-encoded.`
 	command.Flags().BoolVar(&isCSV, "csv", false, "print the list as CSV")
+	command.Flags().StringVar(&replicaDirectory, "catalog", "", "the `directory` of a surviving replica of the abandoned set")
 	return command
 }
 
@@ -183,7 +201,7 @@ func (s *operatorSession) listSetLosses(set clustermap.SetID) (setLosses, error)
 
 func (p *printer) printLosses(set clustermap.SetID, losses setLosses) {
 	if abandoned := losses.Abandonment; abandoned != nil {
-		p.printLine("Set %d was abandoned at %s. Its catalog was the only list of its versions.", set, display.FormatTime(abandoned.Time))
+		p.printLine("Set %d was abandoned at %s. If a replica of its catalog has survived, --catalog names all its lost versions.", set, display.FormatTime(abandoned.Time))
 		p.printAbandonedSet(*abandoned)
 	} else if len(losses.Restores) == 0 {
 		p.printLine("Set %d has been neither restored nor abandoned.", set)
@@ -195,40 +213,23 @@ func (p *printer) printLosses(set clustermap.SetID, losses setLosses) {
 		return
 	}
 	p.printLine("")
-	printTable(p, "BUCKET\tKEY\tVERSION\tSIZE\tMODIFIED", losses.Versions, func(version archive.LostVersion) []any {
-		id := version.VersionID
-		if id == "" {
-			id = fmt.Sprintf("part %d of an upload", version.PartNumber)
-		}
-		return []any{version.Bucket, version.Key, id, display.FormatBytes(version.Size), display.FormatTime(version.ModTime)}
-	})
+	p.printLostVersions(losses.Versions)
 }
 
 func (p *printer) writeLossesAsCSV(losses setLosses) error {
-	formatTime := func(instant time.Time) string { return instant.UTC().Format(time.RFC3339Nano) }
-	rows := [][]string{{"kind", "bucket", "key", "key_url", "version_id", "part_number", "size", "time", "end_time", "slots"}}
+	rows := [][]string{lossColumns}
 	if abandoned := losses.Abandonment; abandoned != nil {
 		for _, slots := range abandoned.SlotRanges {
-			rows = append(rows, []string{"abandoned", "", "", "", "", "", "", "", formatTime(abandoned.Time), slots})
+			rows = append(rows, []string{"abandoned", "", "", "", "", "", "", "", formatCSVTime(abandoned.Time), slots})
 		}
 	}
 	for _, report := range losses.Restores {
 		if !report.IsChecked {
 			return fmt.Errorf("set %d is still looking for the versions whose bodies are gone; try again later", report.Set)
 		}
-		rows = append(rows, []string{"interval", "", "", "", "", "", "", formatTime(report.RecoveryPoint), formatTime(report.RestoreTime), ""})
+		rows = append(rows, []string{"interval", "", "", "", "", "", "", formatCSVTime(report.RecoveryPoint), formatCSVTime(report.RestoreTime), ""})
 	}
-	for _, version := range losses.Versions {
-		kind, partNumber := "version", ""
-		if version.VersionID == "" {
-			kind, partNumber = "part", strconv.Itoa(version.PartNumber)
-		}
-		rows = append(rows, []string{
-			kind, version.Bucket, escapeFormula(version.Key), encodeKey(version.Key), escapeFormula(version.VersionID),
-			partNumber, strconv.FormatInt(version.Size, 10), formatTime(version.ModTime), "", "",
-		})
-	}
-	return csv.NewWriter(p.output).WriteAll(rows)
+	return csv.NewWriter(p.output).WriteAll(append(rows, formatLostVersionRows(losses.Versions)...))
 }
 
 // encodeKey percent-encodes key, and also a leading minus sign, which would start a formula.

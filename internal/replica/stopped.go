@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
@@ -67,4 +69,29 @@ func ReadLogRank(filesystem drive.FS, directory string) []uint64 {
 	}
 	last := storage.getLast()
 	return []uint64{storage.state.membership.Generation, last.Term, last.Index, storage.state.term}
+}
+
+// ReplayStoppedLog passes the entries that follow appliedIndex in the log in directory to apply. It writes nothing.
+// The stored commit index lags, so the last entries are included although they may never have been committed.
+func ReplayStoppedLog(filesystem drive.FS, directory string, appliedIndex uint64, apply func(commands []Command, index uint64) error) error {
+	storage, err := readLogStorage(logDirectory{filesystem, directory})
+	if err != nil {
+		return err
+	}
+	for next, last := max(appliedIndex, bootstrapIndex)+1, storage.getLast().Index; next <= last; storage.windows = nil {
+		entries, err := storage.Entries(next, last+1, maxTailBytes)
+		var commands []Command
+		for _, entry := range entries {
+			if err == nil && entry.GetType() == raftpb.EntryNormal {
+				commands, err = Entry{Position{Index: entry.GetIndex()}, entry.Data}.AppendCommands(commands)
+			}
+		}
+		if next += uint64(len(entries)); err == nil {
+			err = apply(commands, next-1)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

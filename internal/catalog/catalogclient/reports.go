@@ -5,6 +5,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/record"
 )
 
 // ReportClient reads the sets' usage counters, and reads and writes their properties.
@@ -31,4 +32,9 @@ func (c *ReportClient) ListProperties(
 	ctx context.Context, set clustermap.SetID, prefix string,
 ) ([]catalog.Property, error) {
 	return callSetJSON[[]catalog.Property](ctx, c.router, set, catalog.OpListProperties, prefix)
+}
+
+// ListBodilessVersions scans the next page of a set's records.
+func (c *ReportClient) ListBodilessVersions(ctx context.Context, set clustermap.SetID, after record.Key) (catalog.BodilessVersions, error) {
+	return callSetJSON[catalog.BodilessVersions](ctx, c.router, set, catalog.OpListBodilessVersions, after)
 }

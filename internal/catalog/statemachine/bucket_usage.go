@@ -24,6 +24,8 @@ func getReportOperation(op catalog.Opcode) operation {
 		return operation{query: newJSONQuery(serveListBucketUsage)}
 	case catalog.OpSetProperty:
 		return operation{command: newJSONCommand(applySetProperty)}
+	case catalog.OpListBodilessVersions:
+		return operation{query: newJSONQuery(serveListBodilessVersions)}
 	case catalog.OpListProperties:
 		return operation{query: newJSONQuery(serveListProperties)}
 	}
