@@ -23,9 +23,9 @@ func newScrubCommand() *cobra.Command {
 
 func newStagingCommand() *cobra.Command {
 	return newParentCommand("staging", "Manage the bodies that wait on the SSDs",
-		newOperatorCommand("drain", "Write all staged bodies to the drives now", func(s *operatorSession) error {
+		newOperatorCommand("drain", "Start to write all staged bodies to the drives", func(s *operatorSession) error {
 			return s.executeCommand(control.Request{Kind: control.KindStagingDrain},
-				"Asked every set to write its staged bodies to its drives. The metric poolstore_extent_staged_bytes shows the progress.")
+				"Asked every set to write its staged bodies to its drives. They are not written yet: keep the SSDs until the metric poolstore_extent_staged_bytes stops falling.")
 		}))
 }
 
