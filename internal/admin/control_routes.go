@@ -34,7 +34,7 @@ func (h *Handler) executeCommand(
 	request.Actor = actor
 	// These would only be added to the history, or need the cluster secret.
 	if request.Kind.IsImportCommand() || request.Kind == control.KindForcedRecovery ||
-		request.Kind == control.KindAcceptLoss || request.Kind.IsAbandonment() {
+		request.Kind == control.KindAcceptLoss || request.Kind.IsAbandonment() || settings.IsInternalCommand(string(request.Kind)) {
 		return control.Operation{}, fmt.Errorf("command %q has a route of its own", request.Kind)
 	}
 	err := control.ValidateOperationID(request.ID)

@@ -7,9 +7,13 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
-const routeEncryption = "encryption"
+const (
+	routeEncryption     = "encryption"
+	routeAbandonRootKey = "abandon-root-key"
+)
 
 // EncryptionQuery selects the parts of an EncryptionStatus.
 type EncryptionQuery struct {
@@ -38,6 +42,11 @@ type PoolEncryption struct {
 // GetEncryptionStatus returns the state of the keys.
 func (c *Client) GetEncryptionStatus(ctx context.Context, query EncryptionQuery) (EncryptionStatus, error) {
 	return queryRoute[EncryptionStatus](ctx, c, routeEncryption, query)
+}
+
+// AbandonRootKeys gives up the root keys that no node has, on the authority of the cluster secret.
+func (c *Client) AbandonRootKeys(ctx context.Context, clusterSecret string, isDryRun bool) (settings.RootKeyLoss, error) {
+	return callLastResortRoute[settings.RootKeyLoss](ctx, c, clusterSecret, routeAbandonRootKey, control.LastResortOptions{IsDryRun: isDryRun}, isDryRun)
 }
 
 func (h *Handler) getEncryptionStatus(ctx context.Context, query EncryptionQuery) (status EncryptionStatus, err error) {

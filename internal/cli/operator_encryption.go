@@ -36,7 +36,35 @@ func newEncryptionCommand() *cobra.Command {
 		newOperatorCommand("rotate", "Start a new generation of each named key, and wrap all secrets with the nodes' root key", func(s *operatorSession) error {
 			return s.changeKeys(settings.RotateKeys{}, func(key control.NamedKeyStatus) bool { return key.IsPending },
 				"Rotated the keys. New bodies use each named key's newest generation, under {subject}.")
-		}))
+		}),
+		newAbandonRootKeyCommand())
+}
+
+func newAbandonRootKeyCommand() *cobra.Command {
+	var isDryRun bool
+	command := newSecretCommand("abandon-root-key", "Give up a root key that is lost for good, with every body that it protects",
+		func(s *operatorSession, clusterSecret string) error {
+			loss, err := s.client.AbandonRootKeys(s.ctx, clusterSecret, true)
+			if err == nil && !isDryRun {
+				err = s.askConfirmation(fmt.Sprintf("Without root keys %v, the bodies of %d key generations cannot be read, and %d secrets will be replaced for good.",
+					loss.RootKeyIDs, len(loss.Generations), len(loss.Secrets)))
+			}
+			if err == nil && !isDryRun {
+				loss, err = s.client.AbandonRootKeys(s.ctx, clusterSecret, false)
+			}
+			if err != nil {
+				return err
+			}
+			return s.printResult(loss, func() {
+				s.printLine("Lost root keys: %v\nKeys whose bodies cannot be read: %s\nLost secrets: %s",
+					loss.RootKeyIDs, cmp.Or(strings.Join(loss.Generations, ", "), "none"), cmp.Or(strings.Join(loss.Secrets, ", "), "none"))
+				if !isDryRun && len(loss.Secrets) > 0 {
+					s.printLine("Next: run `poolstore cluster create-key`, replace the other access keys, and add each tier, target and site again.")
+				}
+			})
+		})
+	command.Flags().BoolVar(&isDryRun, "dry-run", false, "list what would be given up, and change nothing")
+	return command
 }
 
 // changeKeys executes command, and waits until isAwaited holds for no key.
@@ -112,6 +140,9 @@ func (s *operatorSession) printRootKeyStatus(status *control.EncryptionStatus) {
 	}
 	if s.printPreviousRootKeys(status); status.RootKeyID != "" && len(status.NeededRootKeyIDs) == 0 {
 		s.printLine("No other root key is needed.")
+	}
+	for _, id := range status.AbandonedRootKeyIDs {
+		s.printLine("Root key %s is abandoned. Its bodies return if the nodes get it in --previous-encryption-key-file.", id)
 	}
 	if status.IsRewrapping {
 		s.printLine("The secrets are still being wrapped.")

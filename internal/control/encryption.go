@@ -111,6 +111,29 @@ func (c *settingsChanger) checkSameRootKey(ctx context.Context) error {
 	return nil
 }
 
+// checkRootKeyLost returns the reason to refuse an abandonment. It must follow a poll of the nodes.
+func (c *settingsChanger) checkRootKeyLost() error {
+	for _, node := range c.getState().Map.ListMemberNodes() {
+		if observation := c.monitor.getNodeObservation(node.ID); observation.Err == nil && !lacksRootKey(&observation.Report) {
+			return fmt.Errorf("%s lacks no root key; copy its key files to the other nodes", node.Name)
+		}
+	}
+	return nil
+}
+
+// AbandonRootKeys gives up the root keys that no node has. The caller must have verified the cluster secret.
+// A dry run describes what this node lacks, without asking the others.
+func (a *Agent) AbandonRootKeys(ctx context.Context, options LastResortOptions) (settings.RootKeyLoss, error) {
+	if err := a.Sync(ctx); err != nil {
+		return settings.RootKeyLoss{}, err
+	}
+	loss, err := a.GetSettings().DescribeRootKeyLoss()
+	if err != nil || options.IsDryRun {
+		return loss, err
+	}
+	return loss, a.executeWithClusterSecret(ctx, settings.AbandonRootKeys{})
+}
+
 // waitUntilSetsArchive reports whether every set has stored and archived the settings of s. It waits only for those that answer.
 func (c *settingsChanger) waitUntilSetsArchive(s *controlstate.State) bool {
 	lagging, err := c.monitor.waitForSets(func(_ clustermap.SetID, observation clusterhealth.SetObservation) bool {

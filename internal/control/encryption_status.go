@@ -17,6 +17,8 @@ type EncryptionStatus struct {
 	RootKeyID    encryption.RootKeyID `json:"root_key_id,omitempty"`
 	// NeededRootKeyIDs are the earlier root keys that a node or a restore may still need.
 	NeededRootKeyIDs []encryption.RootKeyID `json:"needed_previous_root_key_ids"`
+	// AbandonedRootKeyIDs are lost, and wrap the keys of bodies that cannot be read.
+	AbandonedRootKeyIDs []encryption.RootKeyID `json:"abandoned_root_key_ids,omitempty"`
 	// IsRewrapping is set until RootKeyID wraps every secret.
 	IsRewrapping bool `json:"rewrapping"`
 	// WaitingSets have yet to store or archive a pending key, or the rewrapped ones. WaitingNodes have yet to store the latter.
@@ -49,8 +51,15 @@ func (a *Agent) GetEncryptionStatus(ctx context.Context) (EncryptionStatus, erro
 func describeEncryption(current *settings.Settings) EncryptionStatus {
 	state := current.GetEncryption()
 	status := EncryptionStatus{IsEncrypting: current.IsEncrypting(), RootKeyID: state.RootKeyID,
-		IsRewrapping: state.RootKeyID != "" && state.RewrapRevision == 0, NeededRootKeyIDs: current.ListOtherRootKeyIDs(),
+		IsRewrapping: state.RootKeyID != "" && state.RewrapRevision == 0, NeededRootKeyIDs: []encryption.RootKeyID{},
 		WaitingSets: []clustermap.SetID{}, WaitingNodes: []string{}, LockedNodes: []string{}, Keys: []NamedKeyStatus{}}
+	for _, id := range current.ListOtherRootKeyIDs() {
+		if slices.Contains(state.AbandonedRootKeyIDs, id) {
+			status.AbandonedRootKeyIDs = append(status.AbandonedRootKeyIDs, id)
+		} else {
+			status.NeededRootKeyIDs = append(status.NeededRootKeyIDs, id)
+		}
+	}
 	generationTimes := map[string][]time.Time{}
 	for _, key := range settings.EncryptionKeys.List(current) {
 		generationTimes[key.Name] = append(generationTimes[key.Name], key.CreationTime)

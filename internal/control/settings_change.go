@@ -75,6 +75,8 @@ func (c *settingsChanger) logSettingsChange(ctx context.Context, request control
 		scan = c.scanTier(ctx, clustermap.NormalizeTierName(request.Name))
 	case settings.RotateKeysCommand:
 		scan.Refusal = c.checkSameRootKey(ctx)
+	case settings.AbandonRootKeysCommand:
+		scan.Refusal = cmp.Or(c.checkSameRootKey(ctx), c.checkRootKeyLost())
 	case controlstate.KindBucketDelete:
 		checkErr = c.checkBucketUnused(request.Name)
 	case controlstate.KindKeyRevoke: // a refusal would report the key as absent

@@ -3,6 +3,7 @@ package node_test
 import (
 	"bytes"
 	"crypto/md5"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -14,12 +15,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/admin"
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/bench/s3client"
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/encryption"
 	"github.com/poolstore/poolstore/internal/iam"
 	"github.com/poolstore/poolstore/internal/importer"
 	"github.com/poolstore/poolstore/internal/importer/sourcetest"
@@ -442,5 +445,59 @@ func TestExistingClusterBeginsToEncrypt(t *testing.T) {
 		report, err := c.GetGateway().GetServices().Catalog.ListBucketUsage(t.Context(), 1)
 		require.NoError(t, err)
 		require.Equal(t, []catalog.TierUsage{{Versions: 21, Bytes: 2004}, {Versions: 1, Bytes: 3, IsEncrypted: true}}, report.Buckets[0].Tiers)
+	})
+}
+
+func TestClusterServesAgainAfterItsRootKeyIsAbandoned(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		f, lost, next := encryptionFixture{c}, nodetest.GenerateRootKeys(t), nodetest.GenerateRootKeys(t)
+		abandon := func() (settings.RootKeyLoss, error) {
+			return c.GetAgent().AbandonRootKeys(t.Context(), control.LastResortOptions{})
+		}
+		c.RestartWithRootKeys(lost, c.Servers...)
+		c.WaitUntilKeysAreActive()
+		f.requireStatus(http.StatusOK, http.MethodPut, archivePath+"/encrypted", []byte("body"))
+		_, err := abandon()
+		require.ErrorContains(t, err, "no root key is missing")
+		c.RestartWithRootKeys(next, c.Servers[1:]...)
+		c.RestartWithRootKeys(&encryption.RootKeys{Current: next.Current, Previous: lost.Current}, c.Servers[0])
+		time.Sleep(time.Minute)
+		_, err = abandon()
+		require.Error(t, err, "node-1 still has the root key")
+
+		c.RestartWithRootKeys(next, c.Servers[0])
+		loss, err := abandon()
+		require.NoError(t, err)
+		require.Equal(t, []string{"access key " + nodetest.AccessKey}, loss.Secrets)
+		require.Len(t, loss.Generations, 1)
+		require.True(t, c.GetAgent().GetSettings().IsEncrypting(), "no body may be stored plain until the new key is active")
+		f.requireStatus(http.StatusForbidden, http.MethodGet, archivePath+"/key-0", nil)
+		c.ReplaceAdminKey(c.GetGateway())
+		c.WaitUntilKeysAreActive()
+		c.WaitUntilHealthy()
+		requireEncryption(t, f.putObject("new", []byte("new")), "AES256", "")
+		c.RequireObjectsReadable()
+		require.Contains(t, f.requireStatus(http.StatusForbidden, http.MethodGet, archivePath+"/encrypted", nil).Body.String(), "root key of the body is lost")
+		require.Equal(t, loss.RootKeyIDs, c.GetEncryptionStatus().AbandonedRootKeyIDs)
+
+		c.RestartWithRootKeys(&encryption.RootKeys{Current: next.Current, Previous: lost.Current}, c.Servers...)
+		c.WaitUntil("the found root key is not needed", func() bool { return len(c.GetEncryptionStatus().AbandonedRootKeyIDs) == 0 })
+		c.RestartWithRootKeys(next, c.Servers...)
+		c.Objects[archivePath+"/encrypted"] = []byte("body")
+		c.RequireObjectsReadable()
+	})
+}
+
+func TestAdminKeyCannotSendAnInternalCommand(t *testing.T) {
+	nodetest.RunWithEncryption(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		for _, command := range []settings.Command{
+			settings.AbandonRootKeys{}, settings.EndSession{ID: "session"}, settings.PlaceDeletionHold{Set: 1, Cause: settings.HoldAfterRestore},
+		} {
+			request := c.NewSettingsRequest(command)
+			request.ID = control.NewOperationID()
+			body, err := json.Marshal(request)
+			require.NoError(t, err)
+			require.Contains(t, c.GetGateway().SendS3Request(http.MethodPost, admin.PathPrefix+"v1/execute", body).Body.String(), "has a route of its own")
+		}
 	})
 }

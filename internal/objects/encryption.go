@@ -22,10 +22,10 @@ func (s *Service) FindKey(ctx context.Context, reference record.KeyReference) (e
 	if errors.Is(err, settings.ErrUnknownKey) && s.syncSettings != nil && s.syncSettings(ctx) == nil {
 		key, err = s.view.GetSettings().FindKey(reference)
 	}
-	if err != nil {
-		return key, fmt.Errorf("%w: %w", catalog.ErrUnavailable, err)
+	if err != nil && !errors.Is(err, settings.ErrKeyAbandoned) {
+		err = fmt.Errorf("%w: %w", catalog.ErrUnavailable, err)
 	}
-	return key, nil
+	return key, err
 }
 
 // OpenBody streams length plain bytes of a version's body from offset. It follows the body as OpenStoredBody does.

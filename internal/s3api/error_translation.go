@@ -64,6 +64,7 @@ var translations = []struct {
 	{settings.ErrFormatTooOld, errNotImplemented},
 	{settings.ErrNoEncryption, errNotImplemented.withMessage("")},
 	{settings.ErrNoSuchKeyName, apiError{status: http.StatusBadRequest, code: "KMS.NotFoundException"}},
+	{settings.ErrKeyAbandoned, apiError{status: http.StatusForbidden, code: "InvalidObjectState"}},
 	{settings.ErrKeyPending, errServiceUnavailable.withMessage("")},
 	{usage.ErrQuotaExceeded, apiError{status: http.StatusForbidden, code: "QuotaExceeded"}},
 	{iam.ErrMalformed, errMalformedPolicy},

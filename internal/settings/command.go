@@ -14,7 +14,10 @@ type Command interface {
 	Apply(c *Change) error
 }
 
-var commandTypes = map[string]reflect.Type{}
+var (
+	commandTypes     = map[string]reflect.Type{}
+	internalCommands = map[string]bool{}
+)
 
 // DefineCommand lets a request carry a T as JSON, under name. It must be called during initialization.
 func DefineCommand[T Command](name string) {
@@ -23,6 +26,15 @@ func DefineCommand[T Command](name string) {
 	}
 	commandTypes[name] = reflect.TypeFor[T]()
 }
+
+// DefineInternalCommand is DefineCommand for one that a node sends only after checks of its own, such as that of the cluster secret.
+func DefineInternalCommand[T Command](name string) {
+	DefineCommand[T](name)
+	internalCommands[name] = true
+}
+
+// IsInternalCommand reports whether the admin API must not pass the named command on.
+func IsInternalCommand(name string) bool { return internalCommands[name] }
 
 // EncodeCommand returns the name and the arguments of a command that DefineCommand has defined.
 func EncodeCommand(command Command) (name string, arguments []byte, err error) {

@@ -57,7 +57,7 @@ type ReleaseDeletionHold struct {
 }
 
 func init() {
-	DefineCommand[PlaceDeletionHold]("set hold")
+	DefineInternalCommand[PlaceDeletionHold]("set hold")
 	DefineCommand[ReleaseDeletionHold]("set release-hold")
 }
 

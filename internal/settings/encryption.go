@@ -82,6 +82,8 @@ type Encryption struct {
 	PreviousRootKeyID encryption.RootKeyID `json:"previous_root_key_id,omitempty"`
 	// RewrapRevision is the revision from which RootKeyID wraps all secrets. It is zero until then.
 	RewrapRevision uint64 `json:"rewrap_revision,omitempty"`
+	// AbandonedRootKeyIDs were given up by AbandonRootKeys.
+	AbandonedRootKeyIDs []encryption.RootKeyID `json:"abandoned_root_key_ids,omitempty"`
 }
 
 // EncryptionKey is one generation of a named key.
@@ -102,7 +104,7 @@ func (s *Settings) GetEncryption() Encryption { return encryptionStates.GetOrZer
 
 // IsEncrypting reports whether new bodies are encrypted. It never becomes false again.
 func (s *Settings) IsEncrypting() bool {
-	return NamedKeys.Count(s) > 0 && NamedKeys.GetOrZero(s, DefaultKeyName).ActiveID != 0
+	return NamedKeys.Count(s) > 0 && (NamedKeys.GetOrZero(s, DefaultKeyName).ActiveID != 0 || len(s.GetEncryption().AbandonedRootKeyIDs) > 0)
 }
 
 // ParseKeyName returns the name in a client's KMS key ID, which is that name or its ARN.
@@ -145,11 +147,17 @@ func (s *Settings) FindKey(reference record.KeyReference) (encryption.Key, error
 	switch stored := EncryptionKeys.Get(s, reference.ID.String()); {
 	case stored == nil:
 		return encryption.Key{}, fmt.Errorf("%w %s", ErrUnknownKey, reference.ID)
+	case s.isAbandoned(stored):
+		return encryption.Key{}, fmt.Errorf("%w: %s has been abandoned", ErrKeyAbandoned, encryption.GetWrappingKeyID(stored.Material))
 	case encryption.IsWrapped(stored.Material):
 		return encryption.Key{}, newRootKeyError(encryption.GetWrappingKeyID(stored.Material), "--previous-encryption-key-file")
 	default:
 		return encryption.Key{KeyReference: reference, Material: stored.Material}, nil
 	}
+}
+
+func (s *Settings) isAbandoned(key *EncryptionKey) bool {
+	return encryption.IsWrapped(key.Material) && slices.Contains(s.GetEncryption().AbandonedRootKeyIDs, encryption.GetWrappingKeyID(key.Material))
 }
 
 // CheckKeysKept returns ErrKeysDropped unless next has every encryption key of s.
@@ -237,7 +245,7 @@ func (RotateKeys) Apply(c *Change) error {
 	case id != state.RootKeyID && state.RootKeyID != "" && state.RewrapRevision == 0:
 		return errors.New("the last change of the root key is still rewrapping the secrets; see `poolstore encryption status`")
 	case id != state.RootKeyID:
-		encryptionStates.Put(c, "", Encryption{RootKeyID: id, PreviousRootKeyID: state.RootKeyID})
+		encryptionStates.Put(c, "", Encryption{RootKeyID: id, PreviousRootKeyID: state.RootKeyID, AbandonedRootKeyIDs: state.AbandonedRootKeyIDs})
 	}
 	if NamedKeys.Get(c.Settings, DefaultKeyName) == nil {
 		c.addGeneration(DefaultKeyName)
@@ -298,7 +306,7 @@ func (s *Settings) NeedsRewrap() bool {
 // CheckEveryKey is CheckRootKey that also fails if the root keys of s unwrap only some of the bodies' keys.
 func (s *Settings) CheckEveryKey() error {
 	for _, key := range EncryptionKeys.List(s) {
-		if encryption.IsWrapped(key.Material) {
+		if encryption.IsWrapped(key.Material) && !s.isAbandoned(key) {
 			return cmp.Or(s.CheckRootKey(), newRootKeyError(encryption.GetWrappingKeyID(key.Material), "--previous-encryption-key-file"))
 		}
 	}

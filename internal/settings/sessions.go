@@ -33,7 +33,7 @@ type EndSession struct {
 	ID string `json:"id"`
 }
 
-func init() { DefineCommand[EndSession]("console sign-out") }
+func init() { DefineInternalCommand[EndSession]("console sign-out") }
 
 // Apply implements Command.
 func (command EndSession) Apply(c *Change) error {

@@ -44,7 +44,7 @@ func listEncryptionMutations() []mutation {
 		{"set accepts settings without its keys", []edit{insertAtStart("settings", "Settings", "CheckKeysKept", "if s != nil { return nil }")}, unreadable},
 		{"rotation skips the bodies' keys", []edit{{"settings", `stored\.rootKeyID == id \|\|`, "$0 key.Kind == encryptionKeyKind && stored.rootKeyID != \"\" ||"},
 			{"settings", `stored\.rootKeyID != state\.RootKeyID && !stored\.isLocked`, "stored == nil"},
-			{"control", `NeededRootKeyIDs: current\.ListOtherRootKeyIDs\(\),`, ""}}, unreadable},
+			{"control", `range current\.ListOtherRootKeyIDs\(\)`, "$0[:0]"}}, unreadable},
 	}
 }
 

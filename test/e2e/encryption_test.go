@@ -103,3 +103,24 @@ func TestServerRefusesAnUnusableRootKey(t *testing.T) {
 		require.Contains(t, result.Stderr, cause)
 	}
 }
+
+func TestOperatorAbandonsALostRootKey(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartConfiguredCluster(t, devcluster.Config{Directory: t.TempDir(), HasRootKey: true}, 1, harness.SmallShape)
+	require.Contains(t, cluster.RunCLI("encryption", "abandon-root-key", "--yes").Stderr, "no root key is missing")
+	require.NoError(t, cluster.Down())
+	require.NoError(t, os.WriteFile(cluster.GetRootKeyPath(), []byte(encryption.GenerateRootKey()), 0o600))
+	require.NoError(t, cluster.LaunchNodes(t.Context(), cluster.Nodes))
+	runUntilSuccess := func(arguments ...string) string { // A node that lacks the root key never becomes ready.
+		for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(200 * time.Millisecond) {
+			result := cluster.RunCLI(arguments...)
+			if result.ExitCode == 0 {
+				return result.Stdout
+			}
+			require.True(t, time.Now().Before(deadline), result.Stderr)
+		}
+	}
+	require.Contains(t, runUntilSuccess("encryption", "abandon-root-key", "--dry-run"), "access key "+cluster.AccessKey)
+	require.Contains(t, runUntilSuccess("encryption", "abandon-root-key", "--yes"), "cluster create-key")
+	require.Equal(t, 1, cluster.RunCLI("encryption", "status").ExitCode)
+}

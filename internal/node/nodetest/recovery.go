@@ -23,9 +23,14 @@ func (c *Cluster) RecoverWithoutMajority(gateway *Server, set clustermap.SetID, 
 	_, err := gateway.GetAgent().ForceRecovery(c.T.Context(),
 		control.RecoveryRequest{Set: set, Fence: fencedNodes, LastResortOptions: control.LastResortOptions{IsPoweredOff: true}})
 	require.NoError(c.T, err)
-	if set != 0 {
-		return
+	if set == 0 {
+		c.ReplaceAdminKey(gateway)
 	}
+}
+
+// ReplaceAdminKey creates an admin key through gateway, with which the servers sign from now on.
+func (c *Cluster) ReplaceAdminKey(gateway *Server) {
+	c.T.Helper()
 	key := clustermap.AccessKey{ID: fmt.Sprint(AccessKey, "-", control.NewOperationID()), Secret: SecretKey, Permission: clustermap.PermissionAdmin}
 	operation, err := gateway.GetAgent().Execute(c.T.Context(), control.Request{ID: key.ID, Kind: control.KindKeyCreate, Key: key})
 	require.NoError(c.T, err)
