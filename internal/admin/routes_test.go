@@ -58,7 +58,7 @@ func TestEveryRouteRefusesInvalidCredentials(t *testing.T) {
 			require.Equal(t, http.StatusForbidden, getStatus(path, sign), "%s with a %s credential", path, name)
 		}
 		expected := http.StatusBadRequest
-		if slices.Contains([]string{"init", "create-key", "recover", "restore-set", "restore-status", "resume", "abandon", "plan-abandon"}, path[strings.LastIndex(path, "/")+1:]) {
+		if slices.Contains([]string{"init", "create-key", "recover", "restore-set", "restore-status", "resume", "abandon", "plan-abandon", "abandon-root-key"}, path[strings.LastIndex(path, "/")+1:]) {
 			expected = http.StatusForbidden // it accepts only the cluster secret
 		}
 		require.Equal(t, expected, getStatus(path, signAt(time.Now(), cluster.AccessKey, cluster.SecretKey)), path)

@@ -131,7 +131,10 @@ func (a *Agent) AbandonRootKeys(ctx context.Context, options LastResortOptions) 
 	if err != nil || options.IsDryRun {
 		return loss, err
 	}
-	return loss, a.executeWithClusterSecret(ctx, settings.AbandonRootKeys{})
+	for isDone := false; !isDone; isDone = err != nil || a.GetSettings().CheckRootKey() == nil {
+		err = a.executeWithClusterSecret(ctx, settings.AbandonRootKeys{})
+	}
+	return loss, err
 }
 
 // waitUntilSetsArchive reports whether every set has stored and archived the settings of s. It waits only for those that answer.

@@ -209,6 +209,10 @@ func TestNoDriveOrTierHoldsABodyOrASecret(t *testing.T) {
 			store := sourcetest.NewStore(sourcetest.Behavior{})
 			if c.HasSSDs, c.ImportSource = true, (sourceTransport{store}); hasRootKey {
 				c.RootKeys = nodetest.GenerateRootKeys(t)
+				store.SetInterceptor(func(writer http.ResponseWriter, _ *http.Request) bool { // An encrypted source then needs no --accept-plaintext.
+					writer.Header().Set(sseHeader, "AES256")
+					return false
+				})
 			}
 			c.CreateCluster(3)
 			f := encryptionFixture{c}
@@ -216,8 +220,9 @@ func TestNoDriveOrTierHoldsABodyOrASecret(t *testing.T) {
 			for _, size := range []int{100, 100_000, 9 << 20} {
 				f.putObject(fmt.Sprint("size-", size), generateMaster(size))
 			}
-			f.createUpload("open").addPart([]byte("text-of-an-open-part"))
-			texts = append(texts, plaintextProbe, "text-of-an-open-part", tiertest.NewConfig("COLD").SecretKey)
+			part := encryption.GenerateKeyMaterial()
+			f.createUpload("open").addPart([]byte(part))
+			texts = append(texts, plaintextProbe, part, tiertest.NewConfig("COLD").SecretKey)
 			found := c.FindStoredTexts(texts...) // The bodies are staged.
 			f.transitionAll()
 			time.Sleep(20 * time.Second) // for the archive
@@ -236,9 +241,8 @@ func TestNoDriveOrTierHoldsABodyOrASecret(t *testing.T) {
 func storeEverySecret(c *nodetest.Cluster, store *sourcetest.Store) (texts []string) {
 	t := c.T
 	generateSecret := func() string {
-		text := fmt.Sprintf("%x", md5.Sum([]byte{byte(len(texts))}))
-		texts = append(texts, text)
-		return "first-" + text + "-last" // Compression can replace the first and last characters of a value.
+		texts = append(texts, encryption.GenerateKeyMaterial())
+		return texts[len(texts)-1]
 	}
 	c.RequireApplied(control.Request{Kind: control.KindKeyCreate, Key: clustermap.AccessKey{ID: "editor", Secret: generateSecret(), Permission: clustermap.PermissionRead}})
 	target := settings.NewTarget("hook", "http://hook.invalid/?token="+generateSecret())
@@ -267,7 +271,7 @@ func storeEverySecret(c *nodetest.Cluster, store *sourcetest.Store) (texts []str
 		status, _ := c.GetGateway().GetServices().Importer.GetStatus(t.Context(), importer.StatusQuery{Bucket: request.Bucket})
 		return status.State == control.RunCompleted
 	})
-	return append(texts, nodetest.SecretKey, role.SealingSecret[16:28], role.PreviousSealingSecret[16:28])
+	return append(texts, nodetest.SecretKey, role.SealingSecret, role.PreviousSealingSecret)
 }
 
 func TestRequestOrBucketSelectsTheKey(t *testing.T) {
@@ -363,25 +367,35 @@ func TestPolicyRequiresAKeyInEachStepOfAnUpload(t *testing.T) {
 	})
 }
 
-func TestStaleGatewayKnowsNewKeysAndDefaults(t *testing.T) {
-	for _, method := range []string{http.MethodGet, http.MethodPut} {
-		nodetest.RunWithEncryption(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
-			time.Sleep(10 * time.Second)
-			gateway, leader := c.Servers[5], c.GetLeader()
-			c.CreateEncryptionKey("studio")
-			cutLink(c, gateway, leader)
-			requireS3Success(t, leader, http.MethodPut, archivePath+"?encryption", string(formatBucketEncryption("aws:kms", "studio")))
-			require.Zero(t, gateway.GetAgent().GetSettings().GetBucket(nodetest.BucketName).Access.Encryption)
-			if method == http.MethodPut {
-				response := gateway.SendS3Request(http.MethodPut, archivePath+"/key", []byte("body"))
-				require.Equal(t, http.StatusServiceUnavailable, response.Code, response.Header())
-				requireEncryption(t, requireS3Success(t, gateway, http.MethodPut, archivePath+"/key", "body"), "aws:kms", "studio")
-				return
-			}
-			requireS3Success(t, leader, http.MethodPut, archivePath+"/key", "body")
-			require.Equal(t, "body", gateway.SendS3Request(http.MethodGet, archivePath+"/key", nil).Body.String())
+func TestStaleGatewayWritesWithTheBucketsNewDefault(t *testing.T) {
+	nodetest.RunWithEncryption(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		time.Sleep(10 * time.Second)
+		gateway, leader := c.Servers[5], c.GetLeader()
+		c.CreateEncryptionKey("studio")
+		cutLink(c, gateway, leader)
+		requireS3Success(t, leader, http.MethodPut, archivePath+"?encryption", string(formatBucketEncryption("aws:kms", "studio")))
+		require.Zero(t, gateway.GetAgent().GetSettings().GetBucket(nodetest.BucketName).Access.Encryption)
+		response := gateway.SendS3Request(http.MethodPut, archivePath+"/key", []byte("body"))
+		require.Equal(t, http.StatusServiceUnavailable, response.Code, response.Header())
+		requireEncryption(t, requireS3Success(t, gateway, http.MethodPut, archivePath+"/key", "body"), "aws:kms", "studio")
+	})
+}
+
+func TestStaleGatewayReadsWithANewKey(t *testing.T) {
+	nodetest.RunWithEncryption(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		time.Sleep(10 * time.Second)
+		gateway, leader := c.Servers[5], c.GetLeader()
+		cutLink(c, gateway, leader)
+		request := c.NewSettingsRequest(settings.CreateEncryptionKey{Name: "studio"})
+		request.ID = control.NewOperationID()
+		_, err := leader.GetAgent().Execute(t.Context(), request)
+		require.NoError(t, err)
+		c.WaitUntil("the key is used", func() bool {
+			return leader.SendS3Request(http.MethodPut, archivePath+"/key", []byte("body"), sseHeader, "aws:kms", kmsKeyHeader, "studio").Code == http.StatusOK
 		})
-	}
+		require.Nil(t, settings.NamedKeys.Get(gateway.GetAgent().GetSettings(), "studio"))
+		require.Equal(t, "body", gateway.SendS3Request(http.MethodGet, archivePath+"/key", nil).Body.String())
+	})
 }
 
 func TestNodeWithoutTheRootKeyServesNoClientAndUsesNoSecret(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -73,7 +74,7 @@ func TestEncryptedBodyNeedsTLSAndAReplicaThatEncrypts(t *testing.T) {
 	runWithReplica(t, []int{3}, func(t *testing.T, east, west *site) {
 		east.startEncryption()
 		west.setInterceptor(func(request siteRequest) error {
-			require.NotContains(t, string(request.body), masterText)
+			assert.NotContains(t, string(request.body), masterText)
 			return nil
 		})
 		path := east.putVersion("key", masterText)

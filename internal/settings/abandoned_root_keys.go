@@ -90,10 +90,15 @@ func (AbandonRootKeys) Apply(c *Change) error {
 	return nil
 }
 
+// replaceLockedSecrets replaces a batch of them. The command is repeated until none remains.
 func (c *Change) replaceLockedSecrets() error {
+	byteCount := 0
 	for key, stored := range c.base.listEntries(btreemap.Min[entryKey]()) {
 		if stored.countLocks(key) == 0 {
 			continue
+		}
+		if byteCount += stored.countBytes(key); byteCount > rewrapBatchBytes && byteCount > stored.countBytes(key) {
+			return nil
 		}
 		value, secrets := key.copySecrets(stored.value)
 		for _, secret := range secrets {

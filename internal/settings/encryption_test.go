@@ -148,6 +148,18 @@ func TestKeysAreRecoveredIntoSettingsFromBeforeTheEncryption(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestLostSecretsAreReplacedInBatches(t *testing.T) {
+	defer func(original int) { rewrapBatchBytes = original }(rewrapBatchBytes)
+	rewrapBatchBytes = 1000
+	s, batchCount := reloadWithRootKeys(t, buildEncryptingSettings(t, generateRootKey(t), 20), generateRootKey(t), nil), 0
+	for ; s.CheckRootKey() != nil; batchCount++ {
+		s = mustApplyToSettings(t, s, AbandonRootKeys{})
+	}
+	require.Greater(t, batchCount, 1)
+	require.NoError(t, s.CheckEveryKey())
+	require.Equal(t, 2, EncryptionKeys.Count(s))
+}
+
 func FuzzParseKeyName(f *testing.F) {
 	f.Add(KeyARNPrefix + "studio")
 	f.Add(KeyARNPrefix)

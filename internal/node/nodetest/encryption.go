@@ -76,12 +76,18 @@ func (c *Cluster) RestartWithRootKeys(rootKeys *encryption.RootKeys, servers ...
 	}
 }
 
-// FindStoredTexts returns those of texts that a file on a drive or SSD, or an object of the tier, contains.
+// searchedPieceBytes is too long for a match by chance. A search for a whole text would miss one
+// of which compression has replaced four bytes, or that crosses the end of a block.
+const searchedPieceBytes = 10
+
+// FindStoredTexts returns those of texts of which a file on a drive or SSD, or an object of the tier, contains a piece.
 func (c *Cluster) FindStoredTexts(texts ...string) (found []string) {
 	search := func(content []byte) {
 		for _, text := range texts {
-			if !slices.Contains(found, text) && bytes.Contains(content, []byte(text)) {
-				found = append(found, text)
+			for piece := range slices.Chunk([]byte(text), searchedPieceBytes) {
+				if len(piece) == searchedPieceBytes && !slices.Contains(found, text) && bytes.Contains(content, piece) {
+					found = append(found, text)
+				}
 			}
 		}
 	}
