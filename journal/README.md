@@ -21,6 +21,7 @@ of writing; [docs/](../docs) describes the current product.
 | [log-admission](log-admission.md) | Admitting a set's background entries by their cost |
 | [cpu-steal](cpu-steal.md) | Leaders and relays leave a host that withholds CPU time |
 | [small-move-latency](small-move-latency.md) | Where clients wait during a move of small versions |
+| [encryption](encryption.md) | Encryption at rest: keys, wrapped secrets, and its cost |
 | [policies](policies.md) | Policies and sessions |
 | [quotas-and-traffic](quotas-and-traffic.md) | Quotas and traffic |
 | [renames](renames.md) | Technical terms for the metaphors among the identifiers; not applied yet |
