@@ -131,5 +131,12 @@ A PUT also takes 11 to 13% more CPU time with the fast path. Profiles of one 4+2
 | Settings: the bucket and the key are looked up in a tree, on each voter too | 1.3% |
 | `s3api`: a timer for the owner's budget, and the checks of policies | 1.3% |
 
-None was tuned. At lower rates the sixth voter should weigh more, because a leader now sends each entry at once to four followers instead of two. That may explain why `BenchmarkEvents` went from 289 µs
-to over 317 without a rule; it was not run again.
+None was tuned. The cost is the same below the peak, which fits the rise of `BenchmarkEvents` from 289 µs to 317 and more. We suspected that a leader now sends each entry at once to
+four followers instead of two, but three cost as much. `serve steady --rate 15000 --pools 1`, three alternating runs of 6 s on 12 cores with a shared disk:
+
+| | Server CPU in µs | p99 in ms |
+|---|---|---|
+| f5cd6ea | 265, 274, 280 | 26, 35, 34 |
+| fec34cc5, which has the fast path | 297, 308, 309 | 38, 50, 44 |
+| 9fd1817b | 348, 336, 328 | 33, 37, 33 |
+| The same without the spare follower | 344, 325, 339 | 91, 41, 45 |
