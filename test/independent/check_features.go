@@ -52,7 +52,7 @@ func checkNotifications(h *history) (found violations) {
 	creations := map[string][]*operation{}
 	for _, o := range h.operations {
 		bucket, _, _ := strings.Cut(o.Key, "/")
-		if o.Start < h.watchTime || !o.mayHaveApplied() || o.isUpdate() || !slices.Contains(watchedBuckets, bucket) {
+		if o.Start < h.watchTime || o.IsReplica || !o.mayHaveApplied() || o.isUpdate() || !slices.Contains(watchedBuckets, bucket) {
 			continue
 		}
 		c := change{o.Key, cmp.Or(o.VersionID, o.Received.ID), o.Kind == kindDeleteVersion}

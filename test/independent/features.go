@@ -14,6 +14,8 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // watchedBuckets have versioning throughout the load. They send events, and are replicated.
@@ -98,8 +100,38 @@ func (r *stressRun) configureSecondSite() error {
 }
 
 func (r *stressRun) addPrimarySite() error {
-	return r.connectToRemote().requireCommands(
+	return r.connectToRemote().repeatCommand(
 		"site add primary --access-key " + r.client.credentials.AccessKeyID + " --url " + strings.Join(*r.client.endpoints.Load(), ","))
+}
+
+// connectToSecondSite returns a client whose operations are recorded.
+func (r *stressRun) connectToSecondSite() *client {
+	c := r.connectToRemote().client
+	c.recorder, c.isReplica = r.client.recorder, true
+	return c
+}
+
+// injectPromotions lets the second site serve the long histories for some seconds. Servers are killed during each change of roles.
+func (r *stressRun) injectPromotions() error {
+	if !r.hasSecondSite {
+		return nil
+	}
+	promoteSite := func(site operator, c *client) error {
+		r.histories.siteGate.Lock()
+		defer r.histories.siteGate.Unlock()
+		var group errgroup.Group
+		group.Go(func() error {
+			return site.repeatCommand("replication promote " + historiesBucket + chooseOne("", " --compare-later"))
+		})
+		time.Sleep(rand.N(time.Second))
+		err := errors.Join(killServers(r.chooseTolerated(), "kill"), r.healCluster(), group.Wait())
+		r.histories.client = c
+		return err
+	}
+	if err := r.addPrimarySite(); err != nil {
+		return err
+	}
+	return errors.Join(holdFault(promoteSite(r.connectToRemote(), r.connectToSecondSite())), promoteSite(r.operator, r.client))
 }
 
 // auditSecondSite adds the replica's answers to the history, where they must equal those of the primary.
@@ -107,8 +139,7 @@ func (r *stressRun) auditSecondSite() error {
 	if !r.hasSecondSite {
 		return nil
 	}
-	replica := r.connectToRemote().client
-	replica.recorder, replica.isReplica = r.client.recorder, true
+	replica := r.connectToSecondSite()
 	return errors.Join(r.addPrimarySite(), runOnEach(watchedBuckets, func(bucket string) error {
 		if err := r.requireCommands("replication status "+bucket+" --wait", "replication compare "+bucket); err != nil {
 			return err

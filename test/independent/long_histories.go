@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -31,13 +32,17 @@ func hasLongHistory(key string) bool { return strings.HasPrefix(key, historiesBu
 
 // longHistories sends many concurrent requests to a few keys with very many versions, and holds many small keys.
 type longHistories struct {
-	*workload
+	lastWriteID *atomic.Uint64
+	// siteGate is locked while client, which is that of the primary site, changes.
+	siteGate sync.RWMutex
+	client   *client
+
 	mutex      sync.Mutex
 	versionIDs map[string][]string // by key: acknowledged, and no delete was sent
 }
 
 func newLongHistories(w *workload) *longHistories {
-	return &longHistories{workload: w, versionIDs: map[string][]string{}}
+	return &longHistories{lastWriteID: &w.lastWriteID, client: w.client, versionIDs: map[string][]string{}}
 }
 
 func (l *longHistories) preload(historyLength, bulkKeyCount int) error {
@@ -91,6 +96,8 @@ func (l *longHistories) chooseVersionID(key string, chooseIndex func(count int) 
 }
 
 func (l *longHistories) listHotKeys() {
+	l.siteGate.RLock()
+	defer l.siteGate.RUnlock()
 	l.client.executeListing(&operation{Kind: kindListVersions, Endpoint: l.client.chooseEndpoint(), Key: hotPrefix}, 1000)
 }
 
@@ -116,6 +123,8 @@ func (l *longHistories) runLoad(ctx context.Context, operationsPerSecond int) {
 }
 
 func (l *longHistories) sendOperation(name string, chooseIndex func(count int) int) *operation {
+	l.siteGate.RLock()
+	defer l.siteGate.RUnlock()
 	o := &operation{Kind: kindGet, Endpoint: l.client.chooseEndpoint(), Key: hotPrefix + name, Versioning: versioningEnabled}
 	// The key "newest" shrinks for ten seconds, and then grows for five.
 	writePercentage := 30

@@ -58,6 +58,7 @@ type stressRun struct {
 	*stressOptions
 	operator
 	remote      *server // a cluster of one node, which is the tier and the second site
+	histories   *longHistories
 	isRunActive atomic.Bool
 
 	// membershipMutex is held by a fault, and while pools change. Only the goroutine of replacePools changes them.
@@ -166,8 +167,8 @@ func (r *stressRun) run() (err error) {
 	}
 	w := newWorkload(r.client, r.prefixCount)
 	w.multipartDelay = r.multipartDelay
-	histories := newLongHistories(w)
-	if err := errors.Join(w.preload(r.preloadCount), histories.preload(r.historyLength, r.bulkKeyCount),
+	r.histories = newLongHistories(w)
+	if err := errors.Join(w.preload(r.preloadCount), r.histories.preload(r.historyLength, r.bulkKeyCount),
 		r.configureTier(r.remote.getEndpoint(), listWorkloadRules()), r.writePlaintextMarkers(), r.configureEvents(), r.configureSecondSite()); err != nil {
 		return err
 	}
@@ -177,7 +178,7 @@ func (r *stressRun) run() (err error) {
 	stopLoad := startTask(func(ctx context.Context) {
 		var loads sync.WaitGroup
 		loads.Go(func() { w.runLoad(ctx, r.rate) })
-		loads.Go(func() { histories.runLoad(ctx, r.rate) })
+		loads.Go(func() { r.histories.runLoad(ctx, r.rate) })
 		loads.Go(func() { r.changeAccess(ctx) })
 		loads.Wait()
 	})

@@ -45,6 +45,7 @@ var faults = map[string]func(*stressRun) error{
 	"lost-ssds":        (*stressRun).injectLostSSDs,
 	"root-key-change":  (*stressRun).injectRootKeyChange,
 	"missing-root-key": (*stressRun).injectMissingRootKey,
+	"promotions":       (*stressRun).injectPromotions,
 	"remote-failure":   (*stressRun).injectRemoteFailure,
 }
 
