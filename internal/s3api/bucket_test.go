@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/encryption"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 func wrapLifecycleRule(content string) string {
@@ -39,10 +41,26 @@ var configurationExamples = []struct{ subresource, document string }{
 		"<NoncurrentVersionExpiration><NoncurrentDays>3</NoncurrentDays></NoncurrentVersionExpiration>")},
 	{"lifecycle", wrapLifecycleRule("<ID>e</ID><Filter><And><Tag><Key>z</Key><Value>1</Value></Tag>" +
 		"<Tag><Key>a</Key><Value>2</Value></Tag></And></Filter><Status>Enabled</Status><Expiration><Days>1</Days></Expiration>")},
+	{"encryption", "<ServerSideEncryptionConfiguration><Rule><ApplyServerSideEncryptionByDefault><SSEAlgorithm>aws:kms</SSEAlgorithm>" +
+		"<KMSMasterKeyID>default</KMSMasterKeyID></ApplyServerSideEncryptionByDefault><BucketKeyEnabled>true</BucketKeyEnabled>" +
+		"<BlockedEncryptionTypes><EncryptionType>SSE-C</EncryptionType></BlockedEncryptionTypes></Rule></ServerSideEncryptionConfiguration>"},
+}
+
+// newEncryptingGateway returns a testGateway whose default key is active.
+func newEncryptingGateway(t *testing.T) *testGateway {
+	rootKey, err := encryption.ParseRootKey(encryption.GenerateRootKey())
+	require.NoError(t, err)
+	gateway := newTestGateway(Config{})
+	gateway.committed.Store(gateway.committed.Load().WithRootKeys(&encryption.RootKeys{Current: rootKey}))
+	gateway.commitChange(func(change *settings.Change) { require.NoError(t, settings.RotateKeys{}.Apply(change)) })
+	activation := settings.ActivateKeys{Revision: gateway.committed.Load().Revision}
+	gateway.commitChange(func(change *settings.Change) { require.NoError(t, activation.Apply(change)) })
+	gateway.cached.Store(gateway.committed.Load())
+	return gateway
 }
 
 func TestConfigurationsRoundTrip(t *testing.T) {
-	gateway := newTestGateway(Config{})
+	gateway := newEncryptingGateway(t)
 	for _, example := range configurationExamples {
 		response := gateway.sendAsAdmin(http.MethodPut, "/videos?"+example.subresource, example.document)
 		require.Empty(t, getErrorCode(t, response), response.Body.String())
@@ -86,7 +104,7 @@ func FuzzBucketConfiguration(f *testing.F) {
 		f.Add(uint8(index), example.document)
 	}
 	f.Fuzz(func(t *testing.T, index uint8, document string) {
-		gateway := newTestGateway(Config{})
+		gateway := newEncryptingGateway(t)
 		gateway.sendAsAdmin(http.MethodPut, "/videos?versioning", configurationExamples[0].document)
 		target := "/videos?" + configurationExamples[int(index)%len(configurationExamples)].subresource
 		require.Less(t, gateway.sendAsAdmin(http.MethodPut, target, document).Code, http.StatusBadGateway)
