@@ -1,6 +1,9 @@
 package drive
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// A hard disk hardly ever serves a direct read or a sync within fastLatency, or faster than fastBytesPerSecond:
@@ -28,6 +31,15 @@ const (
 	minCalibrationBytes = 4 << 20
 	// rateIncrease is the probe for a higher rate after each sync that found no backlog.
 	rateIncrease = 1.02
+	// drainTime is how long reads pause for a cache that was not empty: a seek and 3 MB.
+	drainTime = 4 * seekTime
+	// maxDrainCount bounds what those pauses cost a disk whose reads are slow for another reason.
+	maxDrainCount = 3
+	// A sample of the read rate is readSampleBytes of consecutive reads, which outweigh the disk's read-ahead.
+	readSampleBytes = 2 * maxReadAheadBytes
+	// The read rate follows its samples by these factors, and so settles at their upper quartile.
+	readRateIncrease = 1.015
+	readRateDecrease = 0.995
 )
 
 // deviceModel is what a Scheduler has measured about its drive. The kernel's "rotational"
@@ -45,10 +57,17 @@ type deviceModel struct {
 	fastBytes        int // of the latest consecutive reads that were too fast for a platter
 	hasUnsyncedWrite bool
 
-	bytesPerSecond float64
+	// readBytesPerSecond is zero until the first sample. The current one has sampleBytes since sampleTime.
+	readBytesPerSecond float64
+	sampleBytes        int
+	sampleTime         time.Time
+
+	bytesPerSecond float64 // of writes
 	cacheEmptyTime time.Time
-	unsyncedBytes  int64
-	baseSyncTime   time.Duration // follows the shortest syncs
+	// drainCount is how often reads may still pause for the last background write.
+	drainCount    int
+	unsyncedBytes int64
+	baseSyncTime  time.Duration // follows the shortest syncs
 }
 
 func newDeviceModel() deviceModel {
@@ -76,8 +95,14 @@ func (m *deviceModel) classifyOperation(duration time.Duration, byteCount int) {
 // recordRead does not classify a read that continues the last one, which a hard disk may have read ahead.
 // But no hard disk reads maxReadAheadBytes ahead.
 func (m *deviceModel) recordRead(file File, offset int64, byteCount int, duration time.Duration) {
+	isSequential := file == m.lastReadFile && offset == m.lastReadEnd
+	isConsecutive := isSequential && time.Since(m.lastEndTime) < duration+seekTime
+	m.sampleReadRate(byteCount, isConsecutive)
+	if isConsecutive && m.drainCount > 0 {
+		m.checkCache(byteCount, duration)
+	}
 	switch {
-	case file != m.lastReadFile || offset != m.lastReadEnd:
+	case !isSequential:
 		m.classifyOperation(duration, byteCount)
 		m.fastBytes = 0
 	case time.Since(m.lastEndTime) > getTransferTime(int64(byteCount), fastBytesPerSecond):
@@ -88,6 +113,33 @@ func (m *deviceModel) recordRead(file File, offset int64, byteCount int, duratio
 		m.fastBytes += byteCount
 	}
 	m.lastReadFile, m.lastReadEnd, m.lastEndTime = file, offset+int64(byteCount), time.Now()
+}
+
+// checkCache takes a consecutive read. If that took two seeks, the disk has left for a cached write and returned.
+// It would do that between any two reads until its cache is empty, so background reads pause.
+func (m *deviceModel) checkCache(byteCount int, duration time.Duration) {
+	if duration > getTransferTime(int64(byteCount), m.bytesPerSecond)+3*seekTime/2 {
+		m.cacheEmptyTime, m.drainCount = time.Now().Add(drainTime), m.drainCount-1
+	} else {
+		m.drainCount = 0
+	}
+}
+
+// sampleReadRate takes a read that has just ended. isConsecutive means that it followed the last one without a seek or a pause.
+func (m *deviceModel) sampleReadRate(byteCount int, isConsecutive bool) {
+	if m.sampleBytes += byteCount; isConsecutive && m.sampleBytes < readSampleBytes {
+		return
+	}
+	switch rate := float64(m.sampleBytes) / time.Since(m.sampleTime).Seconds(); {
+	case !isConsecutive:
+	case m.readBytesPerSecond == 0:
+		m.readBytesPerSecond = min(max(rate, initialBytesPerSecond), fastBytesPerSecond)
+	case rate > m.readBytesPerSecond:
+		m.readBytesPerSecond = min(m.readBytesPerSecond*readRateIncrease, rate, fastBytesPerSecond)
+	default:
+		m.readBytesPerSecond = max(m.readBytesPerSecond*readRateDecrease, rate)
+	}
+	m.sampleBytes, m.sampleTime = 0, time.Now()
 }
 
 // recordSync ignores a sync that had nothing to write, which is fast on any device.
@@ -108,7 +160,7 @@ func (m *deviceModel) addCachedWrite(byteCount int, needsSeek bool) {
 		m.cacheEmptyTime = m.cacheEmptyTime.Add(seekTime)
 	}
 	m.cacheEmptyTime = m.cacheEmptyTime.Add(getTransferTime(int64(byteCount), m.bytesPerSecond))
-	m.unsyncedBytes += int64(byteCount)
+	m.unsyncedBytes, m.drainCount = m.unsyncedBytes+int64(byteCount), maxDrainCount
 }
 
 // postponeCachedWrites records that clients had the disk for duration from startTime.
@@ -128,7 +180,8 @@ func (m *deviceModel) calibrateWrites(syncTime time.Duration) {
 			// Half of the correction, within a tenth, because clients may have caused the delay.
 			factor = max(float64(expected)/float64(expected+backlog/2), 0.9)
 		}
-		m.bytesPerSecond = min(max(m.bytesPerSecond*factor, minBytesPerSecond), fastBytesPerSecond)
+		// Reads empty the cache too, and so hide an estimate that is too high from the syncs. No platter writes faster than it reads.
+		m.bytesPerSecond = max(min(m.bytesPerSecond*factor, cmp.Or(m.readBytesPerSecond, fastBytesPerSecond)), minBytesPerSecond)
 	}
-	m.unsyncedBytes, m.cacheEmptyTime = 0, time.Time{}
+	m.unsyncedBytes, m.cacheEmptyTime, m.drainCount = 0, time.Time{}, 0
 }
