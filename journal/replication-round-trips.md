@@ -43,7 +43,28 @@ The four changes were measured together, not each by itself.
 | Existing versions | 7,947 | 12,482 |
 | `replication compare` | 4,980, in a run with more versions | 18,600 |
 
-MinIO 2025-01-20 on the same 12 cores, with one process of six drives (4+2) at each site on a busy SSD, `MINIO_API_REPLICATION_PRIORITY=fast`, the same keys and the same round trip.
+On a quiet machine with 32 cores, 9f52cda6 against fa38b7f1, three alternating runs of `BenchmarkReplication -put-duration 7s -existing-versions 50000`. Each has three phases that offer 20,000 PUTs a second.
+A limit of 90 s ended the earlier build's runs before their backlog, and the host withheld CPU time in its third.
+
+| Ranges | Before | After |
+|---|---|---|
+| Existing versions, a second | 10,242 to 10,279 | 23,168 to 24,899 |
+| Backlog, a second, with no new writes | | 20,152 to 28,611 |
+| `replication compare`, a second | | 20,500, in two runs |
+| Median lag of a phase | 0.9 to 3.3 s | 0.25 to 0.28 s |
+| Longest lag of a phase | 1.7 to 18.3 s | 0.5 to 0.7 s |
+| **PUTs that the primary took, a second** | 17,900 to 20,200; 13,300 to 15,100 in the third run | **14,700 to 18,200** |
+| Their p99, against 16 to 30 ms with no replica | 0.09 to 0.9 s; up to 2.5 in the third run | 0.6 to 1.9 s |
+| CPU for a PUT at the primary, against 390 to 437 µs with no replica | 547 to 689 | 565 to 672 |
+| The same at the replica | 400 to 636 | 612 to 754 |
+
+**The lag is within its target, but one machine no longer carries both sites at 20,000 writes a second.** A lag of seconds had merged a key's changes into fewer messages, and a message is what the replica pays for.
+The two sites' servers now take 20 to 22 cores, beside the clients and the delaying proxy. Catching up at twice that rate of writes is missed too, and so is a third more CPU at the primary: it is about half more.
+
+What stands in the way is the replica's applier, on each of six voters: three seeks, one read and four writes for a message. The next steps are to find the anchor as the key's newest version,
+which saves one seek, and to let the leader alone evaluate a message, as it does an unread removal.
+
+MinIO 2025-01-20 on those 12 cores, with one process of six drives (4+2) at each site on a busy SSD, `MINIO_API_REPLICATION_PRIORITY=fast`, the same keys and the same round trip.
 Its lag is the time until a HEAD finds each of 30 probe objects at the replica, in one run of 15 s:
 
 | PUTs a second | Median lag | Longest |
