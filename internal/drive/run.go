@@ -51,6 +51,11 @@ type Run struct {
 // End releases the drive. It may be called again.
 func (r *Run) End() { r.scheduler.endRun(r) }
 
+// CountsRequests reports whether the run is background work on a volume with a declared limit.
+func (r *Run) CountsRequests() bool {
+	return r.class != admission.ClassClient && r.scheduler.hasVolumeLimit
+}
+
 // Yield lets the clients that have arrived go first. After an error the run has ended.
 func (r *Run) Yield() error { return r.scheduler.yield(r) }
 

@@ -95,6 +95,18 @@ func chooseReadMode(requestedBytes, pieceCount int) drive.OpenFlags {
 	return 0
 }
 
+// chooseSpanMode is chooseReadMode for one I/O with gaps. The kernel would read a long span in a burst of short requests,
+// which no gate can space. So the page cache gets it only if many neighbours are left, and no limit counts those requests.
+func chooseSpanMode(spanBytes, requestedBytes, pieceCount int, countsRequests bool) drive.OpenFlags {
+	switch {
+	case countsRequests:
+		return chooseReadMode(spanBytes, 1)
+	case 2*requestedBytes >= spanBytes:
+		return chooseReadMode(requestedBytes, 1)
+	}
+	return chooseReadMode(requestedBytes, pieceCount)
+}
+
 // handleReadPieces replies with one status byte per piece, followed by the payload of every piece.
 func (s *store) handleReadPieces(ctx context.Context, request []byte) ([]byte, error) {
 	if !protocol.IsBackground(ctx) {
@@ -193,10 +205,7 @@ func (s *store) readSpan(run *drive.Run, pieces []storedPiece, endFrame int64, r
 	for _, piece := range pieces {
 		requestedBytes += piece.length
 	}
-	mode := chooseReadMode(requestedBytes, len(pieces))
-	if isDense := 2*int64(requestedBytes) >= (endFrame-firstFrame)*format.PayloadBytes; isDense {
-		mode = chooseReadMode(requestedBytes, 1) // Few neighbours are left, and the kernel would read ahead in a burst.
-	}
+	mode := chooseSpanMode(int(endFrame-firstFrame)*format.PayloadBytes, requestedBytes, len(pieces), run.CountsRequests())
 	frames, err := s.salvageFrames(run, shard.Extent, firstFrame, int(endFrame-firstFrame), mode)
 	if err != nil {
 		return err
