@@ -140,7 +140,7 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 		return nil, errors.Join(err, set.closeStore())
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	set.ctx, set.close = ctx, sync.OnceValue(func() error { cancel(); return set.stop() })
+	set.ctx, set.close = ctx, wait.OnceError(func() error { cancel(); return set.stop() })
 	set.supervisor.Go(set.superviseStore)
 	set.supervisor.Go(set.superviseSpace)
 	set.supervisor.Go(set.reclaimSpace)
