@@ -46,6 +46,10 @@ preferred voter with some steal was refused, also when the control group had cho
 One run on 32 other machines: leaders lost 3 to 4% of their cores to steal, and the other nodes 15 to 17%. With no move, the leaders' p99 was 19 ms for a body and 16 for a commit, against 74 and 51 on the 80 machines,
 whose hosts withheld a similar share. The eight sets made 28 transfers in eight minutes, the load included; about a third were returns to the preferred leader. The rule was not alternated with its absence.
 
+In an `archive` run on 80 machines, five transfers restarted the sources' walks, and the rebalance discarded 17% of its copies. A preferred leader had come back 42 s after it left, and left again 19 s later.
+It now stays away for 15 minutes, unless it is the best successor. The other transfers remain a trade of rate for latency. In that decommission, a leader with about 35% steal stayed and had nearly all of the slowest waits;
+we suppose that no voter's peak was low enough.
+
 ## Relays
 
 The clients' p99 was still 50 to 60 ms in that run. About two fifths of the relayed requests passed a node with 30% steal or more, and others a leader that was not the preferred one.

@@ -48,7 +48,7 @@ type raftLoop struct {
 	stalls  stallDetector
 	slowLog slowLogDetector
 
-	hasLeftForSteal     bool
+	stealTransferTime   time.Time // see stealReport.hasLeft
 	dialledResponseTime time.Time // see isDialledResponse
 	publishedMembership membership
 }

@@ -13,8 +13,8 @@ const wireFormatVersion = 1
 //
 //	MsgHeartbeat      Index, LogTerm  the last entry that the follower has acknowledged
 //	MsgHeartbeatResp  Index           1 if the follower is fit to lead
-//	                  LogTerm         1 if its process was recently starved of CPU, loses packets, has a slow log or has left for
-//	                                  its steal; otherwise its encoded stealReport. Format version 4 may also send 2.
+//	                  LogTerm         1 if its process was recently starved of CPU, loses packets or has a slow log; otherwise
+//	                                  its encoded stealReport. Format version 4 may also send 2.
 //	                  RejectHint      its encoded reserve.Space
 //	MsgVoteResp       Context         the voter's boot ID, and the processes that it refuses
 //	MsgSnap           Index, LogTerm  the start of the leader's log

@@ -38,10 +38,10 @@ func (l *raftLoop) sendMessage(m *raftpb.Message) {
 		if l.isFitToLead() {
 			m.Index = new(uint64(1))
 		}
-		if l.wasImpairedWithin(stallCooldown) || l.isAvoidingLeadership() {
+		if l.wasImpairedWithin(stallCooldown) {
 			m.LogTerm = new(uint64(1))
 		} else {
-			m.LogTerm = new(l.group.host.buildStealReport().encode())
+			m.LogTerm = new(l.buildStealReport().encode())
 		}
 		if l.now.Sub(l.dialledResponseTime) >= heartbeatInterval/2 {
 			l.dialledResponseTime, m.Commit = l.now, new(uint64(1))

@@ -55,7 +55,7 @@ func (s *supervisor) reconcileMembership(self report) {
 	}
 	s.update(self, func(l *raftLoop) {
 		if l.leadership != nil && !l.changeMembership(target) && mayTransfer {
-			l.startOptionalTransfer(target.currentIDs[nodes[0]])
+			l.transferToPreferredLeader(target.currentIDs[nodes[0]])
 		}
 	})
 }

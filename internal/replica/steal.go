@@ -11,8 +11,10 @@ const (
 	minStealGain = 15
 	// otherLeadershipSteal is added for a voter that leads another set.
 	otherLeadershipSteal = 15
-	// A leader that has handed over declines transfers until its peak is below maxQuietSteal.
-	maxQuietSteal = 15
+	// A preferred leader that has handed over returns after minStealAbsence, once its peak is below maxQuietSteal.
+	// Each transfer delays clients and restarts a walk, and steal often comes back within minutes.
+	minStealAbsence = 15 * time.Minute
+	maxQuietSteal   = 15
 	// A successor must stay better for stealConfirmationTime, in which the nodes of one machine all sample the same steal.
 	stealConfirmationTime = time.Second
 	// firstStealCode follows the other values of a heartbeat response's LogTerm. Format version 4 ignores these.
@@ -24,30 +26,40 @@ type stealReport struct {
 	isKnown       bool
 	percent       int // the recent peak
 	leadsOtherSet bool
+	hasLeft       bool // it has handed over for its steal, and does not ask to return as the preferred leader
 }
 
 func (r stealReport) encode() (code uint64) {
 	if !r.isKnown {
 		return 0
-	} else if r.leadsOtherSet {
-		code = 1
 	}
-	return firstStealCode + 2*uint64(r.percent) + code
+	if r.leadsOtherSet {
+		code |= 1
+	}
+	if r.hasLeft {
+		code |= 2
+	}
+	return firstStealCode + 4*uint64(r.percent) + code
 }
 
 func decodeStealReport(code uint64) stealReport {
 	if code < firstStealCode {
 		return stealReport{}
 	}
-	return stealReport{isKnown: true, percent: int(min((code-firstStealCode)/2, 100)), leadsOtherSet: code%2 == 1}
+	return stealReport{isKnown: true, percent: int(min((code-firstStealCode)/4, 100)), leadsOtherSet: code&1 != 0, hasLeft: code&2 != 0}
 }
 
-func (h *Host) buildStealReport() stealReport {
+func (l *raftLoop) buildStealReport() stealReport {
+	h := l.group.host
 	if h.getStealShares == nil {
 		return stealReport{}
 	}
 	_, peak := h.getStealShares()
-	return stealReport{isKnown: true, percent: int(100 * peak), leadsOtherSet: h.ledSetCount.Load() > 0}
+	percent := int(100 * peak)
+	if percent < maxQuietSteal && l.now.Sub(l.stealTransferTime) >= minStealAbsence {
+		l.stealTransferTime = time.Time{}
+	}
+	return stealReport{isKnown: true, percent: percent, leadsOtherSet: h.ledSetCount.Load() > 0, hasLeft: !l.stealTransferTime.IsZero()}
 }
 
 func (h *Host) getRecentSteal() int {
@@ -88,15 +100,16 @@ func (l *raftLoop) avoidSteal() {
 		s.stealTime = time.Time{}
 	} else if s.stealTime.IsZero() {
 		s.stealTime = l.now
-	} else if l.now.Sub(s.stealTime) >= stealConfirmationTime && l.followers.tickCount > minTicksBeforeStarvedTransfer {
-		l.hasLeftForSteal = l.startTransfer(successor)
+	} else if l.now.Sub(s.stealTime) >= stealConfirmationTime && l.followers.tickCount > minTicksBeforeStarvedTransfer &&
+		l.startTransfer(successor) {
+		l.stealTransferTime = l.now
 	}
 }
 
-// isAvoidingLeadership reports whether this replica has handed over for its steal, and its host is not quiet yet.
-func (l *raftLoop) isAvoidingLeadership() bool {
-	l.hasLeftForSteal = l.hasLeftForSteal && l.group.host.buildStealReport().percent >= maxQuietSteal
-	return l.hasLeftForSteal
+func (l *raftLoop) transferToPreferredLeader(id uint64) {
+	if f := l.followers.getTransferCandidate(id, l.now); f != nil && !f.steal.hasLeft {
+		l.startOptionalTransfer(id)
+	}
 }
 
 // KeepLeadership prevents transfers for steal until release is called. It is for long work that a transfer would restart.

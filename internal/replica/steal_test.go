@@ -48,7 +48,14 @@ func TestBusyLeaderLeavesAHostThatWithholdsCPUTime(t *testing.T) {
 		c.getReplica(2).host.ledSetCount.Add(1)
 		setSteal(0.6, 0, 0.2, 0.1)
 		require.Equal(t, []nodeID{1, 4}, runClients(c, 2*time.Second))
+		setSteal(0, 0, 0.2, 0.1)
+		require.Equal(t, []nodeID{4}, runClients(c, 3*preferredTransferInterval), "a return would gain nothing")
+		setSteal(0, 0.5, 0.5, 0.6)
+		require.Equal(t, []nodeID{4, 1}, runClients(c, 2*time.Second), "a former leader can be the best successor")
+		setSteal(0.6, 0.5, 0.5, 0)
+		require.Equal(t, []nodeID{1, 4}, runClients(c, 10*time.Second))
 		setSteal(0.2, 0, 0.2, 0.1)
+		time.Sleep(minStealAbsence)
 		require.Equal(t, []nodeID{4}, runClients(c, 3*preferredTransferInterval), "the preferred leader is not quiet yet")
 		setSteal(0.1, 0, 0.2, 0)
 		require.Equal(t, []nodeID{4, 1}, runClients(c, 2*preferredTransferInterval))
@@ -61,7 +68,7 @@ func TestBusyLeaderLeavesAHostThatWithholdsCPUTime(t *testing.T) {
 }
 
 func TestStealReportLeavesTheOlderCodesUnused(t *testing.T) {
-	for _, report := range []stealReport{{}, {true, 0, false}, {true, 0, true}, {true, 100, true}} {
+	for _, report := range []stealReport{{}, {true, 0, false, false}, {true, 0, true, false}, {true, 100, false, true}} {
 		require.Equal(t, report, decodeStealReport(report.encode()))
 		require.NotContains(t, []uint64{1, 2}, report.encode())
 	}
