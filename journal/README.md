@@ -129,6 +129,7 @@ of writing; [docs/](../docs) describes the current product.
 | [review-manual](reviews/review-manual.md) | Following the manual word for word |
 | [moves-and-recovery](reviews/moves-and-recovery.md) | A model's reading of the new moves, the archive and the ways out |
 | [access-sites-and-faults](reviews/access-sites-and-faults.md) | A model's review of access, the archive and the second site, and its runs under faults on real processes |
+| [encryption-speed-and-archive](reviews/encryption-speed-and-archive.md) | A model's review of encryption, the faster moves and the archive's files |
 | [format-5](reviews/format-5.md) | A model's review of each change for format version 5, and of each changed fault test |
 | [format-5-faults](reviews/format-5-faults.md) | A model's check of the promises on real processes, after the changes for format version 5 |
 | [independent-check](independent-check.md) | A second client and checker for the promises, and its runs |
