@@ -21,6 +21,8 @@ type copier struct {
 	extent.Copy
 	writer   *extent.Writer
 	isStream bool
+	// isFastStream is set for a stream from drives that are not hard disks.
+	isFastStream bool
 	// fixedRate is the operator's throttle in bytes per second, or zero.
 	fixedRate int64
 	// If mismatch is set, no part of the copy may be referenced.
@@ -46,7 +48,8 @@ func (w *worker) newCopier(
 		AfterWrite: c.countWrittenBuffer, OpenBackup: c.openRemotePart,
 		IsSkippable: func(err error) bool { return errors.Is(err, extent.ErrUnrecoverable) },
 	}
-	c.BufferBytes, c.BufferCount = c.chooseBuffers(ctx)
+	c.isFastStream = isStream && !w.config.Extents.HasHardDisks(ctx, c.Source)
+	c.BufferBytes, c.BufferCount = c.chooseBuffers()
 	c.writer.SetVerificationPace(func(ctx context.Context) error { return c.requestPermit(ctx, throttle.Work{}) })
 	if isStream {
 		c.writer.UseLargeIO()
@@ -106,7 +109,7 @@ func (c *copier) addHint(key record.Key) {
 }
 
 // chooseBuffers returns the size that takes one run on each data drive of the source, and the number of such buffers.
-func (c *copier) chooseBuffers(ctx context.Context) (bufferBytes int64, count int) {
+func (c *copier) chooseBuffers() (bufferBytes int64, count int) {
 	dataShards := int64(1)
 	if pool := c.config.View.GetMap().GetSetPool(c.Source); pool != nil {
 		dataShards = int64(pool.DataShards)
@@ -114,7 +117,7 @@ func (c *copier) chooseBuffers(ctx context.Context) (bufferBytes int64, count in
 	switch {
 	case !c.isStream:
 		bufferBytes, count = dataShards*extent.ShardReadBytes, smallBufferCount
-	case c.config.Extents.HasHardDisks(ctx, c.Source):
+	case !c.isFastStream:
 		bufferBytes, count = min(dataShards*maxShardReadBytes, maxReadBufferBytes), hardDiskBufferCount
 	default:
 		bufferBytes, count = dataShards*cellReadBytes, smallBufferCount
@@ -133,10 +136,13 @@ func (c *copier) countWrittenBuffer(ctx context.Context, byteCount int64) error 
 }
 
 // getWriteProgress returns the part of byteCount that counts as done when it is written. The rest counts when it is
-// verified, which takes as long as the writing unless a fixed rate slows that.
+// verified. On hard disks that takes as long as the writing, unless a fixed rate slows that. A fast stream's
+// writing waits for the links, and its verification does not.
 func (c *copier) getWriteProgress(byteCount int64) int64 {
 	if c.fixedRate > 0 {
 		return byteCount
+	} else if c.isFastStream {
+		return byteCount - byteCount/8
 	}
 	return byteCount / 2
 }

@@ -87,3 +87,8 @@ func TestPacedStreamsStartGradually(t *testing.T) {
 	isHardDisk = true
 	require.Equal(t, 8, queue.limitFirstStreams(8, 0))
 }
+
+func TestWritingIsMostOfAFastStreamsProgress(t *testing.T) {
+	require.EqualValues(t, 700, (&copier{isFastStream: true}).getWriteProgress(800))
+	require.EqualValues(t, 400, (&copier{}).getWriteProgress(800))
+}

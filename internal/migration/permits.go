@@ -66,7 +66,7 @@ type worker struct {
 	*Service
 	leader  clustermap.NodeID
 	attempt uint64
-	// copiedBytes counts the bodies that are not yet being imported: half when written, and half when verified.
+	// copiedBytes counts the bodies that are not yet being imported: a part when written, and the rest when verified.
 	copiedBytes   atomic.Int64
 	reportTime    atomic.Int64 // of the last permit, in Unix nanoseconds
 	mayReadParity atomic.Bool  // as in that permit
