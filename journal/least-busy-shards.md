@@ -49,4 +49,15 @@ The model, one run each, in MB/s. The limits are 750 and 1,000.
 A fifth of the bytes is decoded. From its sixth second to its last six, the decommission now keeps every source link at 99% of its budget.
 The rebalance had 24 streams, each limited by its worker's link, which left the target's links at 87%; with 48 they are at 99%. The rest of both is the start and the end.
 
+### Batches
+
+With budgets of 94 MB/s, and ten requests charged for each sync, the targets' write budgets limited the rebalance: over half of its batches had the least size of 144 MB.
+
+| Least batch of a stream, at the start and at the end | Rebalance | Decommission |
+|---|---|---|
+| 144 MB, and shrinking from the middle of the run | 668 | 1,358 |
+| 288 MB | 800 | 1,274 |
+
+We chose 288 MB at the start and 192 MB at the end, below which a compaction would merge the extents. That pair has no run of its own here.
+
 A wrong turn: the first run of the change showed no gain. The overlay had divided the read buffer twice, so no read covered a stripe. That is also why short reads now end with a stripe.

@@ -37,3 +37,36 @@ In the archive run, a node's mean probe delay followed its stolen time: 1.5 ms a
 | A piece is 2 ms of the link, from 96 to 512 KiB | Fewer wake-ups for the same bytes. |
 | A gate makes up for a late timer, up to 20 ms | A starved target reached 48 of its 62.5 MB/s, and every stripe waits for it. Idle time still counts for only 2 ms, so a machine with punctual timers has no larger bursts. |
 | A slow node says so in each reply | Bodies, batches and background reads then go to others. A gateway sends a member too few bodies to measure it by itself. |
+
+## Alternation on 32 servers
+
+Commit 46e120aa switched all nodes between seven variants every 6 s, nine or ten times each. One pool of 12+4 drained into another, which served 5,000 requests a second. The hosts withheld 20 cores, and the run was not audited.
+
+| Budget, MB/s | Piece, KiB | Late timers made up | Slow nodes avoided | Shards written, MB/s | p99 of a body's append, ms | PUT p99: all periods, the median period | The servers' cores |
+|---|---|---|---|---|---|---|---|
+| 3 | 96 | no | no | 73 | 60 | 150, 116 | 11.8 |
+| 3 | 96 | no | yes | 69 | 40 | 135, 83 | 12.0 |
+| 62.5 | 96 | no | no | 551 | 98 | 201, 127 | 16.5 |
+| 62.5 | 256 | yes | no | 544 | 127 | 174, 148 | 15.6 |
+| 62.5 | 96 | yes | yes | 547 | 75 | 195, 127 | 16.3 |
+| 62.5 | 512 | yes | yes | 531 | 72 | 135, 112 | 15.5 |
+| 94 | 512 | yes | yes | 614 | 70 | 201, 119 | 15.8 |
+
+- **Avoiding slow nodes shortens the append's p99 by a quarter to a third,** with and without the move. So it does not lower the ratio.
+- **Larger pieces save a fifth of the move's CPU time in the servers.** A gain in latency is not shown: the one leader's stalls set the PUTs' p99. They double the retransmissions, which on 80 machines were nearly all needless loss probes.
+- **Making up for late timers shows no gain in rate.** In this shape the targets are workers too, and the fullest link was that of a starved worker.
+- A starved node took its capped volume for a hard disk a seventh of the time. A drive with `drive-iops` no longer can.
+
+The avoidance for staged pieces, repairs and compactions came later, and has no measurement of its own.
+
+## On 80 machines
+
+Commit 21f3cdfc, at `--link-speed 1Gbit`, with a clean audit: 517 and 700 MB/s, against 478 and 551 on other machines before these changes. **It is not valid:** the ratios were 1.44 to 1.50, and 1.60 to 1.87.
+
+- Markers, which carry no body, rose as much as PUTs. The withheld time rose from 35 to 52 cores. **What is full is the hosts' CPU time,** which the move's 1.6 GB/s through tunnels competes for. No queue in a node can put clients ahead of that.
+- The earlier run's rebalance had ratios of 1.13 to 1.34 at three quarters of the copy rate. We do not know how much of the difference is the rate, the machines, five changes of leader, or 48 streams in place of 24, which were never alternated.
+- Those changes of leader discarded 17% of the copied bytes. With 48 streams, a source has about a third of so short a run in flight.
+- In the decommission's first 6 s, client reads waited up to 750 ms for the sources' volumes. One made 175 requests a second for 4 MB/s of shard reads. We infer that these were sparse spans of small bodies, read through the page cache.
+  On ext4, such a read of 4 MiB took 9 requests when nothing was cached, and 91 with 100 cached pages in it; the gate counted 5. With `drive-iops` such spans are now direct.
+
+What remains is to send less. Shipping shards would cross the links 1.33 times instead of 2.3, at the price of reading the source's parity. A rebalance's sources have room for that.

@@ -86,7 +86,7 @@ so the seeks are firmer than the rates. All audits were clean.
 The record lists play no part at this size. With three pools the targets' disks are the limit. With five the source is, and **80% is missed**. Its busiest disk was busy 78% of the whole run and the mean one 67%,
 and a fifth of that time went into seeks. No version moved in the first fifth of that run. In a similar run, all 32 streams started at once: we infer that the restarted leader had not yet classed its drive as a hard disk.
 
-Reading the k least busy shards could win the difference between 67% and 78%, which gives about 71% sustained. It is not built. A cheaper first step: the leader knows each extent's data drives, and could choose
+Reading the k least busy shards could win the difference between 67% and 78%, which gives about 71% sustained. [It was built later.](least-busy-shards.md) A cheaper first step: the leader knows each extent's data drives, and could choose
 the next stretch by them. The rest needs longer reads, since a stretch of 386 MB ends within a write of 96 MB.
 
 The aligned cuts cost balance. The worst pool of `TestRunsEndWithinOnePointOfCapacityShares` is 0.75 points from its share after a decommission. A rebalance keeps its exact cuts, because its sources are not its limit.
