@@ -81,6 +81,20 @@ scanned several times, at the floor of the scans' gate. Meanwhile the head of ea
 On one machine with clients they change nothing, because no gate is at its floor there: 47,500 to 50,300 / 70,400 to 78,000 versions a second, against 50,400 and 53,500 / 69,700 and 82,000 with the head. A third run
 with the head lost a fifth of its CPU time to the host. Those builds' stages grew half as fast as today's.
 
+## On 80 machines afterwards
+
+One run each, under 50,000 requests a second. The second build also has faster gates, larger link pieces and leaders that leave starved hosts, so **no row is the gain of one change.** Pairs are rebalance / decommission.
+
+| | Before | Afterwards |
+|---|---|---|
+| Versions a second | 79,900 / 125,300 | 124,800 / 195,300 |
+| Servers' cores above those before the move, in µs for each version | 264 / 150 | 143 / 121 |
+| Seconds until the decommission imported 150,000 a second | 24 | 9 |
+| The last tenth of each move, thousands a second | 92 / 45 | 183 / 242 |
+
+Neither move has a tail now, and nothing here was built for that: the earlier one belonged to the gates of starved leaders. The decommission still imports nothing for six seconds. Its leaders scanned 20 million records for 7.8 million,
+because each flow scans its partitions by itself, and the scans' gate charges a record of another flow in full. One scan for all flows of a partition is the next step.
+
 ## The suspected fixed wait
 
 An idle decommission of 1.5 to 3.5 s had seemed to run at half its rate. It is not the archive, which those clusters do not have. Two waits do not depend on a move's size, or little:
