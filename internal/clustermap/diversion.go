@@ -158,7 +158,7 @@ func (m *Map) MayReturnSlots(measured Measurements, freedBytes map[SetID]int64) 
 	headrooms := m.measureHeadroom(measured)
 	return slices.ContainsFunc(m.listHomeDiversions(), func(diversion Diversion) bool {
 		headroom, isAvailable := headrooms[diversion.Set]
-		return isAvailable && headroom.getMargins(-float64(freedBytes[diversion.Set])) >= returnMargins
+		return isAvailable && !measured.FullStaging[diversion.Set] && headroom.getMargins(-float64(freedBytes[diversion.Set])) >= returnMargins
 	})
 }
 
@@ -241,7 +241,7 @@ func (p *planner) returnDivertedSlots() (keepers []SetID) {
 		for slot := int(diversion.Slots.First); slot <= int(diversion.Slots.Last); slot++ {
 			canReturn = canReturn && !p.measured.Unavailable[p.owners[slot]]
 		}
-		if canReturn && headroom.getMargins(incomingBytes) >= returnMargins {
+		if canReturn && !p.measured.FullStaging[diversion.Set] && headroom.getMargins(incomingBytes) >= returnMargins {
 			fillSlots(p.owners, diversion.Slots, diversion.Set)
 			inflow[diversion.Set], keepers = incomingBytes, append(keepers, diversion.Set)
 		}

@@ -72,3 +72,24 @@ func TestRefusingSetDivertsToASetWithTheSameMeasurementsUnlessThatRefusesToo(t *
 		require.Zero(t, c.GetStatus().Pools[0].SlotCount)
 	})
 }
+
+func TestSetWhoseSSDsHaveRoomOnlyForRecordsDoesNotGetItsSlotsBack(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		setFreeBytes := func(freeBytes int64) {
+			for _, s := range c.Servers[:3] {
+				s.SSD.SetCapacity(1<<30 + freeBytes)
+			}
+		}
+		c.PutObjects(100, bodyBytes)
+		c.RequireApplied(control.Request{Kind: control.KindThrottle, Throttle: clustermap.Throttle{BytesPerSecond: 1000}})
+		c.RequireApplied(startRebalance)
+		fillSSDs(t, c.Servers[:3])
+		c.WaitUntil("pool-2 takes the writes", func() bool { return c.GetStatus().Pools[0].SlotCount == 0 })
+		time.Sleep(30 * time.Second) // Without writes, a node measures its SSD only every few seconds.
+		setFreeBytes(50 << 20)       // Staging leaves 64 MiB free, and a catalog 16 MiB.
+		time.Sleep(30 * time.Second)
+		require.Zero(t, c.GetStatus().Pools[0].SlotCount)
+		setFreeBytes(1 << 30)
+		c.WaitUntil("the slots return", func() bool { return c.GetStatus().Pools[0].SlotCount > 0 })
+	})
+}

@@ -146,11 +146,12 @@ func (r *Reserve) Refill(demand Demand) error {
 	}
 	free := measureFreeSpace(usage)
 	r.fileCount = demand.computeFileCount(usage.TotalInodes)
-	target, neededBytes := demand.computeTargets(usage.TotalBytes)
+	minBytes, neededBytes := demand.computeTargets(usage.TotalBytes)
+	target := minBytes
 	if free.byteCount+r.heldBytes < usage.TotalBytes/3*2 {
 		target = neededBytes
 	}
-	for r.heldBytes > 2*target {
+	for r.heldBytes > target+max(minBytes, target/slackDivisor) {
 		free.byteCount += r.files[len(r.files)-1].byteCount
 		if err := r.removeFile(len(r.files) - 1); err != nil {
 			return err

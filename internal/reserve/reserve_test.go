@@ -171,3 +171,13 @@ func TestBacklogIsReportedOnlyOnANearlyFullFilesystem(t *testing.T) {
 	require.Less(t, r.GetSpace().AvailableBytes, int64(40<<20))
 	require.False(t, hasBacklog(0))
 }
+
+func TestReserveShrinksWithItsCopy(t *testing.T) {
+	filesystem := newSmallFS()
+	r := openFilled(t, filesystem)
+	fillFromOutside(t, filesystem, 600<<20)
+	for _, copyBytes := range []int64{400 << 20, 240 << 20} {
+		require.NoError(t, r.Refill(Demand{BaseBytes: 16 << 20, CopyBytes: copyBytes}))
+		require.InEpsilon(t, copyBytes*5/4, r.heldBytes, 0.1)
+	}
+}

@@ -19,3 +19,7 @@ A gateway no longer blames the set that owned the key before the write, if the o
 A first version let a set count as refusing for those 15 s. When two sets had refused, the first to be forgotten then received the other's slots.
 
 **Tests.** `TestCatalogWithLessThanAMebibyteOfRoomDoesNotGetItsSlotsBack` and `TestRefusingSetDivertsToASetWithTheSameMeasurementsUnlessThatRefusesToo` failed before.
+
+**Afterwards,** 24 of 24 runs passed, two at a time on two cores. With three copies of the whole package on three cores, one rebalance then missed the test's 60 s.
+Its slots had returned and been diverted again every 15 s: staging leaves more of an SSD free than a catalog does, so the set had room for records and none for bodies.
+Slots now stay away while more than m members report `staging_full` (`TestSetWhoseSSDsHaveRoomOnlyForRecordsDoesNotGetItsSlotsBack`).

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/fault"
 )
 
 // NodeLocation is the part of a node's entry in the map that its configuration decides.
@@ -63,10 +64,14 @@ func CollectDriveSpace(
 // MeasureSpace returns the planner's input, except for the usage of the slots.
 func (s *Snapshot) MeasureSpace() clustermap.Measurements {
 	measured := clustermap.Measurements{Space: s.collectDriveSpace(), Speeds: s.collectSpeeds(),
-		CatalogSpace: map[clustermap.SetID]int64{}, Unavailable: map[clustermap.SetID]bool{}}
+		CatalogSpace: map[clustermap.SetID]int64{}, Unavailable: map[clustermap.SetID]bool{}, FullStaging: map[clustermap.SetID]bool{}}
 	for _, set := range s.AssessSets() {
 		measured.Unavailable[set.ID] = s.Sets[set.ID].Err != nil ||
 			set.CountMembers(MemberHealth.IsWorking) < set.Pool.DataShards
+		measured.FullStaging[set.ID] = set.CountMembers(func(member MemberHealth) bool {
+			observation := s.Nodes[member.Node]
+			return observation.HasFault(fault.StagingFull, set.ID)
+		}) > set.Pool.ParityShards
 		switch summary := set.summary; {
 		case summary == nil:
 		case summary.CatalogFull:
