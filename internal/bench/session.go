@@ -35,7 +35,7 @@ import (
 
 const manifestFormat = 1
 
-// Credentials are a static S3 identity.
+// Credentials are an S3 identity.
 type Credentials = s3client.Credentials
 
 // Config describes a session. Endpoints, Credentials and Directory are required.

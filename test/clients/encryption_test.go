@@ -7,7 +7,9 @@ import (
 	"crypto/rand"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -78,4 +80,59 @@ func TestClientsEncryptDuringADecommissionWithANodeKilled(t *testing.T) {
 	cluster.MustRunCLI("decommission", "status", "pool-1", "--wait")
 	requireMasters()
 	cluster.RequireCleanAudit(session)
+}
+
+func TestSessionTrafficUnderAPolicyAQuotaAndEncryptionSurvivesFaultsInADecommission(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartConfiguredCluster(t, devcluster.Config{Directory: t.TempDir(), HasRootKey: true}, 1, harness.SmallShape)
+	directory, oldNodes := t.TempDir(), cluster.Nodes
+	writeFile(t, directory, "role.json", []byte(`{"Statement": {"Effect": "Allow", "Action": "s3:*", "Resource": "arn:aws:s3:::masters*"}}`))
+	cluster.MustRunCLI("role", "create", "editor", "--policy", filepath.Join(directory, "role.json"))
+	cluster.MustRunCLI("encryption", "create-key", "studio")
+	admin := newCommandRunner(t, newPlainEndpoint(cluster, cluster.Nodes[0].Endpoint), "aws")
+	issued := strings.Fields(admin.runCommand("sts", "assume-role", "--role-arn", "arn:aws:iam::000000000000:role/editor",
+		"--role-session-name", "ingest", "--query", "Credentials.[AccessKeyId,SecretAccessKey,SessionToken]", "--output", "text"))
+	session, err := bench.Open(bench.Config{
+		Endpoints: cluster.GetURLs(), Credentials: bench.Credentials{AccessKey: issued[0], SecretKey: issued[1], SessionToken: issued[2]},
+		Bucket: "masters", Directory: t.TempDir(), Seed: 1, Workload: bench.Mixed(), Connections: 32,
+	})
+	require.NoError(t, err)
+	require.NoError(t, session.CreateBucket(t.Context()))
+	admin.runCommand("s3api", "put-bucket-encryption", "--bucket", "masters", "--server-side-encryption-configuration",
+		`{"Rules": [{"ApplyServerSideEncryptionByDefault": {"SSEAlgorithm": "aws:kms", "KMSMasterKeyID": "studio"}}]}`)
+	admin.runCommand("s3api", "put-bucket-policy", "--bucket", "masters", "--policy", `{"Statement": {"Effect": "Deny", "Principal": "*",
+		"Action": "s3:PutObject", "Resource": "arn:aws:s3:::masters/*", "Condition": {"StringEquals": {"s3:x-amz-server-side-encryption": "AES256"}}}}`)
+	cluster.MustRunCLI("bucket", "quota", "set", "masters", "100GiB")
+	loaded, err := session.Load(t.Context(), 2000)
+	require.NoError(t, err)
+	require.NoError(t, loaded.Err())
+	require.NoError(t, session.Snapshot(t.Context()))
+
+	_, err = cluster.AddPool(t.Context(), harness.SmallShape)
+	require.NoError(t, err)
+	newNodes := cluster.Nodes[len(oldNodes):]
+	require.NoError(t, session.SetEndpoints(cluster.GetURLs()))
+	traffic := session.StartTraffic(t.Context(), bench.TrafficOptions{Rate: 100})
+	cluster.MustRunCLI("migration", "throttle", "64KiB/s")
+	cluster.MustRunCLI("decommission", "start", "pool-1")
+	for _, killed := range [][]*devcluster.Node{oldNodes[:1], newNodes[:1], cluster.Nodes} {
+		cluster.MustRunCLI("encryption", "rotate")
+		require.NoError(t, devcluster.KillNodes(killed...))
+		require.NoError(t, cluster.StartNodes(t.Context(), killed...))
+		cluster.WaitUntilHealthy(2 * time.Minute)
+	}
+	require.Contains(t, cluster.MustRunCLI("decommission", "status", "pool-1", "--json"), `"running"`)
+	cluster.MustRunCLI("migration", "throttle", "max")
+	cluster.MustRunCLI("decommission", "status", "pool-1", "--wait")
+	require.Zero(t, traffic.Stop().RefusalCount)
+	require.NoError(t, devcluster.KillNodes(oldNodes...))
+	cluster.RequireCleanAudit(session)
+
+	target := newPlainEndpoint(cluster, newNodes[0].Endpoint)
+	target.accessKey, target.secretKey = issued[0], issued[1]
+	editor, upload := newCommandRunner(t, target, "aws"), []string{"s3", "cp", filepath.Join(directory, "role.json"), "s3://masters/"}
+	editor.environment = append(editor.environment, "AWS_SESSION_TOKEN="+issued[2])
+	require.Contains(t, editor.requireFailure(append(upload, "--sse", "AES256")...), "AccessDenied")
+	cluster.MustRunCLI("bucket", "quota", "set", "masters", "1MiB")
+	require.Contains(t, editor.requireFailure(upload...), "QuotaExceeded")
 }

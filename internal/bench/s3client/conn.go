@@ -31,11 +31,12 @@ const (
 // ErrNotSent wraps a failure that occurred before any byte of the request was sent.
 var ErrNotSent = errors.New("request not sent")
 
-// Credentials are a static SigV4 identity. An empty Region means us-east-1.
+// Credentials are a SigV4 identity. An empty Region means us-east-1.
 type Credentials struct {
-	AccessKey string
-	SecretKey string
-	Region    string
+	AccessKey    string
+	SecretKey    string
+	Region       string
+	SessionToken string // of temporary credentials
 }
 
 // Endpoint is the address of one S3 server.

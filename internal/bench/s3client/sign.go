@@ -55,6 +55,9 @@ func (s *signer) appendSignedHead(head []byte, request *Request, host string, no
 	s.setTime(now)
 	s.headers = append(s.headers[:0], Field{"host", host}, Field{"x-amz-content-sha256", getPayloadHash(request)},
 		Field{"x-amz-date", s.timestamp})
+	if s.credentials.SessionToken != "" {
+		s.headers = append(s.headers, Field{"x-amz-security-token", s.credentials.SessionToken})
+	}
 	s.headers = append(s.headers, request.Headers...)
 	slices.SortFunc(s.headers, func(a, b Field) int { return strings.Compare(a.Name, b.Name) })
 
