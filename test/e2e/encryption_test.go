@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"io/fs"
 	"os"
@@ -65,13 +66,20 @@ func TestOperatorReplacesTheRootKeyOfALocalCluster(t *testing.T) {
 	require.NoError(t, os.WriteFile(cluster.GetRootKeyPath(), []byte(rootKey+"\r\n"), 0o600))
 	restartNodes()
 	cluster.MustRunCLI("encryption", "rotate")
-	for deadline := time.Now().Add(2 * time.Minute); len(getStatus().NeededRootKeyIDs) > 0; time.Sleep(200 * time.Millisecond) {
-		require.True(t, time.Now().Before(deadline), "the previous root key is still needed")
+	waitUntilOneRootKeySuffices := func() {
+		harness.WaitUntil(t, 2*time.Minute, "the previous root key is not needed", func() error {
+			if output := cluster.MustRunCLI("encryption", "status"); !strings.Contains(output, "No other root key is needed") {
+				return errors.New(output)
+			}
+			return nil
+		})
 	}
+	waitUntilOneRootKeySuffices()
 	require.NoError(t, os.Remove(cluster.GetPreviousRootKeyPath()))
 	restartNodes()
+	waitUntilOneRootKeySuffices() // A set counts as waiting until its new leader reports the archived revision.
 	require.NotEqual(t, first.RootKeyID, getStatus().RootKeyID)
-	require.Regexp(t, `No other root key is needed(.|\n)*studio +[0-9a-f]{16} +2 `, cluster.MustRunCLI("encryption", "status"))
+	require.Regexp(t, `studio +[0-9a-f]{16} +2 `, cluster.MustRunCLI("encryption", "status"))
 	object, err := cluster.ConnectS3(cluster.Nodes[1]).GetObject(t.Context(), &s3.GetObjectInput{Bucket: bucket, Key: key})
 	require.NoError(t, err)
 	actual, err := io.ReadAll(object.Body)
