@@ -70,6 +70,7 @@ The cost of [policies](policies.md) was measured again, in one run on 12 reserve
 - Secrets from before the root key stay in the control log and the settings' files until those are rewritten.
 - The history keeps a hash of each command, and the map one of the first admin secret. Both let a weak, hand-chosen secret be guessed from a drive.
 - `encryption status` does not count the parts of open uploads, nor the versions of an abandoned root key.
+- `encryption status` does not record that a replacement of the root key has finished. It asks the sets each time, so it can name the previous root key as needed again, as seen just after a restart of every node.
 - A gateway that has missed the start of encryption in an existing cluster writes plain bodies until it learns of it.
 - A node without the root key that leads a set stalls its transitions, events and replication, and does not hand the set over.
 - The Ansible role and the Helm chart do not install the key's file. The console and `object inspect` do not show a version's key.
