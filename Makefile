@@ -14,7 +14,7 @@ test:
 test-race:
 	GOMAXPROCS=1 go test -p $(JOBS) -race -short -timeout 30m ./internal/...
 
-# Needs the programs in docs/s3-compatibility.md#clients on PATH.
+# Needs the programs in docs/reference/s3-compatibility.md#clients on PATH.
 test-clients:
 	CGO_ENABLED=0 go test -tags clients -count 1 -timeout 30m ./test/clients
 	CGO_ENABLED=0 go test -tags clients -count 1 ./test/features -run MinIO
@@ -24,7 +24,7 @@ test-upgrade:
 	CGO_ENABLED=0 go test -tags released -count 1 -timeout 30m -parallel 4 ./test/upgrade
 
 # Tests the image, the Helm chart, the Ansible role and the Prometheus configuration, in namespaces of their own.
-# Needs root, and the programs in docs/testing.md#installation on PATH.
+# Needs root, and the programs in docs/internals/testing.md#installation on PATH.
 test-install: dist
 	$(MAKE) image
 	CGO_ENABLED=0 go test -tags install -count 1 -timeout 15m ./test/install \

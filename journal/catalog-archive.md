@@ -1,6 +1,6 @@
 # Archiving the catalog, and restoring a set from it
 
-A set's SSDs held its only catalog. [The model](lost-set-model.md) gave the rules, and [docs/archive.md](../docs/archive.md) describes the result and its cost.
+A set's SSDs held its only catalog. [The model](lost-set-model.md) gave the rules, and [docs/archive.md](../docs/internals/archive.md) describes the result and its cost.
 
 ## Decisions
 
@@ -44,7 +44,7 @@ are not delayed, a fast log shortens the interval, and the worker frees its slot
 ## The time of a restore
 
 The aim is 130 million versions in 30 minutes, and **it is not measured at that scale**. 512,500 versions took 9 s from a log and 8 s from a checkpoint (one run, 3+1 emulated disks), of which about 5 s do not depend on the size.
-A load towards 33 million was stopped for lack of disk space: it needs more than 20 GB. Its checkpoint of 892 MB took 30 s to write. The command is in [docs/archive.md](../docs/archive.md#cost).
+A load towards 33 million was stopped for lack of disk space: it needs more than 20 GB. Its checkpoint of 892 MB took 30 s to write. The command is in [docs/archive.md](../docs/internals/archive.md#cost).
 With 32,000 records for each extent, the loader's leases expire, and repair reports the sparse shards as corrupt; the command therefore uses 500, which has not been run.
 
 ## Limits

@@ -1,6 +1,6 @@
 # Events and the second site, on one outbox
 
-[Events](../docs/events.md) and [replication](../docs/second-site.md) both start from a record that commits with its change and moves with its slot.
+[Events](../docs/procedures/events.md) and [replication](../docs/procedures/second-site.md) both start from a record that commits with its change and moves with its slot.
 
 ## The outbox
 

@@ -2,8 +2,8 @@
 
 ## The problem
 
-`grep` found masters and secret keys on the drives, and every retired pool carries its drives out of the building. [The manual](../docs/encryption.md) and
-[the formats](../docs/formats/encryption.md) describe the result. The record already had [separate plain and stored sizes](stored-size.md), so the walk, repair and the scrubs did not change.
+`grep` found masters and secret keys on the drives, and every retired pool carries its drives out of the building. [The manual](../docs/procedures/encryption.md) and
+[the formats](../docs/internals/formats/encryption.md) describe the result. The record already had [separate plain and stored sizes](stored-size.md), so the walk, repair and the scrubs did not change.
 
 ## Decisions
 

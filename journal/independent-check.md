@@ -47,7 +47,7 @@ versions at most 5 s before it, and no stop had returned since.
 Not covered here: an accepted `cluster recover`, `cluster release-extents`, a window that opens by the clock, a pause of over a minute,
 imports from other stores than MinIO, the refusals of `import start`, governance retention and its bypass, delimiter listings, bit flips, more than m full drives, the 2 s bound on stalls, leaked local
 space, bodies above 21 MiB, and the half of promise 3 in which a target differs. [docs/guarantees.md](../docs/guarantees.md) and
-[docs/failure-scenarios.md](../docs/failure-scenarios.md) name other tests.
+[docs/failure-scenarios.md](../docs/internals/failure-scenarios.md) name other tests.
 
 ## Workload
 

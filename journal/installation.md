@@ -46,4 +46,4 @@ so only the validation changed. Only a cluster's first pool can be 1+0, so no mo
 
 ## Not tested
 
-No pod ran under a real kubelet, and no unit under a real systemd; [the table](../docs/testing.md#installation) has the substitutes.
+No pod ran under a real kubelet, and no unit under a real systemd; [the table](../docs/internals/testing.md#installation) has the substitutes.

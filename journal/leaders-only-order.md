@@ -9,7 +9,7 @@ other under 12,500 requests a second of `small`, running and paused in turn for 
 | Build | Versions a second | Target leader's MB/s | CPU for each version | PUT p50, running to paused | p99, running to paused |
 |---|---|---|---|---|---|
 | 8eed776, before | 45,000 | 32 | 147 µs | 1.33 | 1.26 to 1.41 |
-| 87d52f5: distribution, background entries, and [admission](../docs/background-work.md) | 75,000 | under 18 | 99 µs | 1.29 | 1.21 to 1.75 |
+| 87d52f5: distribution, background entries, and [admission](../docs/internals/background-work.md) | 75,000 | under 18 | 99 µs | 1.29 | 1.21 to 1.75 |
 | db048e3: all of this page but the 6 s and the growing batches, and [source-reads](source-reads.md) | 110,000 | not recorded | 108 µs | 1.23 | 1.00 to 1.24 |
 
 The last ratios prove little: their 90% intervals reach 1.8, because one slow machine set the p99 of both states. Against the time

@@ -29,5 +29,5 @@ A program moved the declarations and exported what crossed a boundary, so no log
 | Six trackers of peers' health | Three hold the same thing, a penalty for each node: relays, the walk's workers and an import's steps. The others are the liveness of a set's members (`extent`), the search for a leader, and the check of one link. | The three use `peer.Tracker`. Each keeps its own instance: a relay that lacks its link to one leader is still a good worker. The other three stay, because each probes in its own way. |
 | Two hand-written token buckets | `hedgeBudget` is refilled by reads, not by time, so `x/time/rate` cannot express it. | The throttle's bucket is a `rate.Limiter`. That saved no line, because a batch may exceed the burst. |
 | A hand-written signer | The SDK signs every header, and a proxy may change `Accept-Encoding`. | `auth.Signer` gives the SDK only the host and the `x-amz-*` headers, as before. |
-| 25 kinds of test fixture | Those that start nodes all wrap one of four, apart from the simulation and the independent check. The wrappers hold their package's helpers. | [Testing](../docs/testing.md#fixtures) names the four. Five copies of the code that runs a set's service became `catalogtest.StartService`. The wrappers stay: merged, they would make `catalogtest` import every service that it tests. |
+| 25 kinds of test fixture | Those that start nodes all wrap one of four, apart from the simulation and the independent check. The wrappers hold their package's helpers. | [Testing](../docs/internals/testing.md#fixtures) names the four. Five copies of the code that runs a set's service became `catalogtest.StartService`. The wrappers stay: merged, they would make `catalogtest` import every service that it tests. |
 | 1,240 pairs of similar lines | With import, constant, variable and struct blocks blanked, 38 remain in product code and 73 in tests. Most of those are rows of tables and similar steps of two scenarios. | The models' helper for actions, and three repeated set-ups of tests, are shared. Two repeats of 7 to 9 lines stay: `Close` in `extent`, and the scans of outbox and fence records. |

@@ -137,7 +137,7 @@ The follower also holds shards and journals bodies. A slow node runs for 20 ms o
 | `kill-follower-peak` | 88 ms | 33, 33 | 36, 38, 33, 42, 33, 35 |
 | `pause-follower-peak` | 108 ms | 32, 34 | 42, 32, 35, 47, 33, 36 |
 
-A set that loses a second leader within 15 s uses the [longer election timeout](../docs/replication.md#leaders). In two such runs the longest
+A set that loses a second leader within 15 s uses the [longer election timeout](../docs/internals/consensus.md#leaders). In two such runs the longest
 request took 1.1 s, and the p99 was normal again after 2 s at most.
 
 A slow disk costs more. In the independent check, one disk limited to 30 operations a second delayed 115 requests by over 2 s,
@@ -275,7 +275,7 @@ A rebalance of 2 million `small` versions freed 1.39 and rewrote 0.01.
 
 ## 80 and 1,000 nodes
 
-Each column is one run of the main job, with [`scripts/scale/step.sh`](../docs/benchmarking.md#the-main-job-on-many-machines):
+Each column is one run of the main job, with [`scripts/scale/step.sh`](../docs/internals/benchmarking.md#the-main-job-on-many-machines):
 four pools, a fifth added, a rebalance, a decommission, and an audit with the retired pool killed. The traffic was
 the `small` workload at 40,000 writes and deletes, 10,000 reads and 15 listing pages a second. One machine lost power
 during the rebalance. Another was partitioned during the decommission, and a stop sent meanwhile was refused.

@@ -8,8 +8,8 @@ the clients' p99 rises. The unread removals, the copies ahead and the measured a
 
 ## Method
 
-`scripts/scale/step.sh` with the [scored plans](../docs/benchmarking.md#the-main-job-on-many-machines) and no faults. The tables are those of
-[`poolbench report`](../docs/benchmarking.md#where-the-time-goes), from the kernel's counters and the nodes' metrics every 3 s. A machine is finished when its sets are, and every machine of a pool is in
+`scripts/scale/step.sh` with the [scored plans](../docs/internals/benchmarking.md#the-main-job-on-many-machines) and no faults. The tables are those of
+[`poolbench report`](../docs/internals/benchmarking.md#where-the-time-goes), from the kernel's counters and the nodes' metrics every 3 s. A machine is finished when its sets are, and every machine of a pool is in
 all its sets, so the finishing times count sets. The machines' network is a tunnel that runs on their own four cores. Their speed varies by up to a factor of 2, and their hosts withhold CPU time.
 
 | Limit | How it is counted |

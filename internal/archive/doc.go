@@ -23,5 +23,5 @@
 //     so a deposed leader never deletes a block of its successor.
 //
 // Bodies that were only staged on the SSDs are lost with them. lost_versions.go lists their versions.
-// docs/formats/archive.md describes the files.
+// docs/internals/formats/archive.md describes the files.
 package archive

@@ -41,7 +41,7 @@ const (
 // ResultOK is the Result of an operation that succeeded.
 const ResultOK = "OK"
 
-// Entry is one line of the log. No field may hold a secret. docs/audit-log.md describes the fields.
+// Entry is one line of the log. No field may hold a secret. docs/reference/audit-log.md describes the fields.
 type Entry struct {
 	Time         string `json:"time"` // set by WriteEntry
 	AccessKey    string `json:"access_key"`

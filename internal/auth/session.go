@@ -18,7 +18,7 @@ import (
 	"github.com/poolstore/poolstore/internal/settings"
 )
 
-// A session token is the base64 of | 01 | role name | sealed Session |. See docs/formats/settings.md.
+// A session token is the base64 of | 01 | role name | sealed Session |. See docs/internals/formats/settings.md.
 //
 // No node stores a session, so any node accepts a token from the moment of its issue. Each role has its own sealing secret.
 // Removing the role or rotating that secret is therefore a change of one principal, which the sets check like any other.

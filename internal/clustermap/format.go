@@ -7,7 +7,7 @@ import (
 )
 
 // FormatVersion numbers everything that nodes store or send. The map holds the active one,
-// and a node writes only what that version defines. See docs/formats/versions.md.
+// and a node writes only what that version defines. See docs/internals/formats/versions.md.
 type FormatVersion uint8
 
 const (

@@ -69,7 +69,7 @@ func TestCatalogsOfAFencedMajorityThatStillRunsAreKept(t *testing.T) {
 		time.Sleep(time.Hour) // Repair has had time to delete whatever it would.
 		require.Len(t, listReportedKeepers(c, "release-extents 1"), 2)
 
-		// These are the steps of docs/failure-handling.md that bring the writes back.
+		// These are the steps of docs/procedures/disaster-recovery.md that bring the writes back.
 		c.CrashServers(c.Servers...)
 		for _, s := range c.Servers {
 			directory, _, _ := strings.Cut(nodetest.ListCatalogFiles(s, "/db/")[0], "/")

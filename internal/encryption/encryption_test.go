@@ -172,7 +172,7 @@ func TestEachStreamHasItsOwnKey(t *testing.T) {
 	require.NotEqual(t, stored[50:100], stored[len(stored)/2:][50:100])
 }
 
-// TestObjectOfATierDecryptsWithoutItsRecord follows docs/formats/encryption.md.
+// TestObjectOfATierDecryptsWithoutItsRecord follows docs/internals/formats/encryption.md.
 func TestObjectOfATierDecryptsWithoutItsRecord(t *testing.T) {
 	_, plain, stored := encryptParts(t, segmentPlainBytes, 0, 2*segmentPlainBytes+1, 5)
 	var actual []byte

@@ -6,7 +6,7 @@
 //	  derives    with a random salt, the key of one stream
 //	stream       the body of one PUT, or of one attempt to upload a part
 //
-// docs/formats/encryption.md describes the stored forms.
+// docs/internals/formats/encryption.md describes the stored forms.
 package encryption
 
 import (

@@ -15,7 +15,7 @@
 // package format has the geometry and the frames, protocol the requests, staging the journal, and
 // drivestore serves a node's drives. No client imports drivestore.
 //
-// docs/formats/extent.md describes the files.
+// docs/internals/formats/extent.md describes the files.
 package extent
 
 import (

@@ -41,7 +41,7 @@ func NewCatalogDivergedReport(set uint32, name string) Report {
 		Kind: KindCatalogDiverged, Subject: fmt.Sprintf(divergedSubjectPrefix, set) + name, Set: set,
 		Cause: "such a replica has applied more commands than another from the same log, and their versions differ",
 		Remedy: fmt.Sprintf("if the set answers 503, choose a catalog with `poolstore cluster recover %d --keep NODE`, "+
-			"as \"A diverged catalog replica\" in docs/failure-handling.md explains", set),
+			"as \"A diverged catalog replica\" in docs/procedures/disaster-recovery.md explains", set),
 	}
 }
 

@@ -26,7 +26,7 @@ func (r *Registry) UpdateKeptReplicas(set uint32, subject string, directories []
 	r.SetReport(Report{
 		Kind: ReplicaKept, Subject: subject, Set: set, IsAdvice: true,
 		Cause: fmt.Sprintf("its former replica may hold acknowledged %s has given up, and is kept as %s", content, strings.Join(names, ", ")),
-		Remedy: fmt.Sprintf("see \"Kept replicas\" in docs/failure-handling.md. Once you no longer need those, "+
+		Remedy: fmt.Sprintf("see \"Kept replicas\" in docs/procedures/disaster-recovery.md. Once you no longer need those, "+
 			"`poolstore cluster release-extents %s` deletes it", group),
 	})
 }

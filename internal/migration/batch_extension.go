@@ -10,7 +10,7 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 )
 
-// The first byte of a request of methodMoveBatch. See docs/formats/README.md.
+// The first byte of a request of methodMoveBatch. See docs/internals/formats/README.md.
 const (
 	batchVersion = 2
 	// extendedBatchVersion needs format version 5.

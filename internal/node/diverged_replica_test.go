@@ -191,7 +191,7 @@ func TestDivergedSetOfAnEarlierReleaseServesNothingUntilACatalogIsChosen(t *test
 	}
 }
 
-// These are the steps of docs/failure-handling.md.
+// These are the steps of docs/procedures/disaster-recovery.md.
 func TestOperatorSwitchesToAnotherDivergedCatalogAndBack(t *testing.T) {
 	nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
 		chosen, diverged := c.Servers[0], c.Servers[1]

@@ -29,7 +29,7 @@ type durableState struct {
 
 // frame is one write to the log. It replaces all entries after previous. If the
 // log does not contain previous, it replaces the whole log.
-// docs/formats/replica.md draws the encoding.
+// docs/internals/formats/replica.md draws the encoding.
 type frame struct {
 	state    durableState
 	previous position

@@ -12,7 +12,7 @@ import (
 )
 
 // PathPrefix starts the path of each request between sites. A request is a POST that an admin key has signed with SigV4, body included.
-// Only routeStream signs just its message, whose record has the checksum of the bytes that follow. See docs/formats/sites.md.
+// Only routeStream signs just its message, whose record has the checksum of the bytes that follow. See docs/internals/formats/sites.md.
 const PathPrefix = "/_poolstore/admin/site/v1/"
 
 const (

@@ -2,7 +2,7 @@ package s3api
 
 import "github.com/poolstore/poolstore/internal/clustermap"
 
-// These limits are those of AWS, which clients assume. They are listed in docs/limits.md.
+// These limits are those of AWS, which clients assume. They are listed in docs/reference/limits.md.
 const (
 	maxKeyBytes          = clustermap.MaxObjectKeyBytes
 	maxUserMetadataBytes = 2 << 10

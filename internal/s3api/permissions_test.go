@@ -18,7 +18,7 @@ import (
 	"github.com/poolstore/poolstore/internal/settings"
 )
 
-// documentedAccess states docs/security.md independently of the route table. An operation
+// documentedAccess states docs/procedures/security.md independently of the route table. An operation
 // needs the permission of its row, and a key with prefixes can use it as its column says.
 var documentedAccess = []struct{ permission, insidePrefix, anyPrefix, noPrefix string }{
 	{"read", "GetObject HeadObject GetObjectAttributes GetObjectTagging GetObjectRetention GetObjectLegalHold GetObjectAcl " +

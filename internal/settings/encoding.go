@@ -13,7 +13,7 @@ import (
 	"github.com/poolstore/poolstore/internal/codec"
 )
 
-// A delta is | 05 | S2 block of its body |. See docs/formats/settings.md.
+// A delta is | 05 | S2 block of its body |. See docs/internals/formats/settings.md.
 //
 //	body      base target count { key value }...
 //	position  version 00, or version 01 cursor-key remainder-version

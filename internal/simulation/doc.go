@@ -2,5 +2,5 @@
 // production nodes in simulated time (testing/synctest), over a network and disks
 // that inject faults from a seed, under S3 traffic and random starts and stops of
 // runs. Checkers then compare the outcome with the promises in docs/guarantees.md.
-// docs/testing.md describes the flags.
+// docs/internals/testing.md describes the flags.
 package simulation

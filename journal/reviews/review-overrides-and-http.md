@@ -79,6 +79,6 @@ Another model read d220b36, 1c9da17, cfd24af, cb64676 and c441581. The first two
 |---|---|
 | After cb64676, a refused request that withheld its body could not be evicted for 60 s. | Fixed |
 | At format version 2, a repair between a read and the check of its fill left padding in the result. | Fixed |
-| After cfd24af, a leader of the previous release can end the protection of an override's files for good. | Open; no worse than that release. See [replication](../../docs/replication.md). |
+| After cfd24af, a leader of the previous release can end the protection of an override's files for good. | Open; no worse than that release. See [replication](../../docs/internals/consensus.md). |
 | In c441581, a cancelled run waits for its class's request lock, and keeps its buffer meanwhile. | Open |
 | c441581 gives staging a queue depth of 1 on a gated drive, which may lower the PUT rate on slow volumes. | Not measured |

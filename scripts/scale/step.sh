@@ -5,7 +5,7 @@
 #
 # PLAN is a shell file like example.plan, and HOST is this machine's name in it.
 # Run each step on all hosts at once; a host with no part in it exits with 0.
-# docs/benchmarking.md describes the steps.
+# docs/internals/benchmarking.md describes the steps.
 set -euo pipefail
 
 fail() { echo "step.sh: $*" >&2; exit 2; }

@@ -1,4 +1,4 @@
-// Package architecture checks the imports against the package table in docs/architecture.md.
+// Package architecture checks the imports against the package table in docs/internals/architecture.md.
 package architecture
 
 import (
@@ -19,7 +19,7 @@ const modulePrefix = "github.com/poolstore/poolstore/"
 
 // readPackageOrder returns the names in the first column of the table, in reading order.
 func readPackageOrder(t *testing.T) (names []string) {
-	document, err := os.ReadFile("docs/architecture.md")
+	document, err := os.ReadFile("docs/internals/architecture.md")
 	require.NoError(t, err)
 	_, section, _ := strings.Cut(string(document), "## Packages")
 	for line := range strings.Lines(section) {
@@ -55,7 +55,7 @@ func TestImportsPointDownThePackageTable(t *testing.T) {
 		for _, spec := range file.Imports {
 			imported, isInModule := strings.CutPrefix(strings.Trim(spec.Path.Value, `"`), modulePrefix)
 			if isInModule && (importerIndex < 0 || slices.Index(order, getTableName(imported)) < importerIndex) {
-				t.Errorf("%s imports %s: docs/architecture.md must list both packages, the importer first", name, imported)
+				t.Errorf("%s imports %s: docs/internals/architecture.md must list both packages, the importer first", name, imported)
 			}
 		}
 		return nil

@@ -1,5 +1,5 @@
 // Package capacity measures maintenance and a move on one set that has the extents or records of a large installation.
-// docs/repair.md and docs/benchmarking.md have the commands.
+// docs/internals/repair.md and docs/internals/benchmarking.md have the commands.
 package capacity
 
 import (

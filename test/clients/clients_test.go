@@ -1,7 +1,7 @@
 //go:build clients
 
 // Package clients runs real S3 clients on their default settings: across a decommission, and behind proxies.
-// docs/s3-compatibility.md lists the programs that it needs. Run it with `make test-clients`.
+// docs/reference/s3-compatibility.md lists the programs that it needs. Run it with `make test-clients`.
 package clients
 
 import (

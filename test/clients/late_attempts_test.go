@@ -75,7 +75,7 @@ func TestFirstAttemptsChangeNothingAfterTheirRetriesAndADecommission(t *testing.
 	t.Parallel()
 	cluster := harness.StartCluster(t, 1, harness.SmallShape)
 	upstream := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: cluster.Nodes[0].Endpoint})
-	// docs/deployment.md has this table.
+	// docs/procedures/deployment.md has this table.
 	clients := []struct {
 		name            string
 		newClient       func(*testing.T, endpoint, string) client

@@ -215,7 +215,7 @@ type checksums struct{ ChecksumCRC32, ChecksumCRC32C, ChecksumSHA1, ChecksumSHA2
 
 var partNumberPattern = regexp.MustCompile(`PartNumber:\d+`)
 
-// renumberParts applies docs/import.md to the source's description of its parts: they are numbered from 1, without gaps.
+// renumberParts applies docs/procedures/import.md to the source's description of its parts: they are numbered from 1, without gaps.
 func renumberParts(description string) string {
 	partCount := 0
 	return partNumberPattern.ReplaceAllStringFunc(description, func(string) string {

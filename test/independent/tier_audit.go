@@ -64,7 +64,7 @@ func runTierAudit(o options, c *client) error {
 	}
 }
 
-// pairBySize replaces each ETag by the size of the encrypted body, whose ETag no client knows. See docs/formats/encryption.md.
+// pairBySize replaces each ETag by the size of the encrypted body, whose ETag no client knows. See docs/internals/formats/encryption.md.
 func pairBySize(tiered, objects []listedVersion) {
 	const headerBytes, segmentBytes, segmentOverheadBytes = 25, 64 << 10, 32
 	getStoredSize := func(size int64) int64 {

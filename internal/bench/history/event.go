@@ -2,7 +2,7 @@
 //
 // A history is split by key into PartitionCount append-only files, so that an
 // audit holds only a few partitions in memory. The format is drawn in
-// docs/formats/bench-history.md.
+// docs/internals/formats/bench-history.md.
 package history
 
 // PartitionCount is the number of files in a history.

@@ -85,7 +85,7 @@ func (p *Poolstore) inspectSlot(ctx context.Context, bucket, key string) (cluste
 }
 
 // readSlotHashKey returns a map that has only the SlotHashKey of the one on a drive. It ignores
-// unknown fields, unlike a server, so it reads any release. docs/formats/control.md has the format.
+// unknown fields, unlike a server, so it reads any release. docs/internals/formats/control.md has the format.
 func readSlotHashKey(drivePath string) (*clustermap.Map, error) {
 	const fileName, fileVersion = "control/node", 1
 	filesystem, err := drive.NewOSFS(drivePath)

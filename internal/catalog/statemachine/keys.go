@@ -10,7 +10,7 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 )
 
-// The first byte of each database key that is not a record. See docs/formats/catalog.md.
+// The first byte of each database key that is not a record. See docs/internals/formats/catalog.md.
 const (
 	prefixNullIndex = record.PartitionCount + iota
 	prefixTombstoneIndex

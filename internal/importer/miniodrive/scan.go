@@ -1,7 +1,7 @@
 // Package miniodrive lists the keys and versions on a drive of MinIO, whose S3 listings omit some. It only reads.
 //
 // A bucket is a directory of the drive. Each key is a directory below it that has a file xl.meta, and may contain
-// further keys. The layout was taken from files that MinIO wrote and from its design notes; docs/formats/manifest.md has it.
+// further keys. The layout was taken from files that MinIO wrote and from its design notes; docs/internals/formats/manifest.md has it.
 package miniodrive
 
 import (

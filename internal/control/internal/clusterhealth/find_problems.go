@@ -265,7 +265,7 @@ func (s *Snapshot) explainUnavailability(set *SetHealth) findingClass {
 		class.cause = fmt.Sprintf("the drives of %s are down, and %s cannot vote after a restart until %d other "+
 			"voters confirm the log",
 			phrase.FormatList(absent), phrase.FormatList(waiting), set.getQuorum())
-		class.remedy += "; if none can ever return, see \"More failures than the parity\" in docs/failure-handling.md"
+		class.remedy += "; if none can ever return, see \"More failures than the parity\" in docs/procedures/disaster-recovery.md"
 		if set.CountMembers(func(member MemberHealth) bool { return s.FindSwappedDrive(member) != nil }) > 0 {
 			class.remedy = "wait, because a restarted set first gives a replaced drive's voter some seconds " +
 				"to return; if it lasts, " + class.remedy
