@@ -25,6 +25,7 @@ of writing; [docs/](../docs) describes the current product.
 | [encryption](encryption.md) | Encryption at rest: keys, wrapped secrets, and its cost |
 | [policies](policies.md) | Policies and sessions |
 | [quotas-and-traffic](quotas-and-traffic.md) | Quotas and traffic |
+| [manual](manual.md) | The arrangement of the manual, and following it from a fresh clone |
 | [renames](renames.md) | Technical terms for the metaphors among the identifiers; not applied yet |
 | [several-pools](several-pools.md) | One run for several pools, into named pools |
 | [tunnels](tunnels.md) | One way around a failed link |
