@@ -3,12 +3,14 @@ package migration
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
@@ -49,6 +51,7 @@ func (f *fixture) startClients(sets ...clustermap.SetID) (stop func()) {
 func TestSourcesWithUnequalCostsKeepTheirTargetBusyUntilTheEnd(t *testing.T) {
 	runWithSets(t, 4, 1, func(t *testing.T, f *fixture) {
 		const target = 4
+		clusterStartTime := time.Now()
 		// Removing a record of the narrow ranges costs their sources 2 and 4 times as much.
 		sources := map[clustermap.SetID]clustermap.SlotRange{
 			1: record.GetPartition(0).Slots(), 2: {First: 2048, Last: 2048 + 127}, 3: {First: 4096, Last: 4096 + 63},
@@ -65,11 +68,17 @@ func TestSourcesWithUnequalCostsKeepTheirTargetBusyUntilTheEnd(t *testing.T) {
 		for set := range sources {
 			defer f.startWalk(set)()
 		}
-		time.Sleep(19 * time.Second) // the target's log needs 17 s, and that of set 3 needs 14
+		startTime := time.Now()
 		for set := range sources {
-			report := f.getSummary(set).Walk
-			require.True(t, report.Finished, "set %d has %d versions left", set, report.Remaining.Versions)
+			source := f.WaitForLeader(set).Set
+			require.Eventually(t, func() bool { return source.GetWalkReport().Finished }, 30*time.Second, 10*time.Millisecond)
 		}
+		// The first call of ListUsage covers all time since the replica's start, at whatever rate the gate has had.
+		usages := f.WaitForLeader(target).Transport.GetLink().ListUsage()
+		index := slices.IndexFunc(usages, func(usage admission.Usage) bool { return usage.Resource == admission.ResourceLog })
+		require.GreaterOrEqual(t, index, 0)
+		busySeconds := usages[index].Share * time.Since(clusterStartTime).Seconds()
+		require.Less(t, time.Since(startTime).Seconds()-busySeconds, 1.5, "seconds in which the target's log was idle; the start and the end take 1")
 		totals, err := f.WaitForLeader(target).Set.GetExtentTotals()
 		require.NoError(t, err)
 		require.LessOrEqual(t, int(totals.NextID), 8, "each extent costs the target's drives a sync")
@@ -89,7 +98,8 @@ func TestTargetWithMoreWorkTakesItFaster(t *testing.T) {
 		for set := range clustermap.SetID(4) {
 			defer f.startWalk(set + 1)()
 		}
-		for f.getSummary(1).Walk.Moved.Versions < 15_000 {
+		for deadline := time.Now().Add(10 * time.Second); f.getSummary(1).Walk.Moved.Versions < 15_000; {
+			require.True(t, time.Now().Before(deadline), "timeout: expected set 1 to move half of its versions")
 			time.Sleep(10 * time.Millisecond)
 		}
 		t.Log(f.getSummary(1).Walk.Moved.Versions, f.getSummary(2).Walk.Moved.Versions)
