@@ -56,6 +56,21 @@ The clients' p99 was still 50 to 60 ms in that run. About two fifths of the rela
 The rule that compares round trips rarely refuses such a relay, because a round trip has the delays of both ends. Probes now carry the peak of steal, and a relay declines above 25% and its peers' mean.
 An absolute limit alone would leave a leader without relays when all hosts are busy. A gateway used to learn from a client's request that a relay still declines, which would have delayed about 0.2% of them by estimate; it now asks by a probe.
 
+## On 80 machines
+
+One run of `small` on 7103dc2c, with all of this page but the 15 minutes, and with faster moves: 124,800 and 195,300 versions a second, a clean audit and no error. Leaders' p99 in ms:
+
+| | No move | Rebalance | Decommission |
+|---|---|---|---|
+| Append a body: fec34cc5, and now | 74, 21 | 68, 26 | 79, 26 |
+| Commit | 51, 18 | 47, 19 | 51, 18 |
+
+No leader had over 36% of the slowest 1% of those waits. The relays' rule was not measured by itself.
+
+**The run's ratios of 0.85 and 0.78 say little,** because the hosts of two client machines slowed its reference. For the six others, key operations had 1.03 to 1.11 times their p99 before the moves, and 1.15 to 1.26 times that afterwards.
+Their listings had 1.39 in the rebalance (0.98 to 1.64). A page then waits for 20 sets instead of 16, four of which import; the sets' barriers and scans did not slow, but the gateways' calls rose from 29 to 37 ms at p99.
+What remains in every operation's tail is the gateways whose hosts withhold CPU time. A node cannot pass its own clients on.
+
 ## A transfer that waited for its timeout
 
 Raft ignores the order to campaign while a committed membership change is not applied, and a follower applies up to 30 ms late. So a transfer after such a change held
