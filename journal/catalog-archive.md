@@ -43,12 +43,28 @@ are not delayed, a fast log shortens the interval, and the worker frees its slot
 
 ## The time of a restore
 
-The aim is 130 million versions in 30 minutes, and **it is not measured at that scale**. 512,500 versions took 9 s from a log and 8 s from a checkpoint (one run, 3+1 emulated disks), of which about 5 s do not depend on the size.
-A load towards 33 million was stopped for lack of disk space: it needs more than 20 GB. Its checkpoint of 892 MB took 30 s to write. The command is in [docs/archive.md](../docs/internals/archive.md#cost).
-With 32,000 records for each extent, the loader's leases expire, and repair reports the sparse shards as corrupt; the command therefore uses 500, which has not been run.
+The aim is 130 million versions in 30 minutes. **A quarter of that took 102 s** (a3e09697, 32 quiet cores, 3+1 emulated disks, one run), which scales to 7 minutes.
+
+| Run | Load | Restore |
+|---|---|---|
+| 2 million, unversioned, fec34cc5, 12 cores of a busy machine | 53 s | 35 s from 141 MB of checkpoint and 128 MB of log; 17 s from a checkpoint alone |
+| 32.8 million, unversioned, fec34cc5 | 737 s | Still reading 3.5 GB of checkpoint and 0.9 GB of log when the run's 885 s ended |
+| 2 million, versioned, 12 cores, files in memory | 25 s | 12 s, and 9 s |
+| 32.8 million, versioned, a3e09697 | 517 s | 102 s. A second restore read its checkpoint in 28 s, and was then cut off by the run's limit. |
+
+The first large run was wasted: the small one had shown that its load would barely fit. The loader's bucket was also unversioned by accident, which adds a lookup and an index entry to each write.
+**So the restore of a large unversioned catalog is not measured.**
+
+The small unversioned run replayed about 50,000 versions a second. With a log as large as its checkpoint, 130 million would then have needed over 20 minutes for the log alone.
+So beyond 2 GiB the log is limited to a quarter of its checkpoint. That gain is computed, not measured. The large versioned run replayed about 190,000 a second, and would not have needed the limit.
+It costs up to four times as many checkpoints in a large set.
+
+With 32,000 records for each extent, the loader's leases expire, and repair reports the sparse shards as corrupt; the [command](../docs/internals/archive.md#cost) therefore uses 500.
 
 ## Limits
 
+- `staging drain` returns before the bodies are written, and only a metric shows its progress.
+- `pool abandon` took 54 s instead of about 10 when the pool was lost during a change of the control voters. Its dry run and the command each wait for an election.
 - Deleting a bucket does not wait for the archive. A restore may bring back versions of that bucket, which nothing can reach or delete.
 - If a source is lost between its seal and the seal's block, an owner's change to one of the lost versions has no body, and `set lost` does not list it. It lies in the reported interval.
 - The reclaimer of deleted versions waits for a block after each 512 records, so on hard disks it is slow outside runs.
