@@ -15,3 +15,13 @@ or until one to five minutes after the walk's last removal. Meanwhile no backlog
 | `node/transformed_bodies_test.go` | 2bc20af3 | The upload with plain and transformed parts went with the format, and so did the assertion on the stored sizes of parts. |
 | `test/independent/tier_audit.go` | 2824e07d | With encryption, remote objects are matched by their size alone. |
 | The tests of the HTTP fast path | ed68ee5e | They were deleted with it, also that of plain HTTP on a TLS port. |
+
+## A later review
+
+A model read a3e09697, 25dc3f6a, 0d9fb217, 22d1a8d2, 9e55cf9b, b100cdba, 5f6f0035, 54898642, 39e94e43 and most of ed68ee5e, and found them sound. Elsewhere it found:
+
+| Finding | Evidence | State |
+|---|---|---|
+| Since 9476b71d, [an oversized PUT diverts the slots of empty sets](../bugs/bug-oversized-put-diverts-empty-sets.md) | reproduced | a known issue |
+| [The lists of lost versions can be incomplete](../leads/lead-incomplete-lists-of-lost-versions.md) | reading only | open; the procedure states the limits |
+| 002c86f8 and 2e6106c2 removed two known issues. But a replica whose SSD is smaller than its peers', or is filled by other programs, still stays stopped until an operator frees space, and the slow voter's test runs only with `-slow-voter`. | reading only | documented |
