@@ -114,3 +114,8 @@ The rehearsal with 1,000 processes found a [storm of searches for relays](tunnel
 
 With this round's changes, are the two scored runs on 80 machines valid, and at which rates? A starved client machine doubles its own requests' latency, and so alone set p99 in one run on 32 servers.
 All 12 clients therefore load and audit, and only those whose hosts withheld least during the load send the traffic.
+
+## The question for 1,000 nodes
+
+The `small` run was valid. Does the main job also finish on 1,000 nodes, through a power loss and a partition, with a clean audit, and at which rate and latency? No run of that size has ever been audited.
+The machine time that is left allows 200 servers, 24 clients and 100 million versions, a third of the scored number.
