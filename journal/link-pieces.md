@@ -61,7 +61,7 @@ The avoidance for staged pieces, repairs and compactions came later, and has no 
 
 ## On 80 machines
 
-Commit 21f3cdfc, at `--link-speed 1Gbit`, with a clean audit: 517 and 700 MB/s, against 478 and 551 on other machines before these changes. **It is not valid:** the ratios were 1.44 to 1.50, and 1.60 to 1.87.
+Commit 7bbf3199 with cdd34b62, at `--link-speed 1Gbit`, with a clean audit: 517 and 700 MB/s, against 478 and 551 on other machines before these changes. **It is not valid:** the ratios were 1.44 to 1.50, and 1.60 to 1.87.
 
 - Markers, which carry no body, rose as much as PUTs. The withheld time rose from 35 to 52 cores. **What is full is the hosts' CPU time,** which the move's 1.6 GB/s through tunnels competes for. No queue in a node can put clients ahead of that.
 - The earlier run's rebalance had ratios of 1.13 to 1.34 at three quarters of the copy rate. We do not know how much of the difference is the rate, the machines, five changes of leader, or 48 streams in place of 24, which were never alternated.

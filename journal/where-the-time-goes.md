@@ -1,4 +1,4 @@
-# Where the time goes on 80 machines
+# Where the time goes on 80 machines and 1,000 nodes
 
 ## The question
 
@@ -89,7 +89,7 @@ One machine has no links and no starved hosts, so these need two pools of 16 mac
 2. Do a budget in place of the log's gate, and a quicker change of starved leaders, keep the `small` p99 at a higher rate?
 3. Do 1,000 processes of this round's build form a cluster, and finish both moves through a power loss and a partition? 25 machines answer that at a twentieth of the full run's cost.
 
-Neither alternation was audited. [budgets](budgets.md) and [log-admission](log-admission.md) have the decisions.
+Neither alternation was audited. [link-pieces](link-pieces.md) and [small-move-latency](small-move-latency.md) have the decisions.
 
 | `archive`, 5,000 requests a second on one set; 9 or 10 periods of 6 s each | Shard MB/s on the target | Staged write, p99 in ms | PUT p50, p99 |
 |---|---|---|---|
@@ -115,7 +115,98 @@ The rehearsal with 1,000 processes found a [storm of searches for relays](tunnel
 With this round's changes, are the two scored runs on 80 machines valid, and at which rates? A starved client machine doubles its own requests' latency, and so alone set p99 in one run on 32 servers.
 All 12 clients therefore load and audit, and only those whose hosts withheld least during the load send the traffic.
 
+## After this round's changes
+
+One run each, by the full rules, with clean audits of 42.0 and 4.3 million versions and no failed request. `archive` ran 7bbf3199 and cdd34b62 with five senders, and `small` then 7103dc2c with nine, on the same machines.
+These are other machines than the first table's, and each build has many changes, so no difference is the gain of one. **`small` is valid, and `archive` is not.**
+
+| | `small`: rebalance | decommission | `archive`: rebalance | decommission |
+|---|---|---|---|---|
+| Moved | 7.19 million | 7.80 million | 59 GB | 60 GB |
+| Rate | 124,800 a second | 195,300 | 517 MB/s | 700 |
+| **Seconds; the limit** | **58; 12** (25 by today's CPU cost) | **40; 9** (13) | **114; 62** | **86; 35** |
+| 50%, 90% and all of the work, seconds | 30, 53, 58 | 26, 37, 40 | 67, 105, 114 | 46, 75, 86 |
+| The same of the source sets | 57, 57, 57 | 40, 40, 40 | 109, 114, 114 | one set |
+| The same of the target sets | 57, 57, 57 | 40, 40, 40 | one set | 79, 85, 85 |
+| Why the last were last | none was | none was | 1.55 times the mean bytes, and two restarts of its walk | 1.14 times the mean bytes |
+| The limit that `status` named | the targets' logs, 89% of the time | the targets' logs 68%, the source's links 33% | the target's incoming links, 82% | the source's outgoing links 70%, a target's incoming 16% |
+| The workers' time | import 93%, copy 5% | import 76%, remove 12%, copy 11% | copy 86% | copy 89% |
+| PUT p50, ms: no move, during | 25.3, 24.6 | 25.3, 26.6 | 20.5, 23.6 | 20.5, 23.0 |
+| PUT p99: no move, during, afterwards | 120, 101, 68 | 120, 93, 122 | 57, 82, 56 | 57, 91, 59 |
+| The same without three starved clients | 69, 73, 59 | 69, 75, 65 | | |
+| GET p50 | 22.3, 21.5 | 22.3, 22.8 | 17.9, 21.5 | 17.9, 21.5 |
+| GET p99 | 116, 94, 61 | 116, 85, 116 | 53, 80, 55 | 53, 99, 58 |
+| Worst p99 ratio | 0.85 | 0.78 | 1.50 | 1.87 |
+| The same without those clients | 1.39 (listings); others 1.09 | 1.11 | | |
+
+| Percent: leaders, others | `small` rebalance: sources | targets | `small` decommission: sources | targets | `archive` rebalance: sources | targets | `archive` decommission: sources | targets |
+|---|---|---|---|---|---|---|---|---|
+| Computing, of the cores | 49, 34 | 53, 41 | 43, 33 | 51, 39 | 44, 23 | 43, 28 | 23, 20 | 45, 25 |
+| The part of it in `poolstore` | 28, 19 | 33, 26 | 29, 20 | 30, 24 | 23, 11 | 21, 13 | 12, 10 | 23, 12 |
+| Withheld by the host | 2, 17 | 3, 21 | 1, 13 | 2, 17 | 8, 17 | 4, 17 | 3, 10 | 7, 16 |
+| Idle | 50, 48 | 44, 38 | 56, 53 | 47, 44 | 48, 61 | 54, 54 | 74, 70 | 49, 59 |
+| Sending or receiving, of 115 MB/s | 18, 7 | 20, 19 | 33, 23 | 17, 15 | 36, 25 | 51, 52 | 46, 47 | 28, 30 |
+| Disk, as above | 18, 20 | 17, 25 | 5, 10 | 18, 22 | 15, 16 | 43, 43 | 30, 29 | 25, 25 |
+| A link's gate holds work back, of the time | 28, 27 | 35, 41 | 84, 80 | 19, 37 | 86, 83 | 92, 95 | 89, 98 | 77, 88 |
+
+- **The `small` verdict owes much to noise.** Hosts withheld half of the CPU time that two client machines needed in the reference, and a third machine's later. The reference passes the test against the two quiet
+  minutes together, but its PUT p99 is 1.8 times that of the first. We chose the six other clients after seeing the run.
+- Leaders now [leave starved hosts](cpu-steal.md). With no move, their commits' p99 was 18 ms in `small`, from 51.
+- The `archive` reference was steady for the first time, so its ratios are the move's. The rebalance copied 622 MB/s and kept 517. [link-pieces](link-pieces.md#on-80-machines) has the causes.
+- TCP's 123,000 retransmitted segments were loss probes, nearly all of them needless. Only 29 timeouts expired.
+
 ## The question for 1,000 nodes
 
 The `small` run was valid. Does the main job also finish on 1,000 nodes, through a power loss and a partition, with a clean audit, and at which rate and latency? No run of that size has ever been audited.
 The machine time that is left allows 200 servers, 24 clients and 100 million versions, a third of the scored number.
+
+## 1,000 nodes: c24121f2
+
+One run, **not valid**. The load was ended after 207 s at 99.3 million versions, and `snapshot` was left out. A machine with a leader of the new pool lost its power at second 27 of the rebalance, and one with a leader of
+the draining pool was cut off at second 17 of the decommission, each for 10 s. Those leaders are the ones that `status` named when the traffic began. The audit of 111.3 million versions was clean.
+Each machine runs one node of every pool, so a role's figures include four other nodes.
+
+| | Rebalance | Decommission |
+|---|---|---|
+| Moved; rate | 21.1 million; 384,400 a second | 21.7 million; 499,600 |
+| **Seconds; the limit** | **55; 3** (8 by today's CPU cost) | **44; 3** (8) |
+| How it is counted | 200 links at 110 MB/s and 2.9 KB for each version; 467 idle cores at 170 µs | the rebalance's costs |
+| 50%, 90% and all of the work, seconds | 29, 49, 55 | 17, 26, 43 |
+| The same of the source sets | 52, 53, 53 | 30, 37, 37 |
+| The same of the target sets | 52, 53, 53 | 27, 33, 37 |
+| Why the last were last | none was | the partition restarted the last source's walk; the control group then took 6 s to leave the pool and end the run |
+| The limit that `status` named | the targets' logs, 93% of the time | the targets' logs, always |
+| The workers' time | import 97% | remove 50%, import 47% |
+| Leaders' machines, percent: computing, withheld, idle | 55 to 62, 2, 36 to 43 | 60 to 63, 2 to 3, 35 to 37 |
+| Other machines | 44 to 45, 5, 50 to 51 | 47, 4, 49 to 50 |
+| Links, of 115 MB/s; disks busy | 5 to 8; 45 to 52 | 8 to 12; 41 to 49 |
+| PUT p50; p99, ms: no move, during | 15.2, 17.9; 42, 92 | 15.2, 18.2; 42, 70 |
+| Listing p50; p99 | 38, 61; 115, 217 | 38, 55; 115, 260 |
+| Worst p99 ratio | 2.31 | 2.27 for 437 listings; others 1.68 |
+
+### Hard cases
+
+- **The start of a move raises p99 more than its rate does.** Without one starved client, PUT p99 was 105 to 176 ms in the rebalance's first 8 s, and 36 to 63 in nearly all of its last 18, at over 400,000 versions a second. Meanwhile a node's connections rose from 220 to 313.
+  We infer that the handshakes are the cause: every gateway meets 25 new leaders at once, and 100 walks start. Gateways could dial a new pool's leaders slowly when it is added. That is not built.
+- **A cold cluster stalls.** When the traffic first reached all 1,000 nodes, each had about 620 connections, against 220 once the idle ones had closed. PUT p99 was 2.6 to 6.4 s for about 10 s. One gateway with failing dials answered two requests
+  with 503 after 13 s (`replica is not the leader`). No test reproduces that yet.
+- **The rate no longer falls near the end of a rebalance.** Its last three tenths ran at 463, 529 and 397 thousand a second. A target imported only 15,000 a second, half of the 31,000 on 80 machines; we did not trace why.
+- The decommission ran at 876,000 to 1,366,000 a second from its third tenth to its sixth. Its first 9 s and last 17 s moved a sixth of its work.
+
+## What stands in the way
+
+| Move | Times the limit | Obstacle | The measurement that shows it |
+|---|---|---|---|
+| `small`, 80 machines | 4.5 to 4.7 | The log's gate, which is set for p99. Each of ten voters applies every record beside the clients' entries. | Half of the cores are idle. Without clients the same shape decommissions 572,000 a second. Twice the gate's rate raised the commits' p99 from 19 to 34 ms. |
+| `archive`, 80 machines | 1.8 and 2.5 | Latency, not the rate. A byte crosses the links 2.3 times, and each crossing takes CPU time on hosts that have none to spare. | Markers slow down as much as PUTs, and the withheld time rises from 35 to 52 cores. Links and disks are half used. |
+| 1,000 nodes | 15 to 19 | The same gate, and the seconds in which a run starts and ends. | The tenths above. |
+
+The `archive` run has not been repeated with a lower `link-speed`, because the machine time went to the 1,000 nodes. The probes' delay suggests that a valid one needs 400 to 500 Mbit/s, or about 300 and 400 MB/s.
+
+| Core-hours | Runs |
+|---|---|
+| 176 | the first two on 80 machines |
+| 52 | the two alternations on 32 servers |
+| 23 | the two rehearsals with 1,000 processes on 25 machines, before any valid run on 80 |
+| 189 | the two scored runs |
+| 258 | 1,000 nodes |
