@@ -68,10 +68,7 @@ func TestMovesByPosition(t *testing.T) {
 		for _, s := range o.servers { // A transition intent expires by the wall clock.
 			s.clockOffset.Store(int64(maxClockOffset))
 		}
-		if o.quarantineDuration == 0 {
-			o.releaseKeptExtents()
-		}
-		o.waitUntil("nothing is leaked", func() error { _, err := o.checkStorage(); return err })
+		o.waitUntilNothingIsLeaked()
 		o.auditWithoutRedundancy()
 	})
 }

@@ -140,14 +140,7 @@ func runSeed(t *testing.T, seed uint64, logger *slog.Logger) {
 	for _, s := range o.servers { // A transition intent expires by the wall clock, which must not be behind the one that stamped it.
 		s.clockOffset.Store(int64(maxClockOffset))
 	}
-	if o.quarantineDuration == 0 {
-		o.releaseKeptExtents()
-	}
-	var stored clustermap.Tally
-	o.waitUntil("nothing is leaked", func() (err error) {
-		stored, err = o.checkStorage()
-		return err
-	})
+	stored := o.waitUntilNothingIsLeaked()
 
 	for _, w := range overwriters {
 		stored.Versions -= w.checkFinalState()

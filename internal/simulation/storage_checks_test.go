@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"path"
+	"slices"
 	"strconv"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/node"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/replica"
 )
 
 const shardDirectory = "extents/v1/shards"
@@ -136,6 +138,43 @@ func (c *cluster) checkStorage() (total clustermap.Tally, err error) {
 		return total, fmt.Errorf("the tier holds %d objects for %d tiered versions", remoteCount, total.Tiered)
 	}
 	return total, nil
+}
+
+// waitUntilNothingIsLeaked first releases the quarantines that would outlast the seed. A replica that has taken part in
+// a cold start can begin its quarantine later, when it first leads. So the release is repeated if that has happened.
+func (c *cluster) waitUntilNothingIsLeaked() (stored clustermap.Tally) {
+	var knownLeaders []*replica.Group
+	if c.quarantineDuration == 0 {
+		knownLeaders = c.listColdStartedLeaders()
+		c.releaseKeptExtents()
+	}
+	startTime := time.Now()
+	c.waitUntil("nothing is leaked", func() (err error) {
+		if stored, err = c.checkStorage(); err == nil || c.quarantineDuration != 0 || time.Since(startTime) < conditionTimeout/2 {
+			return err
+		}
+		for _, leader := range c.listColdStartedLeaders() {
+			if !slices.Contains(knownLeaders, leader) {
+				knownLeaders = append(knownLeaders, leader)
+				c.releaseKeptExtents()
+			}
+		}
+		return err
+	})
+	return stored
+}
+
+func (c *cluster) listColdStartedLeaders() (groups []*replica.Group) {
+	for _, s := range c.servers {
+		if p := s.process.Load(); p != nil && p.GetServices() != nil {
+			for _, id := range c.getMap().ListLiveSets() {
+				if set := p.GetServices().CatalogServer.GetSet(id); set != nil && set.Group().IsLeader() && set.Group().HasColdStarted() {
+					groups = append(groups, set.Group())
+				}
+			}
+		}
+	}
+	return groups
 }
 
 // releaseKeptExtents ends the quarantines of cold starts. No fault of the model may have kept anything else.
