@@ -309,6 +309,68 @@ Local processes on a shared machine, with kills for crashes, so none tests an fs
 With `throttle auto` and no faults, pool-2 retired before its reversal. The audit's start then rightly succeeded, and the checker, which expects
 a member to be down, reported 3 `missing-acknowledgement` for retired nodes. That run served only to time first moves.
 
+### The stress scenario
+
+`independent stress` replaces one pool after another while it injects random faults, one at a time. It was written because the earlier scripts throttle every run so that it never ends,
+and because the scripts with power losses and feature checks had not been kept. Each server has its own ext4 filesystems on loop devices in memory.
+
+| Added promise | Rules |
+|---|---|
+| Hot keys with long histories are current, complete and in order, also while their newest versions are deleted in mid-move | `stale-read`, `lost-version`, `unexpected-version`, `version-order`, `delete-reply` |
+| Each change has its event, and a move has none | `missing-event`, `unexpected-event`, `duplicate-event`, `event-order` |
+| A changed policy or a revoked key holds on every node | `access` |
+| The second site is equal, and a planned promotion loses nothing | The replica's audit and its requests as the primary are part of the same history. |
+| A restore loses nothing that a move has brought or taken | The clients wait from before the recovery point, so every rule applies unchanged. |
+| No device has a plain body or secret; a new root key suffices once `encryption status` says so | a search of the files; the audit |
+| No server exits by itself | `server-exited` |
+
+The search for a linearization would not end on a key with 70,000 versions and 24 clients. Its rules are necessary conditions that take O(n log n) time, so they can miss an anomaly among concurrent requests.
+
+All runs shared one machine of 32 cores with other work, at load averages of 30 to 460. So they judge answers, not speed. "Dense" builds had low limits for the walk, so that every range moves by saved copies.
+The runs from 81e418b8 on were encrypted.
+
+| Commit | Pools | Faults | Retired pools | Operations | Moved versions | Result |
+|---|---|---|---|---|---|---|
+| d97c262d | 2+1 | 9: lost SSDs, power losses, partitions | 2 | 220,225 | 47,352 | 1 remote object too many (1) |
+| 9f52cda6 | 2+1, three keys of 75,000 versions | kills, pauses, power losses, isolation, empty devices | 1 | 836,587 | 883,031 | killed when its devices had reached 18 GB, so no audit (2) |
+| 9f52cda6 | 4+2 | 9 of mixed kinds | 3 | 160,490 | 48,709 | passed |
+| 9476b71d | 3+1, 2+1, 3+2, without SSDs | 13 of mixed kinds | 6 | 249,092 | 114,930 | 1 false `missing-acknowledgement` (3) |
+| 9476b71d | 2+1 | 10: corrupt, frozen, failed and full devices | 1 | 308,930 | 72,313 | passed |
+| e166b25f, dense | 2+1, 4+2 | 17 of mixed kinds | 4 | 349,792 | 117,796 | **`unbalanced-account`** (4) |
+| 8bac2ad3, clocks off by up to 400 s | 2+1 | 17: kills, power losses, partitions, old and empty devices | 5 | 293,369 | 140,282 | only late expirations (5) |
+| 81e418b8 | 2+1 | 12: new and missing root keys, lost SSDs, power losses | 4 | 150,873 | 48,610 | 4 tiered versions unpaired (6) |
+| 81e418b8, dense | 2+1 | 29 of mixed kinds | 5 | 252,678 | 67,152 | **`unbalanced-account`** (4) |
+| 4d169339 | 2+1 | 30: promotions, power losses, pauses | 5 | 328,009 | 101,281 | passed |
+| 180fdb2f | 12+4, 2+1, 6+2 | 7 of mixed kinds | 3 | 173,839 | 63,972 | passed |
+| 180fdb2f | 2+1, three keys of 70,000 versions and 100,000 further keys | 20: power losses, partitions, old and empty devices, lost SSDs | 2 | 1,311,696 | 725,609 | passed |
+| fadf5a3a | 2+1 | 29, of every kind | 5 | 296,223 | 93,600 | passed |
+| fadf5a3a, dense | 4+2 | 13 of mixed kinds | 1 | 130,545 | 25,083 | `run-failed`, so no audit (7) |
+| fadf5a3a, dense | 4+2 | 16 of 14 kinds, without corruption | 2 | 154,551 | 20,652 | passed |
+
+No run lost a version or gave a wrong answer. Several early attempts ended in mistakes of the scenario itself, and are not listed.
+`run-local.sh` passed at 9476b71d. `run-import.sh` passed at eaa99e65 with a root key on every node, and compared 21,368 bodies. That commit has the same code as fadf5a3a.
+
+1. A restored set still kept extents, which delays the deletion of an interrupted transition's object. That cause is presumed. The audit now releases the extents first, and it has not recurred.
+2. The recorded part had no violation, and two searches without the audit's listing timed out. The second site was still copying the three keys after 10 minutes of faults and moves, and had about 198,000 of 240,000 versions.
+   Some deliveries failed with "the replica has applied a later read of the key"; the cause of the delay was not traced. The run at 180fdb2f ended with equal sites.
+3. The checker took the tier's node for a member.
+4. **A bug in the report:** after a restore that had lost nothing, a completed run no longer balanced, and showed bytes without a version as missing. Fixed in 0d9fb217.
+5. 51 `not-expired` and 65 `restore`. Those rules have days of 5 s and assume correct clocks.
+6. The checker had not counted the encryption's overhead for each part.
+7. The injected corruption hit a target's shard between its write and its verification. The version stayed on its source and the run failed with `target_differs`, as promise 3 asks.
+   The scenario still takes that for a violation, so the fault `corruption` can end a correct run.
+
+| Other finding | Outcome |
+|---|---|
+| `staging drain` returns before the bodies are written. An early attempt relied on it, and lost 1,586 staged bodies with the SSDs. | The manual says so since ad3b2d57. |
+| After a cold start, `poolstore_extent_staged_bytes` stays at 5 to 13 MB a node until `cluster release-extents`, because it counts the quarantine. | The scenario releases the extents. |
+
+A build whose reads skip live versions below deleted ones, and whose sets take a failed delivery for acknowledged, gave 22,005 `stale-read`, 8,551 `unexpected-version`, 78 `lost-version` and 4,049 `missing-event`.
+`access`, `event-order`, `duplicate-event` and `unexpected-event` have failed only in unit tests, and `server-exited` and the search for plaintext never.
+
+Not covered: `pool abandon`, overrides, forced promotions, a restore while clients write, two kinds of fault at once, hard disks, separate machines,
+a requested rate above 4,000 operations a second, and a power loss that drops unsynced direct writes.
+
 ## Findings
 
 | Commit | Finding |

@@ -22,7 +22,7 @@ No defect was found in these:
 | Read | Code |
 |---|---|
 | Before its merge | the console's object browser; unindexed bulk writes and the parsing of records by offset; batches of a replication that free their slots; the repeated transfer of a leadership; a full follower that lags; the second pool's control vote; abridged versions in a lifecycle entry; `TestEncryptionKeys` |
-| After its merge | the archive's blocks, store, writer, repair and reports; saved copies (bd24b72c); the budgets of links and volumes, and their usage report; the gate of a log; the policy parser; replication's comparison and site client; `models/secondsite`; stages of a dense range; deferred compactions; the encrypted paths of PUT, parts, copies and imports |
+| After its merge | the archive's blocks, store, writer, repair and reports; saved copies (bd24b72c); the budgets of links and volumes, and their usage report; the gate of a log; the policy parser; replication's comparison and site client; `models/secondsite`; stages of a dense range; deferred compactions; the encrypted paths of PUT, parts, copies and imports; the return of slots to a set with full staging |
 
 `models/secondsite` makes the old site equal to the new one in one step, so it says nothing about the scan that does so.
 
@@ -37,3 +37,4 @@ Not read: the console's JavaScript, the CLI, `internal/replica/background.go`, `
 | `TestFirstPoolThatIsLostJustAfterPoolAddCanBeAbandoned` | Stricter: it was an expected failure. |
 | The two expected failures in `exhausted_replica_test.go` | **Less strict:** they no longer ask for a recovery without an operator. The larger reserve avoids those states. Its test with a slow voter runs only with `-slow-voter`, and on 32 MiB instead of 16. |
 | `TestListingDoesNotWaitForAPausedLeader` | **Slightly less strict:** the count of round trips stays exact, but up to 19 measurements with background requests are discarded. |
+| `TestSourcesWithUnequalCostsKeepTheirTargetBusyUntilTheEnd` | Stricter on the target's idle time. **Less strict** on the total time, so a gate that sinks to its floor passes. |
