@@ -42,3 +42,18 @@ In the model, with three pools, 300 requests a second and links of 3 Gbit/s, one
 
 The pauses were unbounded in those runs. They are now limited to three after a write, for disks whose reads are always slow.
 When a real disk writes from its cache depends on its firmware, and **no real disk was measured**. An estimate that follows the read rate costs nothing on one that waits longer.
+
+## On the emulator
+
+`poolbench hdd move --zero-bodies --max-size 1GiB --versions 80000 --seed 1 --catalog-dir /dev/shm` on an otherwise idle machine with 32 cores. **One run each,** with clean audits; the moves take 20 to 45 s.
+The second commit also reads the least busy shards and has larger first batches, so these are not this change's own gains. Pairs are rebalance / decommission.
+
+| Commit | Clients | Whole move, MB/s | Sustained | Target's MB for each seek | Target busy | Cold GET p99: before, during | Dry run; true seconds |
+|---|---|---|---|---|---|---|---|
+| 692912b0 | 300 a second | 468 / 680 | 580 / 845 | 3.5 / 3.0 | 66% / 55% | 30, 28 / 44 | 32; 43 / 29; 34 |
+| 4f39d674 | the same | 534 / 724 | 633 / 877 | 6.7 / 3.9 | 68% / 55% | 27, 31 / 42 | 32; 38 / 26; 30 |
+| 692912b0, on another such machine | none | 643 / 719 | 789 / 899 | 7.3 / 4.5 | 78% / 52% | | 28; 31 / 18; 28 |
+| 4f39d674 | none | 662 / 948 | 826 / 1,124 | 10.3 / 7.6 | 78% / 65% | | 28; 30 / 18; 21 |
+
+The seeks have fallen, and the rates rose less than in the model. **In a decommission no disk is full now:** the targets are busy 55 to 65% of the whole move, and the sources 44 to 47%.
+We did not trace what its streams wait for. The candidates are their number, the 48 nodes' shared cores, and a write rate that is too low when the cores delay the reads that measure it.
