@@ -8,3 +8,6 @@
 so repair replaces it by the version in the journals. No ID was reused, and all bodies were intact. Stopping one node a second after the others changed a file in 1 of 4 runs.
 
 **Fix.** The test omits a file only if it is the only shard of an extent that the old catalog knows. All four runs pass with that.
+
+**Again,** under heavier load: one node had a shard of a known extent, and another an empty file, which repair then filled. The test counted that file as a second shard.
+It now omits the empty files of known extents too. The failure's output was truncated before the last files of the third node, so those were not compared by hand.

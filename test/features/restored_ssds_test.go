@@ -101,6 +101,7 @@ func (a *rolledBackArchive) hashShardFiles() map[string][md5.Size]byte {
 
 // omitUndecodableKnownShards removes from shards each file that is the only shard of an extent in the old catalog.
 // A writer leaves one if it closes an extent while the other nodes stop. Repair replaces it by the journals' version.
+// It may also leave an empty file, which is no shard.
 func (a *rolledBackArchive) omitUndecodableKnownShards(shards map[string][md5.Size]byte) {
 	var logs []byte
 	for _, node := range a.Nodes {
@@ -117,7 +118,15 @@ func (a *rolledBackArchive) omitUndecodableKnownShards(shards map[string][md5.Si
 		pathsByID[filepath.Base(path)] = append(pathsByID[filepath.Base(path)], path)
 	}
 	for id := range nextID {
-		if paths := pathsByID[strconv.Itoa(id)]; len(paths) == 1 {
+		var paths []string
+		for _, path := range pathsByID[strconv.Itoa(id)] {
+			if shards[path] == md5.Sum(nil) {
+				delete(shards, path)
+			} else {
+				paths = append(paths, path)
+			}
+		}
+		if len(paths) == 1 {
 			delete(shards, paths[0])
 		}
 	}
