@@ -87,6 +87,9 @@ func runSettingsSeed(t *testing.T, seed uint64, logger *slog.Logger) {
 	}
 	s.tierTransport = s.tiers
 	s.createCluster(seed)
+	if seed%2 == 1 { // With tunnels, the nodes that a round cuts off learn of its changes all the same.
+		s.network.RefuseTunnels()
+	}
 	s.executeUntilApplied(control.Request{Kind: control.KindThrottle})
 	s.completeRun(control.Request{Kind: control.KindRebalanceStart})
 	s.executeUntilApplied(newTierRequest(0))
