@@ -40,7 +40,7 @@ In the archive run, a node's mean probe delay followed its stolen time: 1.5 ms a
 
 ## Alternation on 32 servers
 
-An experimental build (46e120aa, not merged) switched all nodes between seven variants every 6 s, nine or ten times each. One pool of 12+4 drained into another, which served 5,000 requests a second. The hosts withheld 20 cores, and the run was not audited.
+An experimental build (not merged; its switches are in `link-variants.patch`) switched all nodes between seven variants every 6 s, nine or ten times each. One pool of 12+4 drained into another, which served 5,000 requests a second. The hosts withheld 20 cores, and the run was not audited.
 
 | Budget, MB/s | Piece, KiB | Late timers made up | Slow nodes avoided | Shards written, MB/s | p99 of a body's append, ms | PUT p99: all periods, the median period | The servers' cores |
 |---|---|---|---|---|---|---|---|
