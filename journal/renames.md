@@ -1,12 +1,14 @@
 # Technical terms for the metaphors among the identifiers
 
-**Not applied yet.** A rename conflicts with every open branch, so it is one mechanical pass while none is open. The list is from a count of the words in all
-identifiers of product code at commit 9f52cda6. It replaces metaphors, and words with several meanings. Rename by object with `gopls rename`, not by text: the same word means different things in different packages.
+The list is from a count of the words in all identifiers of product code at commit 9f52cda6. It replaces metaphors, and words with several meanings.
+It was applied in one pass while no branch was open. A throwaway program renamed by object, with `go/types`, since the same word means different things in different packages. Comments and file names followed by text.
+The program also reported each new name that shadows another. There was one, and it compiled: `holder == member` became `member == member` in the archive's listing, and is now `namedMember == member`.
+Older journal entries keep the old names.
 
 These stay: JSON names (each field has an explicit tag, and `test/architecture` checks the released ones), metric names, fault kinds such as `replica_kept`, directory names such as `catalog.kept-*`, and
-every text that users see. The simulation's mutations match source text, so run `make test-mutations` afterwards.
+every text that users see.
 
-| Package | Now | New |
+| Package | Before | Now |
 |---|---|---|
 | clustermap, and its users | `Tally`, `SlotTally`, `tally`, `getTally`, `readTally`, `getMinimumTally` | `VersionCounts`, `SlotCounts`, `counts`, `getCounts`, `readCounts`, `getMinimumCounts` |
 | control | `Stamp` (type and field), `stamp`, `getHeldStamp` | `StateVersion`, `stateVersion`, `getStoredStateVersion` |
@@ -18,7 +20,7 @@ every text that users see. The simulation's mutations match source text, so run 
 | clustermap | `startFromLargestHolders` | `startFromLargestSources` |
 | replica | `appendHolder`, `newAppendHolder`, `LogHolder`; `held_appends.go` | `appendDelayQueue`, `newAppendDelayQueue`, `BestLogVoter`; `delayed_appends.go` |
 | record | `bodyHolder` | `bodyRecord` |
-| s3api | `holdings`, `request.held` | `reservations`, `request.reserved` |
+| s3api | `holdings` | `reservations` |
 | catalog, repair, archive, admin, node, fault | `KeptExtents`, `GetKeptExtents`, `HasKeptExtents`, `ReleaseKeptExtents`, `ReleaseKeptExtentsForKey`, their `Op` and `apply` forms, `releaseKeptExtents`, `reportKeptExtents`, `repairedKeptIDs`, `ExtentsKept` | the same with `Retained` |
 | repair, extent | `keptTail`, `isTailKept`, `protectKeptTail`, `retainKeptTails`, `keptTailWindowBytes` | the same with `Retained` or `retained`; `retainTails` |
 | replica, control, node, admin, fault | `ListKept`, `DeleteKept`, `keptInfix`, `hasKept` | `ListRetainedReplicas`, `DeleteRetainedReplicas`, `retainedInfix`, `hasRetainedReplicas` |
@@ -35,7 +37,3 @@ every text that users see. The simulation's mutations match source text, so run 
 
 Kept as they are, because they are the field's own terms or the manual's: lease holder, straggler, starvation, sweep, grace period, witness, ticket, receipt, urgent (as a priority), alignment (of bytes),
 gap (between bytes or in time), run, walk, piece, override and diversion.
-
-## Splitting `replica`
-
-`replica/recovery` exists. Still to extract: the log's files as `raftlog`, and snapshots as `snapshot`, with the invariants of `pipeline.go` as assertions. Do it in the same pass.

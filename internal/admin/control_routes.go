@@ -64,7 +64,7 @@ func (h *Handler) executeCommand(
 	case control.KindStagingDrain:
 		err = h.drainStaging(ctx)
 	case control.KindReleaseExtents:
-		err = h.releaseKeptExtents(ctx, request.Name, actor)
+		err = h.releaseRetainedExtents(ctx, request.Name, actor)
 	}
 	if err != nil {
 		return control.Operation{}, err

@@ -13,8 +13,8 @@ import (
 
 // listing is what the drives of one set hold.
 type listing struct {
-	answering extent.MemberSet
-	holders   map[block]extent.MemberSet
+	answering      extent.MemberSet
+	storingMembers map[block]extent.MemberSet
 }
 
 // chain is the newest readable checkpoint, and the log blocks that continue it.
@@ -37,10 +37,12 @@ func sumBlockBytes(blocks []block) (total int64) {
 	return total
 }
 
-func (l listing) isReadable(b block) bool { return uint64(l.holders[b].CountMembers()) >= b.dataShards }
+func (l listing) isReadable(b block) bool {
+	return uint64(l.storingMembers[b].CountMembers()) >= b.dataShards
+}
 
 func (l listing) getHighestLineage() (highest uint64) {
-	for b := range l.holders {
+	for b := range l.storingMembers {
 		highest = max(highest, b.lineage)
 	}
 	return highest
@@ -48,13 +50,13 @@ func (l listing) getHighestLineage() (highest uint64) {
 
 // getMissingMembers returns the answering members that lack their piece of b.
 func (l listing) getMissingMembers(b block) extent.MemberSet {
-	return b.getMembers() & l.answering &^ l.holders[b]
+	return b.getMembers() & l.answering &^ l.storingMembers[b]
 }
 
 // listBlocks returns every block, the newest first. Of two attempts to write the same content, the more redundant is first.
 func (l listing) listBlocks() []block {
-	countSpare := func(b block) int { return l.holders[b].CountMembers() - int(b.dataShards) }
-	return slices.SortedFunc(maps.Keys(l.holders), func(a, b block) int {
+	countSpare := func(b block) int { return l.storingMembers[b].CountMembers() - int(b.dataShards) }
+	return slices.SortedFunc(maps.Keys(l.storingMembers), func(a, b block) int {
 		if order := cmp.Or(cmp.Compare(b.lineage, a.lineage), cmp.Compare(b.lastIndex, a.lastIndex), countSpare(b)-countSpare(a)); order != 0 {
 			return order
 		}

@@ -44,12 +44,12 @@ func TestChainEndsAtTheLastEntryThatItCanRead(t *testing.T) {
 		"destroyed later lineage":     {[]block{newLogBlock(2, 5, 7)}, []block{newPart(2, 5, 0, 1)}, 10, 20, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			stored := listing{answering: allOfSix, holders: map[block]extent.MemberSet{}}
+			stored := listing{answering: allOfSix, storingMembers: map[block]extent.MemberSet{}}
 			for _, b := range slices.Concat(base, test.readable) {
-				stored.holders[b] = 0b111100
+				stored.storingMembers[b] = 0b111100
 			}
 			for _, b := range test.unreadable {
-				stored.holders[b] = 0b000111
+				stored.storingMembers[b] = 0b000111
 			}
 			found, exists := stored.findChain()
 			require.True(t, exists)
@@ -93,7 +93,7 @@ func FuzzPieceName(f *testing.F) {
 		if b, member, err := parsePieceName(name); err == nil {
 			require.Regexp(t, `^[0-9a-z-]+$`, name)
 			require.LessOrEqual(t, b.getPieceBytes(), 2*maxBlockBytes)
-			listing{holders: map[block]extent.MemberSet{b: extent.NewMemberSet([]int{member})}}.findChain()
+			listing{storingMembers: map[block]extent.MemberSet{b: extent.NewMemberSet([]int{member})}}.findChain()
 		}
 	})
 }

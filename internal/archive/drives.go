@@ -124,7 +124,7 @@ func (d *setDrives) listAllPieces(ctx context.Context) (listing, error) {
 
 func (d *setDrives) listPiecesOf(ctx context.Context, awaitedCount int) (listing, error) {
 	var mutex sync.Mutex
-	found := listing{holders: map[block]extent.MemberSet{}}
+	found := listing{storingMembers: map[block]extent.MemberSet{}}
 	_, err := runWithoutStragglers(ctx, d.getAllMembers(), awaitedCount, func(ctx context.Context, member int) error {
 		reply, err := d.callMember(ctx, member, listTimeout, methodList)
 		if err != nil {
@@ -134,9 +134,9 @@ func (d *setDrives) listPiecesOf(ctx context.Context, awaitedCount int) (listing
 		defer mutex.Unlock()
 		found.answering.Add(member)
 		for reader := codec.NewReader(reply); reader.Len() > 0 && reader.Err() == nil; {
-			b, holder, err := parsePieceName(reader.String())
-			if err == nil && holder == member && b.set == uint64(d.set) && b.getMembers()&^d.getAllMembers() == 0 {
-				found.holders[b] |= extent.NewMemberSet([]int{member})
+			b, namedMember, err := parsePieceName(reader.String())
+			if err == nil && namedMember == member && b.set == uint64(d.set) && b.getMembers()&^d.getAllMembers() == 0 {
+				found.storingMembers[b] |= extent.NewMemberSet([]int{member})
 			}
 		}
 		return nil
@@ -240,15 +240,15 @@ func (d *setDrives) writePieces(
 	})
 }
 
-// readBlock asks as few of holders as it needs, those with data shards first.
-func (d *setDrives) readBlock(ctx context.Context, b block, holders extent.MemberSet) ([]byte, error) {
+// readBlock asks as few of storingMembers as it needs, those with data shards first.
+func (d *setDrives) readBlock(ctx context.Context, b block, storingMembers extent.MemberSet) ([]byte, error) {
 	members := b.getMembers().ListMembers()
 	pieces, cause := make([][]byte, len(members)), error(nil)
 	for missingCount := int(b.dataShards); missingCount > 0; {
-		if holders.CountMembers() < missingCount {
+		if storingMembers.CountMembers() < missingCount {
 			return nil, errors.Join(fmt.Errorf("%w: %s", errUnreadable, b.getPieceName(members[0])), cause, ctx.Err())
 		}
-		asked := extent.NewMemberSet(holders.ListMembers()[:missingCount])
+		asked := extent.NewMemberSet(storingMembers.ListMembers()[:missingCount])
 		var failed extent.MemberSet
 		failed, cause = runOnMembers(asked, func(member int) error {
 			name := b.getPieceName(member)
@@ -259,7 +259,7 @@ func (d *setDrives) readBlock(ctx context.Context, b block, holders extent.Membe
 			pieces[slices.Index(members, member)] = piece
 			return nil
 		})
-		holders, missingCount = holders&^asked, failed.CountMembers()
+		storingMembers, missingCount = storingMembers&^asked, failed.CountMembers()
 	}
 	return b.decodePieces(pieces)
 }
@@ -269,8 +269,8 @@ func (d *setDrives) deleteBlocks(ctx context.Context, stored listing, isObsolete
 	var requests [clustermap.MaxSetSize][]byte
 	var members extent.MemberSet
 	for _, b := range slices.DeleteFunc(stored.listBlocks(), func(b block) bool { return !isObsolete(b) }) {
-		members |= stored.holders[b]
-		for _, member := range stored.holders[b].ListMembers() {
+		members |= stored.storingMembers[b]
+		for _, member := range stored.storingMembers[b].ListMembers() {
 			requests[member] = codec.AppendString(requests[member], b.getPieceName(member))
 		}
 	}

@@ -229,7 +229,7 @@ func (l *leader) loadTail(ctx context.Context, generation uint64) error {
 
 // countLogBlocks includes empty and abandoned blocks, which only a checkpoint deletes.
 func countLogBlocks(stored listing, checkpoint block) (count int) {
-	for b := range stored.holders {
+	for b := range stored.storingMembers {
 		if b.isLog() && b.lineage == checkpoint.lineage {
 			count++
 		}
@@ -358,7 +358,7 @@ func (l *leader) deleteUnfinishedCheckpoints(ctx context.Context) error {
 		return err
 	}
 	isFinished := map[uint64]bool{}
-	for b := range stored.holders {
+	for b := range stored.storingMembers {
 		isFinished[b.checkpoint] = isFinished[b.checkpoint] || b.partCount > 0
 	}
 	l.drives.deleteBlocks(ctx, stored, func(b block) bool { return !b.isLog() && !isFinished[b.checkpoint] })
@@ -375,7 +375,7 @@ func (l *leader) deleteSuperseded(ctx context.Context, checkpointID uint64) erro
 	if !exists || found.parts[0].checkpoint != checkpointID {
 		return errors.New("the drives do not list the new checkpoint as the newest")
 	}
-	checkpoint, keepsLineages := found.parts[0], len(l.set.GetKeptExtents().Unknown) > 0
+	checkpoint, keepsLineages := found.parts[0], len(l.set.GetRetainedExtents().Unknown) > 0
 	l.drives.deleteBlocks(ctx, stored, func(b block) bool {
 		if b.lineage != checkpoint.lineage {
 			return b.lineage < checkpoint.lineage && !keepsLineages

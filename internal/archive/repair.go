@@ -46,7 +46,7 @@ func (l *leader) repairChain(ctx context.Context, corrupt map[block]extent.Membe
 		return 0, err
 	}
 	for b, members := range corrupt {
-		stored.holders[b] &^= members
+		stored.storingMembers[b] &^= members
 	}
 	if before.lineage != 0 && stored.getHighestLineage() > before.lineage {
 		l.updateTail(func(t *tail) {
@@ -86,7 +86,7 @@ func (l *leader) rebuildBlock(ctx context.Context, stored listing, b block) (fai
 	if missing == 0 {
 		return 0, nil
 	}
-	request := rebuildRequest{Piece: b.getPieceName(missing.ListMembers()[0]), Holders: stored.holders[b], Missing: missing}
+	request := rebuildRequest{Piece: b.getPieceName(missing.ListMembers()[0]), StoringMembers: stored.storingMembers[b], Missing: missing}
 	return callWriter[extent.MemberSet](ctx, l, methodRebuild, logTimeout, request)
 }
 
@@ -107,7 +107,7 @@ func (s *Service) ScrubSet(ctx context.Context, set clustermap.SetID) (corruptCo
 	corrupt := map[block]extent.MemberSet{}
 	_, verifyErr := runOnMembers(stored.answering, func(member int) error {
 		for _, b := range found.listBlocks() {
-			if !stored.holders[b].Contains(member) {
+			if !stored.storingMembers[b].Contains(member) {
 				continue
 			}
 			name := codec.AppendString(nil, b.getPieceName(member))

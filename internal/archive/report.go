@@ -95,21 +95,21 @@ func decodeReports(properties []catalog.Property) ([]storedReport, error) {
 	return reports, nil
 }
 
-// readReports returns the reports with the given name prefix that holder stores.
-func (s *Service) readReports(ctx context.Context, holder clustermap.SetID, prefix string) ([]storedReport, error) {
-	properties, err := s.config.Reports.ListProperties(ctx, holder, prefix)
+// readReports returns the reports with the given name prefix that member stores.
+func (s *Service) readReports(ctx context.Context, member clustermap.SetID, prefix string) ([]storedReport, error) {
+	properties, err := s.config.Reports.ListProperties(ctx, member, prefix)
 	if err != nil {
-		return nil, fmt.Errorf("cannot read the reports of restores from set %d: %w", holder, err)
+		return nil, fmt.Errorf("cannot read the reports of restores from set %d: %w", member, err)
 	}
 	return decodeReports(properties)
 }
 
 func getReportPrefix(set clustermap.SetID) string { return fmt.Sprintf("%s%d/", reportPrefix, set) }
 
-func (s *Service) readPage(ctx context.Context, holder clustermap.SetID, name string) (catalog.Property, error) {
-	properties, err := s.config.Reports.ListProperties(ctx, holder, name)
+func (s *Service) readPage(ctx context.Context, member clustermap.SetID, name string) (catalog.Property, error) {
+	properties, err := s.config.Reports.ListProperties(ctx, member, name)
 	if err == nil && len(properties) != 1 {
-		err = fmt.Errorf("set %d lacks the page %q of lost versions", holder, name)
+		err = fmt.Errorf("set %d lacks the page %q of lost versions", member, name)
 	}
 	if err != nil {
 		return catalog.Property{}, err
@@ -118,18 +118,18 @@ func (s *Service) readPage(ctx context.Context, holder clustermap.SetID, name st
 }
 
 // findReports returns the reports of set, and the live set that stores them.
-func (s *Service) findReports(ctx context.Context, set clustermap.SetID) (holder clustermap.SetID, reports []storedReport, err error) {
+func (s *Service) findReports(ctx context.Context, set clustermap.SetID) (member clustermap.SetID, reports []storedReport, err error) {
 	m := s.config.View.GetMap()
-	holders := m.ListLiveSets()
+	storingMembers := m.ListLiveSets()
 	if set == 0 || set > m.LastIDs.Set {
 		return 0, nil, fmt.Errorf("set %d does not exist", set)
-	} else if slices.Contains(holders, set) {
-		holders = []clustermap.SetID{set}
+	} else if slices.Contains(storingMembers, set) {
+		storingMembers = []clustermap.SetID{set}
 	}
-	for _, holder := range holders {
-		reports, readErr := s.readReports(ctx, holder, getReportPrefix(set))
+	for _, member := range storingMembers {
+		reports, readErr := s.readReports(ctx, member, getReportPrefix(set))
 		if err = cmp.Or(err, readErr); len(reports) > 0 {
-			return holder, reports, nil
+			return member, reports, nil
 		}
 	}
 	return 0, nil, err
@@ -142,10 +142,10 @@ func (s *Service) ListLosses(ctx context.Context, query LossQuery) (LossPage, er
 		page.Abandonment = new(control.DescribeAbandonment(*abandonment))
 		return page, nil // Its reports are gone with it.
 	}
-	holder, reports, err := s.findReports(ctx, query.Set)
+	member, reports, err := s.findReports(ctx, query.Set)
 	for _, report := range reports {
 		if index := query.Page - page.PageCount; index >= 0 && index < report.PageCount {
-			property, err := s.readPage(ctx, holder, report.getPageName(index))
+			property, err := s.readPage(ctx, member, report.getPageName(index))
 			if err == nil {
 				err = codec.DecodeJSON(property.Value, &page.Versions)
 			}
@@ -200,10 +200,10 @@ func (s *Service) copyReport(ctx context.Context, report storedReport, from, to 
 	return s.storeReport(ctx, to, report)
 }
 
-func (s *Service) storeReport(ctx context.Context, holder clustermap.SetID, report storedReport) error {
+func (s *Service) storeReport(ctx context.Context, member clustermap.SetID, report storedReport) error {
 	property, err := report.encode()
 	if err != nil {
 		return errors.Join(errors.New("cannot encode the report of a restore"), err)
 	}
-	return s.config.Reports.SetProperty(ctx, holder, property)
+	return s.config.Reports.SetProperty(ctx, member, property)
 }

@@ -191,7 +191,7 @@ func (j *restoreJob) readBlocks(ctx context.Context, stored listing, blocks []bl
 	group.Go(func() error {
 		defer close(payloads)
 		for _, b := range blocks {
-			payload, err := drives.readBlock(ctx, b, stored.holders[b])
+			payload, err := drives.readBlock(ctx, b, stored.storingMembers[b])
 			for deadline := time.Now().Add(blockRetryDuration); err != nil; payload, err = drives.readBlock(ctx, b, b.getMembers()) {
 				if time.Now().After(deadline) || wait.Sleep(ctx, time.Second) != nil {
 					return err

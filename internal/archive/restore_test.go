@@ -289,16 +289,16 @@ func TestRestoreWaitsForASlowDriveThatHasTheOnlyCopyOfABlock(t *testing.T) {
 		}
 		version := putVersion(c, "/archive/last", nil)
 		time.Sleep(archiveDelay)
-		var holders []*nodetest.Server
+		var storingMembers []*nodetest.Server
 		for index, s := range c.Servers {
 			if len(listPieces(s)) > before[index] {
-				holders = append(holders, s)
+				storingMembers = append(storingMembers, s)
 			}
 		}
-		require.Len(t, holders, 2)
-		loseSSDsAndArchives(c, holders[:1])
+		require.Len(t, storingMembers, 2)
+		loseSSDsAndArchives(c, storingMembers[:1])
 		time.Sleep(archiveDelay)
-		holders[1].Drives[0].SetFaultHook(func(_ drivetest.Operation, name string) error {
+		storingMembers[1].Drives[0].SetFaultHook(func(_ drivetest.Operation, name string) error {
 			if name == archive.Directory {
 				time.Sleep(4 * time.Second)
 			}
@@ -306,7 +306,7 @@ func TestRestoreWaitsForASlowDriveThatHasTheOnlyCopyOfABlock(t *testing.T) {
 		})
 		status := startRestore(c, 1)
 		time.Sleep(archiveDelay)
-		holders[1].Drives[0].SetFaultHook(nil)
+		storingMembers[1].Drives[0].SetFaultHook(nil)
 		followRestore(c, status)
 		requireBody(c, version, nil)
 	})

@@ -177,9 +177,9 @@ func (w *checkpointWriter) writePart() error {
 
 // rebuildRequest asks for the pieces of Missing. Piece is the name of any piece of the block.
 type rebuildRequest struct {
-	Piece   string           `json:"piece"`
-	Holders extent.MemberSet `json:"holders"`
-	Missing extent.MemberSet `json:"missing"`
+	Piece          string           `json:"piece"`
+	StoringMembers extent.MemberSet `json:"holders"`
+	Missing        extent.MemberSet `json:"missing"`
 }
 
 // handleRebuild returns the members that have not taken their piece. It fails only if the block cannot be read.
@@ -191,7 +191,7 @@ func (s *Service) handleRebuild(ctx context.Context, _ clustermap.NodeID, reques
 	}
 	ctx = admission.WithClass(ctx, admission.ClassUrgentRepair)
 	members := b.getMembers() & drives.getAllMembers()
-	payload, err := drives.readBlock(ctx, b, request.Holders&members)
+	payload, err := drives.readBlock(ctx, b, request.StoringMembers&members)
 	if err != nil {
 		return 0, err
 	}

@@ -20,14 +20,14 @@ const ReadsNoVersion clustermap.Epoch = math.MaxUint32
 // The first byte of an encoded Selector.
 const (
 	nullSelector byte = iota + 1
-	foreignSelector
+	externalSelector
 	notNullSelector
 )
 
 // AppendTo appends the encoding of s.
 func (s Selector) AppendTo(dst []byte) []byte {
-	if s.ForeignID != "" {
-		return codec.AppendString(append(dst, foreignSelector), s.ForeignID)
+	if s.ExternalID != "" {
+		return codec.AppendString(append(dst, externalSelector), s.ExternalID)
 	}
 	if s.IsNotNull {
 		return record.AppendSequence(append(dst, notNullSelector), s.Sequence)
@@ -38,8 +38,8 @@ func (s Selector) AppendTo(dst []byte) []byte {
 // ReadSelector reads what Selector.AppendTo wrote.
 func ReadSelector(r *codec.Reader) Selector {
 	kind := codec.ReadEnum(r, "selector kind", notNullSelector)
-	if kind == foreignSelector {
-		return Selector{ForeignID: r.String()}
+	if kind == externalSelector {
+		return Selector{ExternalID: r.String()}
 	}
 	return Selector{Null: kind == nullSelector, Sequence: record.ReadSequence(r), IsNotNull: kind == notNullSelector}
 }
@@ -214,7 +214,7 @@ func (r WriteResult) Encode() []byte { return r.AppendTo(make([]byte, 0, 32)) }
 func (r WriteResult) AppendTo(dst []byte) []byte {
 	dst = codec.AppendBool(codec.AppendBool(record.AppendSequence(dst, r.Sequence), r.Null), r.Marker)
 	dst = append(codec.AppendUint64(dst, uint64(r.ModTime)), byte(r.Versioning))
-	return append(dst, r.ForeignID...)
+	return append(dst, r.ExternalID...)
 }
 
 func readWriteResult(r *codec.Reader) WriteResult {

@@ -14,8 +14,8 @@ const OpcodeBaseImport Opcode = 176
 
 // The opcodes with which an import changes its bucket.
 const (
-	OpAppendForeign = OpcodeBaseImport + iota
-	OpChangeForeign
+	OpAppendExternal = OpcodeBaseImport + iota
+	OpChangeExternal
 )
 
 // The errors of a bucket that is being imported.
@@ -24,29 +24,29 @@ var (
 	ErrImportFenced    = rpc.NewError("catalog.import_fenced", "import pass was stopped or replaced")
 )
 
-// MaxForeignVersions bounds a ForeignAppend, and so the time for which it holds the log.
-const MaxForeignVersions = 256
+// MaxExternalVersions bounds a ExternalAppend, and so the time for which it holds the log.
+const MaxExternalVersions = 256
 
-// ForeignVersion is an imported version. It keeps its time, its null flag and its locks.
-type ForeignVersion struct {
-	// Record has no identity and no location. Its Foreign.Pass must be the bucket's active pass.
+// ExternalVersion is an imported version. It keeps its time, its null flag and its locks.
+type ExternalVersion struct {
+	// Record has no identity and no location. Its External.Pass must be the bucket's active pass.
 	record.Record
 	// Replaced, unless zero, is an older copy of the version, which is deleted in the same entry.
 	Replaced record.Sequence
 }
 
-// ForeignAppend makes imported versions the latest of their key. They get consecutive sequences, of which
+// ExternalAppend makes imported versions the latest of their key. They get consecutive sequences, of which
 // the result has the first. The request fails with ErrPreconditionFailed if the key has changed since it was read.
-type ForeignAppend struct {
+type ExternalAppend struct {
 	Target
 	// Latest is the sequence of the key's latest version, or zero if it has none.
 	Latest   record.Sequence
-	Versions []ForeignVersion // oldest first
-	Body     Body             // their bodies, one after another
+	Versions []ExternalVersion // oldest first
+	Body     Body              // their bodies, one after another
 }
 
-// Encode returns the payload of OpAppendForeign.
-func (a *ForeignAppend) Encode() []byte {
+// Encode returns the payload of OpAppendExternal.
+func (a *ExternalAppend) Encode() []byte {
 	const typicalVersionBytes = 192
 	dst := record.AppendSequence(make([]byte, 0, typicalVersionBytes*len(a.Versions)), a.Latest)
 	for index := range a.Versions {
@@ -56,16 +56,16 @@ func (a *ForeignAppend) Encode() []byte {
 	return dst
 }
 
-// ForeignChange replaces the tags and locks of an imported version, or deletes it. Object Lock does not restrict it.
-type ForeignChange struct {
+// ExternalChange replaces the tags and locks of an imported version, or deletes it. Object Lock does not restrict it.
+type ExternalChange struct {
 	Target
 	Pass    uint32
 	Version record.Sequence
 	Mutable *record.Mutable // nil deletes the version
 }
 
-// Encode returns the payload of OpChangeForeign.
-func (c *ForeignChange) Encode() []byte {
+// Encode returns the payload of OpChangeExternal.
+func (c *ExternalChange) Encode() []byte {
 	dst := record.AppendSequence(codec.AppendUvarint(nil, c.Pass), c.Version)
 	if c.Mutable == nil {
 		return dst
@@ -73,10 +73,10 @@ func (c *ForeignChange) Encode() []byte {
 	return (&record.Record{Mutable: *c.Mutable}).AppendValue(dst)
 }
 
-// DecodeForeignChange reads what ForeignChange.Encode wrote. The result has no Target.
-func DecodeForeignChange(payload []byte) (ForeignChange, error) {
+// DecodeExternalChange reads what ExternalChange.Encode wrote. The result has no Target.
+func DecodeExternalChange(payload []byte) (ExternalChange, error) {
 	r := codec.NewReader(payload)
-	change := ForeignChange{Pass: uint32(r.Uvarint()), Version: record.ReadSequence(r)}
+	change := ExternalChange{Pass: uint32(r.Uvarint()), Version: record.ReadSequence(r)}
 	if r.Len() == 0 {
 		return change, r.Err()
 	}
@@ -90,13 +90,13 @@ func DecodeForeignChange(payload []byte) (ForeignChange, error) {
 }
 
 // ParseBucketSelector is ParseSelector for a version ID in bucket. In an imported or mirrored bucket,
-// every ID that the bucket cannot have assigned itself is a foreign one.
+// every ID that the bucket cannot have assigned itself is an external one.
 func ParseBucketSelector(bucket *clustermap.Bucket, versionID string) (selector Selector, ok bool) {
 	selector, ok = ParseSelector(versionID)
-	base, hasForeignIDs := bucket.GetSequenceBase()
+	base, hasExternalIDs := bucket.GetSequenceBase()
 	isNative := ok && (selector.Sequence.IsZero() || selector.Sequence.Position-base < clustermap.ImportSequenceSpan)
-	if isNative || !hasForeignIDs {
+	if isNative || !hasExternalIDs {
 		return selector, ok
 	}
-	return Selector{ForeignID: versionID}, len(versionID) <= record.MaxForeignIDBytes
+	return Selector{ExternalID: versionID}, len(versionID) <= record.MaxExternalIDBytes
 }

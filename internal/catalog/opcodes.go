@@ -57,14 +57,14 @@ const (
 	OpStorePlaceholder
 	OpSkipExtentIDs
 	OpKeepExtents
-	OpReleaseKeptExtents
+	OpReleaseRetainedExtents
 	OpDeleteByID // only in old logs
 	_            // a query of format version 3
 	OpPutSelfCopy
 	OpLeaseExtents
 	OpSkipPositions
 	OpSkipUnconfirmedExtentIDs
-	OpReleaseKeptExtentsForKey
+	OpReleaseRetainedExtentsForKey
 	OpListLeases
 )
 

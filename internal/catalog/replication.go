@@ -187,9 +187,9 @@ func DecodeMirrorVersions(payload []byte) (m MirrorVersions, err error) {
 			return m, cmp.Or(r.Err(), err)
 		}
 		mutable, _ := version.Value.DecodeMutable() // ParseNewValue has read it
-		switch id := version.Value.DecodeSummary().Foreign.ID; {
+		switch id := version.Value.DecodeSummary().External.ID; {
 		case !version.Value.IsImported() || version.Value.IsNull() != (id == "") || id == record.NullVersionID:
-			r.Failf("a mirrored version needs either a foreign ID or the null flag")
+			r.Failf("a mirrored version needs either an external ID or the null flag")
 		case mutable.IsTiered() || mutable.RestoreOngoing || mutable.RestoreExpiry != 0 || !mutable.Revision.IsZero():
 			r.Failf("a mirrored version has no tier, restore or revision")
 		case version.Value.IsMarker() && version.Value.StoredSize() != 0 || version.HasBody && mutable.IsBodyLost:
@@ -205,7 +205,7 @@ func DecodeMirrorVersions(payload []byte) (m MirrorVersions, err error) {
 type idSet map[string]bool
 
 func (s idSet) addID(r *codec.Reader, id string) {
-	if id == "" || len(id) > record.MaxForeignIDBytes || len(s) > MaxMirroredVersions || s[id] {
+	if id == "" || len(id) > record.MaxExternalIDBytes || len(s) > MaxMirroredVersions || s[id] {
 		r.Failf("version ID %.100q is empty, too long or repeated, or the message has more than %d", id, MaxMirroredVersions)
 	}
 	s[id] = true

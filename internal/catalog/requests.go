@@ -28,9 +28,9 @@ type Target struct {
 
 // Selector picks one version of a key. The zero value picks the latest.
 type Selector struct {
-	Null      bool
-	Sequence  record.Sequence // ignored if Null is set
-	ForeignID string          // of an imported version; excludes the other fields
+	Null       bool
+	Sequence   record.Sequence // ignored if Null is set
+	ExternalID string          // of an imported version; excludes the other fields
 	// IsNotNull keeps Sequence from selecting a null version, whose ID it is not.
 	IsNotNull bool
 }
@@ -113,12 +113,12 @@ type WriteResult struct {
 	Marker     bool
 	ModTime    int64                 // Unix nanoseconds
 	Versioning clustermap.Versioning // the bucket's state when the write was applied
-	ForeignID  string                // of an imported version
+	ExternalID string                // of an imported version
 }
 
 // VersionID returns the S3 version ID of a result with a nonzero Sequence.
 func (r WriteResult) VersionID() string {
-	return record.FormatVersionID(r.Sequence, r.Null, r.ForeignID)
+	return record.FormatVersionID(r.Sequence, r.Null, r.ExternalID)
 }
 
 // GetRequest reads one version.

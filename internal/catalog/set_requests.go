@@ -26,14 +26,14 @@ type PlaceholderCommand struct {
 
 // SlotCounters counts what a set stores for a slot.
 type SlotCounters struct {
-	clustermap.Tally
+	clustermap.VersionCounts
 	Records    int64 // of every kind, tombstones included
 	Tombstones int64
 }
 
 // AddCounters adds other to c.
 func (c *SlotCounters) AddCounters(other SlotCounters) {
-	c.Add(other.Tally)
+	c.Add(other.VersionCounts)
 	c.Records += other.Records
 	c.Tombstones += other.Tombstones
 }
@@ -50,8 +50,8 @@ func AppendSlotCounters(dst []byte, slot clustermap.Slot, c *SlotCounters) []byt
 // ReadSlotCounters reads what AppendSlotCounters wrote.
 func ReadSlotCounters(r *codec.Reader) (clustermap.Slot, SlotCounters) {
 	slot := clustermap.Slot(r.Uint16())
-	tally := clustermap.Tally{Versions: r.Varint(), Markers: r.Varint(), Tiered: r.Varint(), Bytes: r.Varint()}
-	return slot, SlotCounters{tally, r.Varint(), r.Varint()}
+	counts := clustermap.VersionCounts{Versions: r.Varint(), Markers: r.Varint(), Tiered: r.Varint(), Bytes: r.Varint()}
+	return slot, SlotCounters{counts, r.Varint(), r.Varint()}
 }
 
 // CloseExtentCommand is the payload of OpCloseExtent.
@@ -78,8 +78,8 @@ type ExtentPage struct {
 type EpochCommand struct {
 	Epoch clustermap.Epoch `json:"Epoch"`
 	Run   clustermap.RunID `json:"Run"`
-	// KeptSlots are no part of Run, also if they are sealed: their data is where it belongs.
-	KeptSlots []clustermap.SlotRange `json:"KeptSlots,omitempty"`
+	// DivertedSlots are no part of Run, also if they are sealed: their data is where it belongs.
+	DivertedSlots []clustermap.SlotRange `json:"KeptSlots,omitempty"`
 }
 
 // SealCommand is the payload of OpSeal.

@@ -72,8 +72,8 @@ func (t SlotTable) UpdateStates(slots clustermap.SlotRange, update func(*SlotSta
 	return coalesced
 }
 
-// MarkKeptSlots returns the table as a run sees it, in which the sealed ones among kept count as owned.
-func (t SlotTable) MarkKeptSlots(kept []clustermap.SlotRange) SlotTable {
+// MarkDivertedSlots returns the table as a run sees it, in which the sealed ones among kept count as owned.
+func (t SlotTable) MarkDivertedSlots(kept []clustermap.SlotRange) SlotTable {
 	for _, slots := range kept {
 		t = t.UpdateStates(slots, func(state *SlotState) {
 			if state.Status == SlotSealed {

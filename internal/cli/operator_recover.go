@@ -66,7 +66,7 @@ func parseGroup(text string) (clustermap.SetID, error) {
 
 func newClusterRecoverCommand() *cobra.Command {
 	var fencedNodes []string
-	var keptNode string
+	var retainingNode string
 	command := newLastResortCommand("recover control|SET", "Restart a group without voters that will never return",
 		func(s lastResortSession) error {
 			set, err := parseGroup(s.getArgument(0))
@@ -74,7 +74,7 @@ func newClusterRecoverCommand() *cobra.Command {
 				return err
 			}
 			warning := "Writes that only lost or fenced voters hold will be lost."
-			if keptNode != "" {
+			if retainingNode != "" {
 				warning = "Versions that only the other replicas hold will disappear from the set. Their catalogs are kept."
 			}
 			if set == 0 && s.options.IsPoweredOff {
@@ -84,7 +84,7 @@ func newClusterRecoverCommand() *cobra.Command {
 				return err
 			}
 			plan, err := s.client.ForceRecovery(s.ctx, s.clusterSecret,
-				control.RecoveryRequest{Set: set, Fence: splitNames(fencedNodes), Keep: strings.TrimSpace(keptNode), LastResortOptions: s.options})
+				control.RecoveryRequest{Set: set, Fence: splitNames(fencedNodes), Keep: strings.TrimSpace(retainingNode), LastResortOptions: s.options})
 			if err != nil {
 				return err
 			}
@@ -105,7 +105,7 @@ group, that flag also revokes every admin key; "poolstore cluster create-key" th
 compared. It continues from the catalog on that node, and keeps the others under another name.`
 	command.Flags().StringSliceVar(&fencedNodes, "fence", nil,
 		"`nodes` whose absent voters can never return; keep them off until the group has recovered")
-	command.Flags().StringVar(&keptNode, "keep", "", "`node` whose catalog a diverged set continues from")
+	command.Flags().StringVar(&retainingNode, "keep", "", "`node` whose catalog a diverged set continues from")
 	return command
 }
 

@@ -16,8 +16,8 @@ type Abandonment struct {
 	// Slots are those that the set owned, or was a source of. Only their keys can have lost a change.
 	Slots []SlotRange `json:"Slots,omitempty"`
 	// Stored is what the set last reported, at StoredTime. That is zero if it never reported.
-	Stored     Tally     `json:"Stored,omitzero"`
-	StoredTime time.Time `json:"StoredTime,omitzero"`
+	Stored     VersionCounts `json:"Stored,omitzero"`
+	StoredTime time.Time     `json:"StoredTime,omitzero"`
 	// IsPending is set until every other set has fenced this one, and the handoffs of its slots are logged.
 	IsPending bool `json:"IsPending,omitempty"`
 }

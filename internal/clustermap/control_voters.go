@@ -19,7 +19,7 @@ func (m *Map) ChooseControlVoters(isHealthy, isVoting func(Member) bool, leader 
 	if len(choice.candidates) == 0 {
 		return m.ControlVoters
 	}
-	voters := choice.listKeptVoters(leader)
+	voters := choice.listHealthyVoters(leader)
 	for len(voters) > choice.voterCount {
 		voters = choice.removeVoter(voters)
 	}
@@ -172,8 +172,8 @@ func (c *voterChoice) getRank(member Member, isVoting func(Member) bool) candida
 	return rankUnusable
 }
 
-// listKeptVoters returns the healthy voters, leader first. Of equal choices, the last voter loses its vote.
-func (c *voterChoice) listKeptVoters(leader NodeID) (voters []voterCandidate) {
+// listHealthyVoters returns the healthy voters, leader first. Of equal choices, the last voter loses its vote.
+func (c *voterChoice) listHealthyVoters(leader NodeID) (voters []voterCandidate) {
 	for _, member := range c.m.ControlVoters {
 		if voter, isMember := c.nodes[member.Node]; isMember && c.m.GetDrive(member.Drive) != nil && c.isHealthy(member) {
 			voter.Member = member

@@ -32,8 +32,8 @@ type Diversion struct {
 	Slots SlotRange `json:"Slots"`
 }
 
-// ListKeptSlots returns the slots that set has diverted, and that a run must therefore not walk.
-func (m *Map) ListKeptSlots(set SetID) (kept []SlotRange) {
+// ListDivertedSlots returns the slots that set has diverted, and that a run must therefore not walk.
+func (m *Map) ListDivertedSlots(set SetID) (kept []SlotRange) {
 	for _, diversion := range m.Diversions {
 		if diversion.Set == set && m.GetSetPool(set).AcceptsSlots() {
 			kept = append(kept, diversion.Slots)
@@ -85,7 +85,7 @@ func (m *Map) keepDivertedSlotsOnSources(measured Measurements) {
 	isKept := make([]bool, SlotCount)
 	for _, source := range m.ListLiveSets() {
 		clear(isKept)
-		for _, slots := range m.ListKeptSlots(source) {
+		for _, slots := range m.ListDivertedSlots(source) {
 			fillSlots(isKept, slots, true)
 		}
 		for _, sealed := range measured.Usage[source].Sealed {
@@ -256,8 +256,8 @@ func (p *planner) sumBytesOnOtherSets(diversion Diversion) (byteCount float64) {
 		if set == diversion.Set {
 			continue
 		}
-		for _, tally := range p.measured.Usage[set].listSlots(diversion.Slots) {
-			byteCount += float64(tally.GetStoredBytes())
+		for _, counts := range p.measured.Usage[set].listSlots(diversion.Slots) {
+			byteCount += float64(counts.GetStoredBytes())
 		}
 	}
 	return byteCount
@@ -267,9 +267,9 @@ func (p *planner) sumBytesOnOtherSets(diversion Diversion) (byteCount float64) {
 func (p *planner) sumInflowsByOwner() map[SetID]float64 {
 	inflow := map[SetID]float64{}
 	for _, set := range p.sets {
-		for _, tally := range p.listMovableSlots(set) {
-			if owner := p.owners[tally.Slot]; owner != set {
-				inflow[owner] += float64(tally.GetStoredBytes())
+		for _, counts := range p.listMovableSlots(set) {
+			if owner := p.owners[counts.Slot]; owner != set {
+				inflow[owner] += float64(counts.GetStoredBytes())
 			}
 		}
 	}
@@ -277,27 +277,27 @@ func (p *planner) sumInflowsByOwner() map[SetID]float64 {
 }
 
 // listMovableSlots returns what set stores, except what it keeps of diverted slots.
-func (p *planner) listMovableSlots(set SetID) []SlotTally {
-	kept := p.m.ListKeptSlots(set)
+func (p *planner) listMovableSlots(set SetID) []SlotCounts {
+	kept := p.m.ListDivertedSlots(set)
 	if len(kept) == 0 {
 		return p.measured.Usage[set].Slots
 	}
-	return slices.DeleteFunc(slices.Clone(p.measured.Usage[set].Slots), func(tally SlotTally) bool {
-		return slices.ContainsFunc(kept, func(slots SlotRange) bool { return slots.Contains(tally.Slot) })
+	return slices.DeleteFunc(slices.Clone(p.measured.Usage[set].Slots), func(counts SlotCounts) bool {
+		return slices.ContainsFunc(kept, func(slots SlotRange) bool { return slots.Contains(counts.Slot) })
 	})
 }
 
-// startFromLargestHolders lets a plan start from where the data of diverted slots is, not from who takes their writes.
-func (p *planner) startFromLargestHolders(diversions []Diversion) {
+// startFromLargestSources lets a plan start from where the data of diverted slots is, not from who takes their writes.
+func (p *planner) startFromLargestSources(diversions []Diversion) {
 	for _, diversion := range diversions {
 		var surplusBytes int64 // of the keeper over the owners
 		for _, set := range p.sets {
-			for _, tally := range p.measured.Usage[set].listSlots(diversion.Slots) {
+			for _, counts := range p.measured.Usage[set].listSlots(diversion.Slots) {
 				switch set {
 				case diversion.Set:
-					surplusBytes += tally.GetStoredBytes()
-				case p.owners[tally.Slot]:
-					surplusBytes -= tally.GetStoredBytes()
+					surplusBytes += counts.GetStoredBytes()
+				case p.owners[counts.Slot]:
+					surplusBytes -= counts.GetStoredBytes()
 				}
 			}
 		}

@@ -37,7 +37,7 @@ func (f *fillModel) measure() Measurements {
 		var usage SetUsage
 		for group, byteCount := range f.stored[set] {
 			if byteCount > 0 {
-				usage.Slots = append(usage.Slots, SlotTally{Slot(group * groupSlots), Tally{Bytes: byteCount}})
+				usage.Slots = append(usage.Slots, SlotCounts{Slot(group * groupSlots), VersionCounts{Bytes: byteCount}})
 			}
 			if byteCount > 0 && f.getOwner(group) != set {
 				usage.Sealed = append(usage.Sealed, SlotRange{Slot(group * groupSlots), Slot((group+1)*groupSlots - 1)})
@@ -76,7 +76,7 @@ func (f *fillModel) walkSources(groupCount int) (hasWork bool) {
 		availableBytes[set] = space.AvailableBytes - space.CapacityBytes/200 // the clients' share of the last room
 	}
 	for _, source := range f.ListLiveSets() {
-		kept, remaining := f.ListKeptSlots(source), groupCount
+		kept, remaining := f.ListDivertedSlots(source), groupCount
 		for group, byteCount := range f.stored[source] {
 			owner, isKept := f.getOwner(group), func(slots SlotRange) bool {
 				return slots.Contains(Slot(group * groupSlots))

@@ -8,7 +8,7 @@ import (
 // Flow is the data that a run moves from one pool to another, or between the sets of one pool.
 type Flow struct {
 	From, To PoolID
-	Tally
+	VersionCounts
 }
 
 // PoolFill is a pool's stored bytes before and after a run, without parity.
@@ -26,15 +26,15 @@ type Plan struct {
 }
 
 // SumFlows returns the total of the plan's flows.
-func (p Plan) SumFlows() (total Tally) {
+func (p Plan) SumFlows() (total VersionCounts) {
 	for _, flow := range p.Flows {
-		total.Add(flow.Tally)
+		total.Add(flow.VersionCounts)
 	}
 	return total
 }
 
 func (p *planner) describePlan() Plan {
-	flows := map[[2]PoolID]Tally{}
+	flows := map[[2]PoolID]VersionCounts{}
 	beforeBytes, afterBytes, capacityBytes := map[PoolID]int64{}, map[PoolID]int64{}, map[PoolID]int64{}
 	isSource, isTarget := map[SetID]bool{}, map[SetID]bool{}
 	space := p.m.ComputeSetSpace(p.measured.Space)
@@ -43,21 +43,21 @@ func (p *planner) describePlan() Plan {
 		capacityBytes[from] += space[set].CapacityBytes
 		beforeBytes[from] += int64(p.keptBytes[set])
 		afterBytes[from] += int64(p.keptBytes[set])
-		for _, tally := range p.listMovableSlots(set) {
-			owner := p.owners[tally.Slot]
+		for _, counts := range p.listMovableSlots(set) {
+			owner := p.owners[counts.Slot]
 			to := p.m.GetSet(owner).Pool
-			beforeBytes[from] += tally.GetStoredBytes()
-			afterBytes[to] += tally.GetStoredBytes()
+			beforeBytes[from] += counts.GetStoredBytes()
+			afterBytes[to] += counts.GetStoredBytes()
 			if owner != set {
 				flow := flows[[2]PoolID{from, to}]
-				flow.Add(tally.Tally)
+				flow.Add(counts.VersionCounts)
 				flows[[2]PoolID{from, to}], isSource[set], isTarget[owner] = flow, true, true
 			}
 		}
 	}
 	var plan Plan
-	for pools, tally := range flows {
-		plan.Flows = append(plan.Flows, Flow{From: pools[0], To: pools[1], Tally: tally})
+	for pools, counts := range flows {
+		plan.Flows = append(plan.Flows, Flow{From: pools[0], To: pools[1], VersionCounts: counts})
 	}
 	slices.SortFunc(plan.Flows, func(a, b Flow) int {
 		return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To))
@@ -78,10 +78,10 @@ func (p *planner) describePlan() Plan {
 }
 
 // EstimateLaterDrain approximates the plan of a decommission of pool after p, a rebalance. stored is what the pool holds now.
-func (p Plan) EstimateLaterDrain(m *Map, pool PoolID, stored Tally) (later Plan) {
+func (p Plan) EstimateLaterDrain(m *Map, pool PoolID, stored VersionCounts) (later Plan) {
 	for _, flow := range p.Flows {
 		if flow.From == pool && flow.To != pool {
-			stored = stored.GetExcess(flow.Tally)
+			stored = stored.GetExcess(flow.VersionCounts)
 		}
 	}
 	var capacityBytes float64
@@ -95,7 +95,7 @@ func (p Plan) EstimateLaterDrain(m *Map, pool PoolID, stored Tally) (later Plan)
 	}
 	for _, fill := range p.Fill {
 		if share := float64(fill.CapacityBytes) / max(capacityBytes, 1); fill.Pool != pool {
-			later.Flows = append(later.Flows, Flow{pool, fill.Pool, Tally{Versions: int64(share * float64(stored.Versions)), Bytes: int64(share * float64(stored.Bytes))}})
+			later.Flows = append(later.Flows, Flow{pool, fill.Pool, VersionCounts{Versions: int64(share * float64(stored.Versions)), Bytes: int64(share * float64(stored.Bytes))}})
 		}
 	}
 	return later

@@ -60,14 +60,14 @@ func newPlanner(m *Map, measured Measurements) *planner {
 		weights: slices.Repeat([]float64{1}, SlotCount), totalWeight: SlotCount,
 		storedBytes: map[SetID]float64{}, keptBytes: map[SetID]float64{}}
 	for _, set := range p.sets {
-		for _, tally := range measured.Usage[set].Slots {
-			p.storedBytes[set] += float64(max(tally.GetStoredBytes(), 0))
+		for _, counts := range measured.Usage[set].Slots {
+			p.storedBytes[set] += float64(max(counts.GetStoredBytes(), 0))
 		}
 		p.keptBytes[set] = p.storedBytes[set]
 		p.totalWeight += p.storedBytes[set]
-		for _, tally := range p.listMovableSlots(set) {
-			weight := float64(max(tally.GetStoredBytes(), 0))
-			p.weights[tally.Slot] += weight
+		for _, counts := range p.listMovableSlots(set) {
+			weight := float64(max(counts.GetStoredBytes(), 0))
+			p.weights[counts.Slot] += weight
 			p.keptBytes[set] -= weight
 		}
 	}
@@ -142,10 +142,10 @@ func (p *planner) computeTargets(sets []SetID, space map[SetID]SetSpace, minimum
 
 // limitByCatalogs lowers each set's available bytes to those of the average versions that its catalog has room for.
 func (p *planner) limitByCatalogs(space map[SetID]SetSpace) map[SetID]SetSpace {
-	var total Tally
+	var total VersionCounts
 	for _, usage := range p.measured.Usage {
-		for _, tally := range usage.Slots {
-			total.Add(tally.Tally)
+		for _, counts := range usage.Slots {
+			total.Add(counts.VersionCounts)
 		}
 	}
 	for set, limited := range space {

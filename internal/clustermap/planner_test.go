@@ -83,7 +83,7 @@ func measureAtRest(m *Map, slotBytes []int64) Measurements {
 	measured := Measurements{Usage: map[SetID]SetUsage{}}
 	for slot, owner := range m.listOwners() {
 		if usage := measured.Usage[owner]; slotBytes[slot] > 0 {
-			usage.Slots = append(usage.Slots, SlotTally{Slot(slot), Tally{Versions: 1, Bytes: slotBytes[slot]}})
+			usage.Slots = append(usage.Slots, SlotCounts{Slot(slot), VersionCounts{Versions: 1, Bytes: slotBytes[slot]}})
 			measured.Usage[owner] = usage
 		}
 	}

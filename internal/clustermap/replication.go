@@ -59,7 +59,7 @@ type Mirror struct {
 
 // GetSequenceBase returns what is added to the position of each of the bucket's sequences,
 // and whether the bucket may hold versions with other IDs.
-func (b *Bucket) GetSequenceBase() (base uint64, hasForeignIDs bool) {
+func (b *Bucket) GetSequenceBase() (base uint64, hasExternalIDs bool) {
 	switch {
 	case b.Mirror != nil:
 		return b.Mirror.SequenceBase, true

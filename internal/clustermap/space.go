@@ -18,7 +18,7 @@ const (
 )
 
 // GetStoredBytes returns the bytes of the bodies and records, without parity.
-func (t Tally) GetStoredBytes() int64 { return t.Bytes + t.Versions*recordBytes }
+func (t VersionCounts) GetStoredBytes() int64 { return t.Bytes + t.Versions*recordBytes }
 
 // DriveSpace is a recent measurement of the filesystem that holds a drive.
 type DriveSpace struct {

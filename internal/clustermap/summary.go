@@ -15,10 +15,10 @@ type SetSummary struct {
 	AppliedIndex     uint64 `json:"AppliedIndex"`
 	Generation       uint64 `json:"Generation,omitempty"` // as in CommitMark
 	// IntactParent is the generation that Generation continues, if its override has kept a quorum.
-	IntactParent uint64     `json:"IntactParent,omitempty"`
-	Stored       Tally      `json:"Stored"` // every record in the set, sealed slots included
-	Sealed       Tally      `json:"Sealed"` // the part of Stored that is in sealed slots
-	Walk         WalkReport `json:"Walk"`
+	IntactParent uint64        `json:"IntactParent,omitempty"`
+	Stored       VersionCounts `json:"Stored"` // every record in the set, sealed slots included
+	Sealed       VersionCounts `json:"Sealed"` // the part of Stored that is in sealed slots
+	Walk         WalkReport    `json:"Walk"`
 	// CatalogFull means that the set refuses new records, because its voters' filesystems are full.
 	CatalogFull bool `json:"CatalogFull"`
 	// CatalogAvailableBytes is the least room that a voter has for new records.
@@ -49,20 +49,20 @@ type LeaderLoad struct {
 	CommitTailLatency time.Duration `json:"CommitTailLatency,omitempty"`
 }
 
-// SlotTally counts the records that one set holds for one slot.
-type SlotTally struct {
+// SlotCounts counts the records that one set holds for one slot.
+type SlotCounts struct {
 	Slot Slot
-	Tally
+	VersionCounts
 }
 
 // SetUsage is a set's input to the planner.
 type SetUsage struct {
-	Slots  []SlotTally // owned and sealed slots that are not empty, in order
-	Sealed []SlotRange // slots for which the set is a source
+	Slots  []SlotCounts // owned and sealed slots that are not empty, in order
+	Sealed []SlotRange  // slots for which the set is a source
 }
 
 // listSlots returns the part of Slots that is within slots.
-func (u SetUsage) listSlots(slots SlotRange) []SlotTally {
+func (u SetUsage) listSlots(slots SlotRange) []SlotCounts {
 	first := sort.Search(len(u.Slots), func(index int) bool { return u.Slots[index].Slot >= slots.First })
 	end := sort.Search(len(u.Slots), func(index int) bool { return u.Slots[index].Slot > slots.Last })
 	return u.Slots[first:end]

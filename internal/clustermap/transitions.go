@@ -81,7 +81,7 @@ func (m *Map) equalizeFill(measured Measurements) (_ Plan, isImproved bool) {
 	diversions, currentOwners := m.Diversions, m.listOwners()
 	m.Diversions = nil
 	planner := newPlanner(m, measured)
-	planner.startFromLargestHolders(diversions)
+	planner.startFromLargestSources(diversions)
 	isImproved = planner.equalizeFill()
 	plan, owners := planner.describePlan(), planner.owners
 	m.Diversions = filterDiversions(diversions, func(set SetID, slot Slot) bool { return owners[slot] == set })

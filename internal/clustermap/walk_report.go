@@ -2,55 +2,55 @@ package clustermap
 
 import "time"
 
-// Tally counts versions. Markers and Tiered are included in Versions; Bytes
+// VersionCounts counts versions. Markers and Tiered are included in Versions; Bytes
 // counts local bodies, without parity, including the parts of open uploads.
-type Tally struct {
+type VersionCounts struct {
 	Versions int64 `json:"Versions"`
 	Markers  int64 `json:"Markers"`
 	Tiered   int64 `json:"Tiered"`
 	Bytes    int64 `json:"Bytes"`
 }
 
-// Add adds other to the tally.
-func (t *Tally) Add(other Tally) {
+// Add adds other to the counts.
+func (t *VersionCounts) Add(other VersionCounts) {
 	t.Versions += other.Versions
 	t.Markers += other.Markers
 	t.Tiered += other.Tiered
 	t.Bytes += other.Bytes
 }
 
-// Subtract subtracts other from the tally.
-func (t *Tally) Subtract(other Tally) {
-	t.Add(Tally{-other.Versions, -other.Markers, -other.Tiered, -other.Bytes})
+// Subtract subtracts other from the counts.
+func (t *VersionCounts) Subtract(other VersionCounts) {
+	t.Add(VersionCounts{-other.Versions, -other.Markers, -other.Tiered, -other.Bytes})
 }
 
 // GetExcess returns by how much each count exceeds that of other, or zero where it does not.
-func (t Tally) GetExcess(other Tally) Tally {
+func (t VersionCounts) GetExcess(other VersionCounts) VersionCounts {
 	t.Subtract(other)
-	return Tally{max(t.Versions, 0), max(t.Markers, 0), max(t.Tiered, 0), max(t.Bytes, 0)}
+	return VersionCounts{max(t.Versions, 0), max(t.Markers, 0), max(t.Tiered, 0), max(t.Bytes, 0)}
 }
 
 // MoveCounts sums WalkReport.Moved and WalkReport.Received over the runs of one set. Only an override lowers it.
 type MoveCounts struct {
-	Moved    Tally `json:"Moved,omitzero"`
-	Received Tally `json:"Received,omitzero"`
+	Moved    VersionCounts `json:"Moved,omitzero"`
+	Received VersionCounts `json:"Received,omitzero"`
 }
 
 // WalkReport is one source set's replicated account of one run. The account
 // balances when Sealed = Moved + Deleted + Remaining and the digests are equal.
 type WalkReport struct {
-	Run            RunID `json:"Run"`
-	Sealed         Tally `json:"Sealed"`    // in sealed slots when the set began the run
-	Moved          Tally `json:"Moved"`     // removed on a receipt for an equivalent version
-	Deleted        Tally `json:"Deleted"`   // removed on a receipt for a tombstone
-	Remaining      Tally `json:"Remaining"` // in sealed slots now, failed versions included
-	FailedVersions int64 `json:"FailedVersions"`
+	Run            RunID         `json:"Run"`
+	Sealed         VersionCounts `json:"Sealed"`    // in sealed slots when the set began the run
+	Moved          VersionCounts `json:"Moved"`     // removed on a receipt for an equivalent version
+	Deleted        VersionCounts `json:"Deleted"`   // removed on a receipt for a tombstone
+	Remaining      VersionCounts `json:"Remaining"` // in sealed slots now, failed versions included
+	FailedVersions int64         `json:"FailedVersions"`
 	// UnreadableVersions is the part of FailedVersions that has the kind FailureUnreadable.
 	UnreadableVersions int64  `json:"UnreadableVersions,omitempty"`
 	SourceDigest       uint64 `json:"SourceDigest"` // sum over moved records, computed by the source
 	TargetDigest       uint64 `json:"TargetDigest"` // the same sum, computed by the targets from their catalogs
 	// Received is what the set has imported as a target, and did not count before.
-	Received Tally `json:"Received,omitzero"`
+	Received VersionCounts `json:"Received,omitzero"`
 	// IsReceivedCounted is set if the set began the run at format version 4 or later.
 	IsReceivedCounted bool `json:"IsReceivedCounted,omitempty"`
 	// Earlier covers the set's runs before this one. It is zero unless IsReceivedCounted.

@@ -218,7 +218,7 @@ func (c *mapChanger) gatherAbandonmentInput(ctx context.Context, targets control
 	ctx, cancel := context.WithTimeout(ctx, clusterhealth.SetCallTimeout)
 	defer cancel()
 	input.Abandonment.Assignments = m.Assignments
-	input.Abandonment.Tables, _, input.Err = c.fetchSlotHolders(ctx, others)
+	input.Abandonment.Tables, _, input.Err = c.fetchLastOwners(ctx, others)
 	return input
 }
 
@@ -323,13 +323,13 @@ func (c *mapChanger) reassignAbandonedSlots(epoch clustermap.Epoch) error {
 		return struct{}{}, c.catalogs.FenceAbandonedSets(ctx, set, policy.BuildFenceCommand(s))
 	})
 	for cmp.Or(errs...) == nil {
-		tables, holders, err := c.fetchSlotHolders(ctx, sets)
+		tables, lastOwners, err := c.fetchLastOwners(ctx, sets)
 		if err != nil {
 			return err
 		}
-		resets := tables.resealUnownedSlots(sets, holders, epoch)
+		resets := tables.resealUnownedSlots(sets, lastOwners, epoch)
 		if len(resets) == 0 {
-			return c.commitRebuiltHandoffs(holders)
+			return c.commitRebuiltHandoffs(lastOwners)
 		}
 		_, errs = mapConcurrently(resets, func(reset setReset) (struct{}, error) {
 			return struct{}{}, c.catalogs.ResetSlots(ctx, reset.set, reset.command)
@@ -345,7 +345,7 @@ type setReset struct {
 
 // resealUnownedSlots returns the commands of step 4 that are still needed. It also replaces the cached source
 // list of each holder that is sealed: in the result, that lists exactly the other sets that have the slot sealed.
-func (t slotTables) resealUnownedSlots(sets []clustermap.SetID, holders []slotHolder, epoch clustermap.Epoch) (resets []setReset) {
+func (t slotTables) resealUnownedSlots(sets []clustermap.SetID, lastOwners []lastOwner, epoch clustermap.Epoch) (resets []setReset) {
 	for first := 0; first < clustermap.SlotCount; {
 		slots := clustermap.SlotRange{First: clustermap.Slot(first), Last: clustermap.SlotCount - 1}
 		var sealed []clustermap.Source
@@ -355,7 +355,7 @@ func (t slotTables) resealUnownedSlots(sets []clustermap.SetID, holders []slotHo
 				sealed = append(sealed, clustermap.Source{Set: set, SealEpoch: max(epoch, state.Epoch)})
 			}
 		}
-		if first += slots.Len(); len(sealed) == 0 || holders[slots.First].state.Status == catalog.SlotOwned {
+		if first += slots.Len(); len(sealed) == 0 || lastOwners[slots.First].state.Status == catalog.SlotOwned {
 			continue
 		}
 		for index, source := range sealed {
@@ -364,9 +364,9 @@ func (t slotTables) resealUnownedSlots(sets []clustermap.SetID, holders []slotHo
 					Sources: slices.Concat(sealed[:index], sealed[index+1:])}})
 			}
 		}
-		holder := slotHolder{sealed[0].Set, &catalog.SlotState{Slots: slots, Status: catalog.SlotSealed, Epoch: sealed[0].SealEpoch, Sources: sealed[1:]}}
+		owner := lastOwner{sealed[0].Set, &catalog.SlotState{Slots: slots, Status: catalog.SlotSealed, Epoch: sealed[0].SealEpoch, Sources: sealed[1:]}}
 		for slot := int(slots.First); slot < first; slot++ {
-			holders[slot] = holder
+			lastOwners[slot] = owner
 		}
 	}
 	return resets

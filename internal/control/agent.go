@@ -137,7 +137,7 @@ func (a *Agent) registerHandlers() {
 	handleMethod(transport, methodExchangeAddresses, a.addresses.handleExchangeAddresses)
 	handleMethod(transport, methodGetReplicaStatus, a.recoverer.handleGetReplicaStatus)
 	handleMethod(transport, methodScheduleKeyRevocation, a.recoverer.handleScheduleKeyRevocation)
-	handleMethod(transport, methodDeleteKeptReplicas, a.voterHost.handleDeleteKeptReplicas)
+	handleMethod(transport, methodDeleteRetainedReplicas, a.voterHost.handleDeleteRetainedReplicas)
 	handleOnLeader(a, methodSync, (*coordinator).handleSync)
 	handleOnLeader(a, methodRegisterWaiting, (*coordinator).handleRegisterWaiting)
 	handleOnLeader(a, methodExecute, (*coordinator).handleExecute)
@@ -187,7 +187,7 @@ func (a *Agent) Changed() <-chan struct{} { return a.changed.getChannel() }
 // outcome is overdue. That map may be active elsewhere, so the set must not take the write.
 func (a *Agent) IsSlotUndecided(set clustermap.SetID, slot clustermap.Slot) bool {
 	undecided := a.undecided.Load()
-	if undecided == nil || undecided.epoch != a.view.Load().stamp.PendingEpoch {
+	if undecided == nil || undecided.epoch != a.view.Load().stateVersion.PendingEpoch {
 		return false
 	}
 	return slices.ContainsFunc(undecided.lost[set], func(lost clustermap.Assignment) bool {
@@ -225,7 +225,7 @@ func (a *Agent) adoptStored(stored *publication) error {
 		}
 	}
 	a.installView(view)
-	if view.stamp.PendingEpoch != 0 { // undecidedTimeout may have passed before the restart
+	if view.stateVersion.PendingEpoch != 0 { // undecidedTimeout may have passed before the restart
 		a.markUndecided(view)
 	}
 	return a.assumeIdentity(stored.Recipient)
@@ -259,7 +259,7 @@ func (a *Agent) adoptPublication(p *publication) error {
 		a.refresher.hasFailed.Store(false)
 		a.isClusterFull.Store(p.IsClusterFull)
 	}
-	if p.VotersSettled && a.voterHost.settledEpoch.Swap(uint32(p.Stamp.MapEpoch)) != uint32(p.Stamp.MapEpoch) {
+	if p.VotersSettled && a.voterHost.settledEpoch.Swap(uint32(p.StateVersion.MapEpoch)) != uint32(p.StateVersion.MapEpoch) {
 		a.voterHost.voterWakeup.notifyAll()
 	}
 	if err := a.persistView(p.Recipient); err != nil || id != 0 {
@@ -271,12 +271,12 @@ func (a *Agent) adoptPublication(p *publication) error {
 func (a *Agent) installView(next *viewState) {
 	a.unwrapSecrets(next)
 	previous := a.view.Swap(next)
-	if next.stamp.PendingEpoch != previous.stamp.PendingEpoch {
+	if next.stateVersion.PendingEpoch != previous.stateVersion.PendingEpoch {
 		if a.undecidedTimer != nil {
 			a.undecidedTimer.Stop()
 		}
 		a.undecided.Store(nil)
-		if next.stamp.PendingEpoch != 0 {
+		if next.stateVersion.PendingEpoch != 0 {
 			a.undecidedTimer = time.AfterFunc(undecidedTimeout, func() {
 				a.markUndecided(next)
 				a.RequestRefresh()
@@ -293,7 +293,7 @@ func (a *Agent) installView(next *viewState) {
 }
 
 func (a *Agent) markUndecided(view *viewState) {
-	a.undecided.Store(&undecidedSlots{view.stamp.PendingEpoch, view.active.value.ListLostSlots(view.pending.value)})
+	a.undecided.Store(&undecidedSlots{view.stateVersion.PendingEpoch, view.active.value.ListLostSlots(view.pending.value)})
 }
 
 func (a *Agent) assumeIdentity(id clustermap.NodeID) error {

@@ -45,7 +45,7 @@ func (a *Agent) loadPublication() (*publication, error) {
 				local.Path, stored.Recipient, stored.ClusterID, copies[0].drive.Path, copies[0].Recipient, copies[0].ClusterID)
 		}
 	}
-	slices.SortStableFunc(copies, func(a, b storedPublication) int { return cmp.Compare(b.Stamp.Version, a.Stamp.Version) })
+	slices.SortStableFunc(copies, func(a, b storedPublication) int { return cmp.Compare(b.StateVersion.Version, a.StateVersion.Version) })
 	for _, stored := range copies {
 		var err error
 		if stored.SettingsFile != nil {
@@ -87,7 +87,7 @@ func writeView(filesystem drive.FS, id clustermap.NodeID, view *viewState, isDam
 		committed, _ = readNodeReference(filesystem) // Without it, the settings are written in full.
 	}
 	return storeSettings(filesystem, nodeDirectory, committed, view.settings.value, func(next *settingsFile) error {
-		p := view.buildPublication(id, view.stamp.KeepSettingsBases())
+		p := view.buildPublication(id, view.stateVersion.KeepSettingsBases())
 		p.SettingsFile = next
 		return writeDocumentFile(filesystem, nodeStateFile, p)
 	})
@@ -111,7 +111,7 @@ func (a *Agent) CheckDriveOwner(filesystem drive.FS) error {
 // persistView stores the view on the working drives. The caller holds adoptLock.
 func (a *Agent) persistView(id clustermap.NodeID) error {
 	view := a.view.Load()
-	return a.store.storeView(a.ctx, a.listWorkingDrives(), view.stamp.Version, func(filesystem drive.FS, isDamaged bool) error {
+	return a.store.storeView(a.ctx, a.listWorkingDrives(), view.stateVersion.Version, func(filesystem drive.FS, isDamaged bool) error {
 		return writeView(filesystem, id, view, isDamaged)
 	})
 }

@@ -69,7 +69,7 @@ func (e *enrollment) createCluster(ctx context.Context, request controlstate.Req
 	defer cancel()
 	_, errs := mapConcurrently(m.Nodes, func(node clustermap.Node) (clusterhealth.NodeReport, error) {
 		return callNode[clusterhealth.NodeReport](ctx, e.config.Transport, node.Address, methodPublish,
-			view.buildPublication(node.ID, controlstate.Stamp{}))
+			view.buildPublication(node.ID, controlstate.StateVersion{}))
 	})
 	if err := cmp.Or(errs...); err != nil {
 		e.config.Logger.Warn("a server did not receive the first map", "error", err)
@@ -97,9 +97,9 @@ func (e *enrollment) deliverFirstMap(ctx context.Context, address string) error 
 		return nil
 	}
 	for _, node := range view.active.value.Nodes {
-		if node.Address == address && view.stamp.Version == 0 {
+		if node.Address == address && view.stateVersion.Version == 0 {
 			_, err := callNode[clusterhealth.NodeReport](ctx, e.config.Transport, address, methodPublish,
-				view.buildPublication(node.ID, controlstate.Stamp{}))
+				view.buildPublication(node.ID, controlstate.StateVersion{}))
 			return err
 		}
 	}

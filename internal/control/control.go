@@ -115,8 +115,8 @@ type Services struct {
 	GetShardHealth func(context.Context, clustermap.SetID) (clusterhealth.ShardHealth, error)
 	// ListReplicas returns the node's running catalog replicas. It must not block.
 	ListReplicas func() []LocalReplica
-	// DeleteKeptCatalogs deletes the node's replicas of a set that replica.Storage has kept.
-	DeleteKeptCatalogs func(clustermap.SetID) error
+	// DeleteRetainedCatalogs deletes the node's replicas of a set that replica.Storage has kept.
+	DeleteRetainedCatalogs func(clustermap.SetID) error
 	// ListReadSets returns NodeReport.ReadSets. It must not block.
 	ListReadSets func() []clustermap.SetID
 }

@@ -111,7 +111,7 @@ func (c *coordinator) coordinateCluster() error {
 // distributeState wakes the workers after a state change, and starts those of new nodes and sets.
 func (c *coordinator) distributeState() error {
 	s := c.getState()
-	if previous := c.publisher.view.Load(); previous.stamp.Version != s.Version {
+	if previous := c.publisher.view.Load(); previous.stateVersion.Version != s.Version {
 		view, err := previous.deriveFromState(s)
 		if err != nil {
 			return err

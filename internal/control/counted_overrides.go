@@ -17,9 +17,9 @@ import (
 
 // reportDivergedSets reports whether a set has diverged, and names the first one in `status`.
 func (c *mapChanger) reportDivergedSets(
-	s *controlstate.State, tables slotTables, holders []slotHolder, generations map[clustermap.SetID]uint64,
+	s *controlstate.State, tables slotTables, lastOwners []lastOwner, generations map[clustermap.SetID]uint64,
 ) bool {
-	isOutdated := func(handoff controlstate.Handoff) bool { return tables.hasOutdatedOwnership(handoff, holders) }
+	isOutdated := func(handoff controlstate.Handoff) bool { return tables.hasOutdatedOwnership(handoff, lastOwners) }
 	for _, set := range slices.Sorted(maps.Keys(generations)) {
 		var assigned controlstate.Handoff
 		assigned.ID.Source = set
@@ -42,10 +42,10 @@ func (c *mapChanger) reportDivergedSets(
 	return false
 }
 
-// checkCountedOverridesAligned refuses a map that changes the slots of a set that may have diverged.
-func (c *mapChanger) checkCountedOverridesAligned(current, next *clustermap.Map) error {
+// checkCountedOverridesReconciled refuses a map that changes the slots of a set that may have diverged.
+func (c *mapChanger) checkCountedOverridesReconciled(current, next *clustermap.Map) error {
 	for _, set := range current.ListLiveSets() {
-		if replica.IsCountedOverride(c.monitor.getSetObservation(set).Summary.Generation) && c.needsAlignment(set) &&
+		if replica.IsCountedOverride(c.monitor.getSetObservation(set).Summary.Generation) && c.needsReconciliation(set) &&
 			len(current.ListLostSlots(next)[set])+len(next.ListLostSlots(current)[set]) > 0 {
 			return fmt.Errorf("an earlier release has overridden set %d, whose slots are not yet aligned with the other sets; "+
 				"try again once `poolstore status` shows no problem with a set", set)

@@ -102,7 +102,7 @@ func (d *slotDiverter) tryUpdateDiversions(refusing clustermap.SetID) (isStale b
 		}
 	}
 	hasUnavailableSet := slices.Contains(slices.Collect(maps.Values(measured.Unavailable)), true)
-	if hasUnavailableSet && slices.ContainsFunc(snapshot.Map.ListLiveSets(), d.maps.needsAlignment) {
+	if hasUnavailableSet && slices.ContainsFunc(snapshot.Map.ListLiveSets(), d.maps.needsReconciliation) {
 		return true, nil // checkSealable could withhold the seal, and the slots would have no owner.
 	}
 	if !snapshot.IsOwnershipSettled() || !snapshot.Map.MayChangeDiversions(measured) {
@@ -118,7 +118,7 @@ func (d *slotDiverter) tryUpdateDiversions(refusing clustermap.SetID) (isStale b
 			sets, change.Operation.Kind = change.Map.ReturnDivertedSlots(measured), controlstate.KindSlotReturn
 		}
 		change.Operation.Subject = d.monitor.describeSets(change.Map, sets)
-		return len(sets) > 0 && !isStale && d.maps.checkCountedOverridesAligned(snapshot.Map, change.Map) == nil
+		return len(sets) > 0 && !isStale && d.maps.checkCountedOverridesReconciled(snapshot.Map, change.Map) == nil
 	})
 	return isStale, err
 }

@@ -18,7 +18,7 @@ func (a *Agent) isOtherProcessRunning(ctx context.Context, m *clustermap.Map, no
 	// An empty publication changes nothing. Other nodes refuse it, and a waiting server reports no map.
 	report, err := callNode[clusterhealth.NodeReport](ctx, a.config.Transport, node.Address, methodPublish,
 		&publication{ClusterID: m.ClusterID, Recipient: node.ID})
-	return err == nil && report.Stamp.MapEpoch != 0 && report.Incarnation != incarnation
+	return err == nil && report.StateVersion.MapEpoch != 0 && report.Incarnation != incarnation
 }
 
 // isDuplicate reports whether the leader reaches another process as node than the sender of request.

@@ -38,7 +38,7 @@ const (
 	_
 	_
 	methodScheduleKeyRevocation
-	methodDeleteKeptReplicas
+	methodDeleteRetainedReplicas
 )
 
 // Methods served by the control leader.

@@ -86,7 +86,7 @@ func (c *settingsChanger) hasUnlockedVoter(s *controlstate.State) bool {
 	return slices.ContainsFunc(clusterhealth.ListVoterNodes(s.Map), func(node clustermap.NodeID) bool {
 		observation := c.monitor.getNodeObservation(node)
 		return observation.Err == nil && !observation.Report.IsVoterStopped &&
-			observation.Report.Stamp.SettingsRevision == s.Settings.Revision && !lacksRootKey(&observation.Report)
+			observation.Report.StateVersion.SettingsRevision == s.Settings.Revision && !lacksRootKey(&observation.Report)
 	})
 }
 

@@ -88,7 +88,7 @@ func (c *coordinator) handleGetEncryptionStatus(ctx context.Context, _ struct{})
 		if lacksRootKey(&report) {
 			status.LockedNodes = append(status.LockedNodes, node.Name)
 		}
-		if rewrapRevision != 0 && (report.Stamp.SettingsRevision < rewrapRevision || report.Problem != "") {
+		if rewrapRevision != 0 && (report.StateVersion.SettingsRevision < rewrapRevision || report.Problem != "") {
 			status.WaitingNodes = append(status.WaitingNodes, node.Name)
 		}
 	}

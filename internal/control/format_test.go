@@ -72,7 +72,7 @@ func TestMapOfAnOutdatedFormatIsNeitherPublishedNorAdopted(t *testing.T) {
 	view, err := (&viewState{}).deriveFromState(state)
 	require.NoError(t, err)
 	require.Equal(t, clustermap.FormatVersion3, state.GetLoggedFormatVersion())
-	p := view.buildPublication(1, controlstate.Stamp{})
+	p := view.buildPublication(1, controlstate.StateVersion{})
 	adopted, err := (&viewState{}).decideAdoption(0, "a", p)
 	require.NoError(t, err)
 	require.Equal(t, clustermap.OldestActiveFormatVersion, adopted.active.value.FormatVersion)

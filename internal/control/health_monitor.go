@@ -148,7 +148,7 @@ func (h *healthMonitor) waitForNodes(
 func (h *healthMonitor) waitForDelivery(timeout time.Duration) {
 	s := h.getState()
 	h.waitForNodes(s.Map.ListMemberNodes(), timeout, func(observation clusterhealth.NodeObservation) bool {
-		return observation.IsDown() || observation.Report.Stamp.Version >= s.Version
+		return observation.IsDown() || observation.Report.StateVersion.Version >= s.Version
 	})
 }
 

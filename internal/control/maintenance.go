@@ -19,7 +19,7 @@ func (c *coordinator) runMaintenanceLoop() {
 		}
 		c.logBackgroundError("complete an abandonment", c.completeAbandonments())
 		c.logBackgroundError("rebuild the handoffs", c.maps.rebuildHandoffs())
-		c.logBackgroundError("align the slots of overridden sets", c.maps.alignOverriddenSets())
+		c.logBackgroundError("align the slots of overridden sets", c.maps.reconcileOverriddenSets())
 		c.logBackgroundError("raise the format version", c.maps.raiseLoggedFormat())
 		c.logBackgroundError("update diversions", c.diverter.updateDiversions())
 		c.monitor.checkSetsWithSwappedDrives()

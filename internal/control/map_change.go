@@ -19,8 +19,8 @@ type mapChanger struct {
 	*leaderTerm
 	monitor *healthMonitor
 	mapLock channelLock // held from reading the map until its successor is decided
-	// alignedGenerations has the generations of the overridden sets at which alignOverriddenSets last found nothing to do.
-	alignedGenerations atomic.Pointer[map[clustermap.SetID]uint64]
+	// reconciledGenerations has the generations of the overridden sets at which reconcileOverriddenSets last found nothing to do.
+	reconciledGenerations atomic.Pointer[map[clustermap.SetID]uint64]
 }
 
 // executeMapChange decides a command unless an earlier attempt has, and then
@@ -123,7 +123,7 @@ func (c *mapChanger) waitForRebuiltHandoffs(ctx context.Context, kind controlsta
 // waitForHandoffs serializes changes of ownership. Other changes need not wait,
 // and must not, since a replacement may be what a handoff is waiting for.
 func (c *mapChanger) waitForHandoffs(next *clustermap.Map) error {
-	if err := c.checkAlignable(next); err != nil {
+	if err := c.checkReconcilable(next); err != nil {
 		return err
 	}
 	s := c.getState()

@@ -57,7 +57,7 @@ func (w gaugeWriter) write(name, help string, value float64, labels ...string) {
 }
 
 func (w gaugeWriter) writeNode(a *Agent) {
-	held, build := a.view.Load().stamp, a.reporter.describeBuild()
+	held, build := a.view.Load().stateVersion, a.reporter.describeBuild()
 	w.write("map_epoch", "Epoch of this node's cluster map.", float64(held.MapEpoch))
 	w.write("settings_revision", "Revision of this node's settings.", float64(held.SettingsRevision))
 	w.write("build_info", "1, with this node's release and the format versions that it supports.", 1,

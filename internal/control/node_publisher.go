@@ -24,7 +24,7 @@ type nodePublisher struct {
 func (p *nodePublisher) runNodeWorker(id clustermap.NodeID) {
 	var attemptedVersion, attemptedPoll uint64
 	var dueTime time.Time
-	held := p.view.Load().stamp // a wrong guess costs one round trip; a right one saves sending the map
+	held := p.view.Load().stateVersion // a wrong guess costs one round trip; a right one saves sending the map
 	for {
 		wakeup, view := p.monitor.nodeWakeup.getChannel(), p.view.Load()
 		m := view.active.value
@@ -33,15 +33,15 @@ func (p *nodePublisher) runNodeWorker(id clustermap.NodeID) {
 			return
 		}
 		pollNumber := p.monitor.getPollNumber()
-		if now := time.Now(); pollNumber != attemptedPoll || view.stamp.Version != attemptedVersion ||
+		if now := time.Now(); pollNumber != attemptedPoll || view.stateVersion.Version != attemptedVersion ||
 			!now.Before(dueTime) {
-			attemptedVersion, attemptedPoll = view.stamp.Version, pollNumber
+			attemptedVersion, attemptedPoll = view.stateVersion.Version, pollNumber
 			report, err := p.publishToNode(node, view, held)
-			hasTakenPage := err == nil && report.Stamp.IncomingSettings != held.IncomingSettings && !report.Stamp.IncomingSettings.IsComplete()
+			hasTakenPage := err == nil && report.StateVersion.IncomingSettings != held.IncomingSettings && !report.StateVersion.IncomingSettings.IsComplete()
 			if err == nil {
-				held = report.Stamp
+				held = report.StateVersion
 			}
-			if report.Stamp.Version > p.getState().Version { // this leader is deposed, or its log has lost changes
+			if report.StateVersion.Version > p.getState().Version { // this leader is deposed, or its log has lost changes
 				p.agent.recoverer.fetchViewFromNode(p.ctx, *node)
 				p.cancel()
 			}
@@ -51,7 +51,7 @@ func (p *nodePublisher) runNodeWorker(id clustermap.NodeID) {
 				dueTime = time.Now()
 			} else if (err != nil || report.Problem != "") && m.IsMember(id) {
 				dueTime = time.Now().Add(minNodePollInterval)
-				if view.stamp.PendingEpoch != 0 {
+				if view.stateVersion.PendingEpoch != 0 {
 					dueTime = time.Now().Add(pendingRetryInterval)
 				}
 			}
@@ -62,21 +62,21 @@ func (p *nodePublisher) runNodeWorker(id clustermap.NodeID) {
 	}
 }
 
-func (p *nodePublisher) buildPublication(view *viewState, recipient clustermap.NodeID, held controlstate.Stamp) *publication {
+func (p *nodePublisher) buildPublication(view *viewState, recipient clustermap.NodeID, held controlstate.StateVersion) *publication {
 	built := view.buildPublication(recipient, held)
 	built.LeaderAddress, built.VotersSettled = p.agent.config.Address, p.areVotersSettled(view.active.value)
 	built.IsClusterFull = p.isClusterFull.Load()
 	return built
 }
 
-func (p *nodePublisher) publishToNode(node *clustermap.Node, view *viewState, held controlstate.Stamp) (clusterhealth.NodeReport, error) {
+func (p *nodePublisher) publishToNode(node *clustermap.Node, view *viewState, held controlstate.StateVersion) (clusterhealth.NodeReport, error) {
 	ctx, cancel := context.WithTimeout(p.ctx, policy.AcknowledgementTimeout)
 	defer cancel()
 	transport, address := p.agent.config.Transport, p.agent.addresses.resolveAddress(node)
 	report, err := callNode[clusterhealth.NodeReport](ctx, transport, address, methodPublish, p.buildPublication(view, node.ID, held))
-	if err == nil && report.Stamp.Version < view.stamp.Version {
+	if err == nil && report.StateVersion.Version < view.stateVersion.Version {
 		return callNode[clusterhealth.NodeReport](ctx, transport, address, methodPublish,
-			p.buildPublication(view, node.ID, report.Stamp))
+			p.buildPublication(view, node.ID, report.StateVersion))
 	}
 	return report, err
 }
@@ -84,7 +84,7 @@ func (p *nodePublisher) publishToNode(node *clustermap.Node, view *viewState, he
 func (p *nodePublisher) handleSync(ctx context.Context, request syncRequest) (*publication, error) {
 	version := p.getState().Version
 	if !p.monitor.observed.waitUntil(ctx, refreshTimeout, func() bool {
-		return p.view.Load().stamp.Version >= version
+		return p.view.Load().stateVersion.Version >= version
 	}) {
 		return nil, errInterrupted
 	}

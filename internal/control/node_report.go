@@ -51,7 +51,7 @@ func (r *nodeReporter) buildReport() clusterhealth.NodeReport {
 	if r.agent.hasJoined() {
 		readSets = r.agent.services.ListReadSets() // before the faults, which a read enters when it leaves this list
 	}
-	report := clusterhealth.NodeReport{Stamp: r.agent.getHeldStamp(), Drives: r.measureDrives(), Incarnation: r.incarnation,
+	report := clusterhealth.NodeReport{StateVersion: r.agent.getStoredStateVersion(), Drives: r.measureDrives(), Incarnation: r.incarnation,
 		Faults: r.config.Faults.ListReports(), Build: r.describeBuild(), ReadSets: readSets, RootKeyID: r.config.RootKeys.GetCurrentID()}
 	if !r.agent.hasJoined() {
 		return report

@@ -70,7 +70,7 @@ func (a *Agent) isPeerOutdated(ctx context.Context, clusterID string, node clust
 	return p.ClusterID == clusterID && decodeDocument(p.Map, m) == nil && m.HasOutdatedFormat()
 }
 
-// storeRaisedView returns view at the active format version, once a drive holds that. The stamp stays
+// storeRaisedView returns view at the active format version, once a drive holds that. The state version stays
 // the same, because every node and the control leader derive the same raised map from one epoch.
 func (a *Agent) storeRaisedView(view *viewState, id clustermap.NodeID) (*viewState, error) {
 	raised := *view

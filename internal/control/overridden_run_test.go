@@ -338,11 +338,11 @@ func TestAccountBalancesAfterAnOverrideThatKeptAQuorum(t *testing.T) {
 // A quorum that was rolled back by less than its commit marks reveal is beyond the fault model.
 func TestAccountShowsTheLossOfAnOverrideThatKeptAQuorum(t *testing.T) {
 	s := &controlstate.State{Operations: []controlstate.Operation{{Kind: control.KindForcedRecovery, Subject: "set 2",
-		Actor: control.ClusterActor, Time: time.Unix(2, 0), Message: controlstate.KeptQuorumSuffix}}}
+		Actor: control.ClusterActor, Time: time.Unix(2, 0), Message: controlstate.HadQuorumSuffix}}}
 	for receivedCount, isBalanced := range map[int64]bool{10: true, 7: false} {
-		moved := clustermap.Tally{Versions: 10}
+		moved := clustermap.VersionCounts{Versions: 10}
 		s.Runs = []controlstate.RunRecord{{Run: clustermap.Run{ID: 1, StartTime: time.Unix(1, 0)}, State: control.RunCompleted,
-			Total: clustermap.WalkReport{Sealed: moved, Moved: moved, Received: clustermap.Tally{Versions: receivedCount}, IsReceivedCounted: true}}}
+			Total: clustermap.WalkReport{Sealed: moved, Moved: moved, Received: clustermap.VersionCounts{Versions: receivedCount}, IsReceivedCounted: true}}}
 		account := s.DescribeRunAccount(&s.Runs[0])
 		require.Equal(t, isBalanced, account.Balanced)
 		require.Equal(t, 10-receivedCount, account.Missing.Versions)

@@ -16,12 +16,12 @@ import (
 // publication carries the control group's state to one node, and is also that
 // node's disk format. On the wire, the documents that the node holds are omitted.
 type publication struct {
-	ClusterID string             `json:"ClusterID"`
-	Recipient clustermap.NodeID  `json:"Recipient"`
-	Stamp     controlstate.Stamp `json:"Stamp"`
-	Map       []byte             `json:"Map,omitempty"`
-	Pending   []byte             `json:"Pending,omitempty"`
-	Settings  []byte             `json:"Settings,omitempty"`
+	ClusterID    string                    `json:"ClusterID"`
+	Recipient    clustermap.NodeID         `json:"Recipient"`
+	StateVersion controlstate.StateVersion `json:"Stamp"`
+	Map          []byte                    `json:"Map,omitempty"`
+	Pending      []byte                    `json:"Pending,omitempty"`
+	Settings     []byte                    `json:"Settings,omitempty"`
 	// Settings with a digest are sent as SettingsDelta, and stored in SettingsFile. Both need format version 5.
 	SettingsDelta []byte        `json:"SettingsDelta,omitempty"`
 	SettingsFile  *settingsFile `json:"SettingsFile,omitempty"`
@@ -48,7 +48,7 @@ type document[T any] struct {
 
 // viewState is one immutable version of what nodes hold.
 type viewState struct {
-	stamp           controlstate.Stamp
+	stateVersion    controlstate.StateVersion
 	active, pending document[clustermap.Map]
 	settings        document[settings.Settings]
 	pendingDelta    []byte // on the leader, if the pending map keeps the topology
@@ -59,16 +59,16 @@ var errDocumentMissing = errors.New("publication omits a document that the node 
 
 func (v *viewState) findMap(epoch clustermap.Epoch) document[clustermap.Map] {
 	switch epoch {
-	case v.stamp.MapEpoch:
+	case v.stateVersion.MapEpoch:
 		return v.active
-	case v.stamp.PendingEpoch:
+	case v.stateVersion.PendingEpoch:
 		return v.pending
 	}
 	return document[clustermap.Map]{}
 }
 
-func (v *viewState) findSettings(stamp controlstate.Stamp) document[settings.Settings] {
-	if stamp.GetSettingsPosition() == v.stamp.GetSettingsPosition() {
+func (v *viewState) findSettings(stateVersion controlstate.StateVersion) document[settings.Settings] {
+	if stateVersion.GetSettingsPosition() == v.stateVersion.GetSettingsPosition() {
 		return v.settings
 	}
 	return document[settings.Settings]{}
@@ -76,14 +76,14 @@ func (v *viewState) findSettings(stamp controlstate.Stamp) document[settings.Set
 
 // deriveFromState returns the view of s, reusing the receiver's encodings.
 func (v *viewState) deriveFromState(s *controlstate.State) (*viewState, error) {
-	next := &viewState{stamp: controlstate.Stamp{Version: s.Version, MapEpoch: s.Map.Epoch, SettingsRevision: s.Settings.Revision,
+	next := &viewState{stateVersion: controlstate.StateVersion{Version: s.Version, MapEpoch: s.Map.Epoch, SettingsRevision: s.Settings.Revision,
 		SettingsDigest: s.Settings.Digest}, active: v.findMap(s.Map.Epoch)}
-	if next.settings = v.findSettings(next.stamp); s.Settings.HasDigest() {
+	if next.settings = v.findSettings(next.stateVersion); s.Settings.HasDigest() {
 		next.settings.value = s.Settings // It needs no encoding.
 	}
 	err := errors.Join(next.active.fillFromValue(raiseMapFormat(s.Map)), next.settings.fillFromValue(s.Settings))
 	if s.Pending != nil {
-		next.stamp.PendingEpoch, next.pending = s.Pending.Map.Epoch, v.findMap(s.Pending.Map.Epoch)
+		next.stateVersion.PendingEpoch, next.pending = s.Pending.Map.Epoch, v.findMap(s.Pending.Map.Epoch)
 		err = errors.Join(err, next.pending.fillFromValue(raiseMapFormat(s.Pending.Map)), next.encodePendingDelta())
 	}
 	return next, err
@@ -91,16 +91,16 @@ func (v *viewState) deriveFromState(s *controlstate.State) (*viewState, error) {
 
 // deriveFromPublication returns the view that p describes, taking omitted documents from the receiver.
 func (v *viewState) deriveFromPublication(p *publication) (*viewState, error) {
-	next := &viewState{stamp: p.Stamp, active: v.findMap(p.Stamp.MapEpoch), settings: v.findSettings(p.Stamp)}
+	next := &viewState{stateVersion: p.StateVersion, active: v.findMap(p.StateVersion.MapEpoch), settings: v.findSettings(p.StateVersion)}
 	if next.settings.value == nil && p.resolvedSettings != nil {
 		next.settings.value = p.resolvedSettings.LinkHistory(v.settings.value)
 	}
 	err := errors.Join(next.active.fillFromEncoding(p.Map), next.settings.fillFromEncoding(p.Settings))
 	err = cmp.Or(checkFormatSupported(next.active.value), err)
-	if err != nil || p.Stamp.PendingEpoch == 0 {
+	if err != nil || p.StateVersion.PendingEpoch == 0 {
 		return next, err
 	}
-	if next.pending = v.findMap(p.Stamp.PendingEpoch); p.PendingDelta != nil {
+	if next.pending = v.findMap(p.StateVersion.PendingEpoch); p.PendingDelta != nil {
 		return next, next.decodePendingDelta(p.PendingDelta)
 	}
 	return next, next.pending.fillFromEncoding(p.Pending)
@@ -113,7 +113,7 @@ func (v *viewState) decideAdoption(id clustermap.NodeID, name string, p *publica
 	case id != 0 && (p.ClusterID != v.active.value.ClusterID || p.Recipient != id):
 		return nil, fmt.Errorf("it is %s (node %d of cluster %s), not node %d of cluster %s",
 			name, id, v.active.value.ClusterID, p.Recipient, p.ClusterID)
-	case id != 0 && p.Stamp.Version <= v.stamp.Version:
+	case id != 0 && p.StateVersion.Version <= v.stateVersion.Version:
 		return v, nil
 	}
 	next, err := v.deriveFromPublication(p)
@@ -171,18 +171,18 @@ func (d *document[T]) fillFromEncoding(encoded []byte) error {
 }
 
 // buildPublication returns the view for a recipient that holds held.
-func (v *viewState) buildPublication(recipient clustermap.NodeID, held controlstate.Stamp) *publication {
-	p := &publication{ClusterID: v.active.value.ClusterID, Recipient: recipient, Stamp: v.stamp}
-	if v.stamp.MapEpoch != held.MapEpoch && v.stamp.MapEpoch != held.PendingEpoch {
+func (v *viewState) buildPublication(recipient clustermap.NodeID, held controlstate.StateVersion) *publication {
+	p := &publication{ClusterID: v.active.value.ClusterID, Recipient: recipient, StateVersion: v.stateVersion}
+	if v.stateVersion.MapEpoch != held.MapEpoch && v.stateVersion.MapEpoch != held.PendingEpoch {
 		p.Map = v.active.encoded
 	}
-	if v.stamp.PendingEpoch != held.PendingEpoch {
+	if v.stateVersion.PendingEpoch != held.PendingEpoch {
 		if p.PendingDelta = v.pendingDelta; p.PendingDelta == nil {
 			p.Pending = v.pending.encoded
 		}
 	}
 	switch position := held.GetSettingsPosition(); {
-	case position == v.stamp.GetSettingsPosition():
+	case position == v.stateVersion.GetSettingsPosition():
 	case v.settings.value.HasDigest():
 		p.SettingsDelta = v.settings.value.BuildDelta(held.IncomingSettings, position).Encode()
 	default:

@@ -40,7 +40,7 @@ func TestStartSendsNoTopologyToAThousandNodes(t *testing.T) {
 		current, _ = current.ApplyCommand(&entry)
 		leader, err = leader.deriveFromState(current)
 		require.NoError(t, err)
-		message := leader.buildPublication(1, receiver.stamp)
+		message := leader.buildPublication(1, receiver.stateVersion)
 		receiver, err = receiver.deriveFromPublication(message)
 		require.NoError(t, err)
 		encoded, err := encodeMessage(message)
@@ -53,7 +53,7 @@ func TestStartSendsNoTopologyToAThousandNodes(t *testing.T) {
 	require.Less(t, applyAndPublish(controlstate.Command{Propose: &controlstate.MapChange{Map: next}}), fullBytes/10)
 	require.Less(t, applyAndPublish(controlstate.Command{Activate: true}), 200)
 	require.Equal(t, next, receiver.active.value)
-	restarted, err := (&viewState{}).deriveFromPublication(receiver.buildPublication(1, controlstate.Stamp{}))
+	restarted, err := (&viewState{}).deriveFromPublication(receiver.buildPublication(1, controlstate.StateVersion{}))
 	require.NoError(t, err)
 	require.Equal(t, next, restarted.active.value)
 }

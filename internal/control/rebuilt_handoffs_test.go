@@ -18,7 +18,7 @@ func TestRebuiltHandoffNamesTheFormatVersionAsASealDoes(t *testing.T) {
 			Epoch: 3, FormatVersion: active, Assignments: []clustermap.Assignment{{Slots: catalog.GetAllSlots(), Owner: 2}},
 		}
 		sealed := catalog.SlotState{Slots: catalog.GetAllSlots(), Status: catalog.SlotSealed, Epoch: 2}
-		handoffs := reassignSlots(m, findSlotHolders([]clustermap.SetID{1}, [][]catalog.SlotState{{sealed}}))
+		handoffs := reassignSlots(m, findLastOwners([]clustermap.SetID{1}, [][]catalog.SlotState{{sealed}}))
 		require.Equal(t, expected, handoffs[0].Output[0].FormatVersion)
 	}
 }
@@ -27,14 +27,14 @@ func TestHandoffsAreRebuiltAgainIfTheTargetHasAcquiredAReplacedOne(t *testing.T)
 	sets, slots := []clustermap.SetID{1, 2}, catalog.GetAllSlots()
 	s := &controlstate.State{Map: &clustermap.Map{Epoch: 3, Assignments: []clustermap.Assignment{{Slots: slots, Owner: 2, Epoch: 2}}}}
 	tables := slotTables{1: {{Slots: slots, Status: catalog.SlotSealed, Epoch: 2}}, 2: {{Slots: slots}}}
-	findHolders := func() []slotHolder { return findSlotHolders(sets, [][]catalog.SlotState{tables[1], tables[2]}) }
-	s.Handoffs = reassignSlots(s.Map, findHolders())
-	require.False(t, tables.needsNewHandoffs(s, findHolders()))
+	findOwners := func() []lastOwner { return findLastOwners(sets, [][]catalog.SlotState{tables[1], tables[2]}) }
+	s.Handoffs = reassignSlots(s.Map, findOwners())
+	require.False(t, tables.needsNewHandoffs(s, findOwners()))
 
 	// Set 2 now refuses the acquisition at epoch 3, because it owns the slots and is not among their sources.
 	tables[2] = catalog.SlotTable{{Slots: slots, Status: catalog.SlotOwned, Epoch: 2, Sources: []clustermap.Source{{Set: 1, SealEpoch: 2}}}}
-	require.True(t, tables.needsNewHandoffs(s, findHolders()))
-	s.Handoffs = reassignSlots(s.Map, findHolders())
+	require.True(t, tables.needsNewHandoffs(s, findOwners()))
+	s.Handoffs = reassignSlots(s.Map, findOwners())
 	require.Empty(t, s.Handoffs)
-	require.False(t, tables.needsNewHandoffs(s, findHolders()))
+	require.False(t, tables.needsNewHandoffs(s, findOwners()))
 }

@@ -31,11 +31,11 @@ func (r *groupRecoverer) prepareControlRecovery(ctx context.Context) {
 	view := r.agent.view.Load()
 	nodes := slices.DeleteFunc(slices.Clone(view.active.value.Nodes), func(node clustermap.Node) bool { return node.Evicted })
 	mapConcurrently(nodes, func(node clustermap.Node) (struct{}, error) {
-		for held := view.stamp.KeepSettingsBases(); ; {
+		for held := view.stateVersion.KeepSettingsBases(); ; {
 			ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
-			reply, err := callNode[controlstate.Stamp](ctx, r.config.Transport,
+			reply, err := callNode[controlstate.StateVersion](ctx, r.config.Transport,
 				r.agent.addresses.resolveAddress(&node), methodPrepareRecovery, view.buildPublication(node.ID, held))
-			if cancel(); err != nil || reply.Version >= view.stamp.Version || reply.KeepSettingsBases() == held {
+			if cancel(); err != nil || reply.Version >= view.stateVersion.Version || reply.KeepSettingsBases() == held {
 				return struct{}{}, err
 			}
 			held = reply.KeepSettingsBases()
@@ -45,7 +45,7 @@ func (r *groupRecoverer) prepareControlRecovery(ctx context.Context) {
 
 // fetchViewFromNode adopts the view of node, if it answers and its view is newer.
 func (r *groupRecoverer) fetchViewFromNode(ctx context.Context, node clustermap.Node) {
-	p, err := r.agent.pullView(ctx, func(held controlstate.Stamp) (*publication, error) {
+	p, err := r.agent.pullView(ctx, func(held controlstate.StateVersion) (*publication, error) {
 		ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 		defer cancel()
 		return callNode[*publication](ctx, r.config.Transport, r.agent.addresses.resolveAddress(&node), methodGetView,
@@ -61,31 +61,31 @@ func (r *groupRecoverer) fetchViewFromNode(ctx context.Context, node clustermap.
 
 // handleGetView returns nil unless this node's view is newer than the caller's.
 func (r *groupRecoverer) handleGetView(_ context.Context, request syncRequest) (*publication, error) {
-	if view := r.agent.view.Load(); view.stamp.Version > request.Held.Version {
+	if view := r.agent.view.Load(); view.stateVersion.Version > request.Held.Version {
 		return view.buildPublication(request.Node, request.Held.KeepSettingsBases()), nil
 	}
 	return nil, nil
 }
 
 // handlePrepareRecovery returns what the node holds, so that the sender can continue with the settings that it lacks.
-func (r *groupRecoverer) handlePrepareRecovery(_ context.Context, p *publication) (controlstate.Stamp, error) {
+func (r *groupRecoverer) handlePrepareRecovery(_ context.Context, p *publication) (controlstate.StateVersion, error) {
 	switch err := r.agent.adoptPublication(p); {
 	case err == nil:
-		r.agent.voterHost.minTrustedVersion.Store(p.Stamp.Version + 1)
+		r.agent.voterHost.minTrustedVersion.Store(p.StateVersion.Version + 1)
 	case !errors.Is(err, errDocumentMissing):
-		return controlstate.Stamp{}, err
+		return controlstate.StateVersion{}, err
 	}
-	return r.agent.getHeldStamp(), nil
+	return r.agent.getStoredStateVersion(), nil
 }
 
 // restoreLostState runs before the coordinator publishes or changes anything.
 func (c *coordinator) restoreLostState() error {
 	view := c.agent.view.Load()
-	if c.getState().Version >= max(view.stamp.Version, c.agent.voterHost.minTrustedVersion.Load()) {
+	if c.getState().Version >= max(view.stateVersion.Version, c.agent.voterHost.minTrustedVersion.Load()) {
 		return nil
 	}
 	c.logger.Warn("restoring the control state from the nodes' map", "logged_version", c.getState().Version,
-		"node_version", view.stamp.Version)
+		"node_version", view.stateVersion.Version)
 	if view.settings.value.HasDigest() {
 		for page := range view.settings.value.ListDeltas(settings.Position{}) {
 			if err := c.commitCommand(controlstate.Command{SettingsPage: page.Encode()}); err != nil {
@@ -93,12 +93,12 @@ func (c *coordinator) restoreLostState() error {
 			}
 		}
 	}
-	return c.commitCommand(c.getState().BuildRestoration(controlstate.Restoration{Stamp: view.stamp, Map: view.active.value,
+	return c.commitCommand(c.getState().BuildRestoration(controlstate.Restoration{StateVersion: view.stateVersion, Map: view.active.value,
 		Settings: view.settings.value, Time: c.getTime()}, view.pending.value))
 }
 
-// slotHolder is the set that last owned a slot.
-type slotHolder struct {
+// lastOwner is the set that last owned a slot.
+type lastOwner struct {
 	set   clustermap.SetID
 	state *catalog.SlotState
 }
@@ -123,7 +123,7 @@ func (c *mapChanger) rebuildHandoffs() error {
 	if c.getState().Map.GetAbandonmentEpoch() != s.Map.GetAbandonmentEpoch() {
 		return nil
 	}
-	return c.commitRebuiltHandoffs(findSlotHolders(sets, tables))
+	return c.commitRebuiltHandoffs(findLastOwners(sets, tables))
 }
 
 func (c *mapChanger) fetchSlotTables(ctx context.Context, sets []clustermap.SetID) ([][]catalog.SlotState, error) {
@@ -134,44 +134,44 @@ func (c *mapChanger) fetchSlotTables(ctx context.Context, sets []clustermap.SetI
 }
 
 // commitRebuiltHandoffs replaces the logged handoffs with those that lead from holders to the map. The caller holds mapLock.
-func (c *mapChanger) commitRebuiltHandoffs(holders []slotHolder) error {
+func (c *mapChanger) commitRebuiltHandoffs(lastOwners []lastOwner) error {
 	change := c.newMapChange(controlstate.Operation{ID: controlstate.NewOperationID(), Kind: controlstate.KindForcedRecovery, Actor: controlstate.ClusterActor,
 		Subject: "slot ownership"})
 	if change.Map.HasPendingAbandonment() {
 		change.Map.CompleteAbandonments()
 		change.Operation.Kind = controlstate.KindAbandonedSlotsHandoff
 	}
-	handoffs := reassignSlots(change.Map, holders)
+	handoffs := reassignSlots(change.Map, lastOwners)
 	return c.commitCommand(controlstate.Command{Rebuilt: &controlstate.RebuiltHandoffs{Handoffs: handoffs}, Propose: change, Activate: true})
 }
 
-// findSlotHolders returns the holder of each slot, given the slot table of each of sets.
-func findSlotHolders(sets []clustermap.SetID, tables [][]catalog.SlotState) []slotHolder {
-	holders := make([]slotHolder, clustermap.SlotCount)
+// findLastOwners returns the holder of each slot, given the slot table of each of sets.
+func findLastOwners(sets []clustermap.SetID, tables [][]catalog.SlotState) []lastOwner {
+	lastOwners := make([]lastOwner, clustermap.SlotCount)
 	for index, table := range tables {
 		for _, state := range table {
 			for slot := int(state.Slots.First); slot <= int(state.Slots.Last) &&
 				state.Status != catalog.SlotAbsent; slot++ {
-				if held := holders[slot].state; held == nil || state.Epoch > held.Epoch || state.Epoch == held.Epoch &&
+				if held := lastOwners[slot].state; held == nil || state.Epoch > held.Epoch || state.Epoch == held.Epoch &&
 					state.Status == catalog.SlotOwned {
-					holders[slot] = slotHolder{sets[index], &state}
+					lastOwners[slot] = lastOwner{sets[index], &state}
 				}
 			}
 		}
 	}
-	return holders
+	return lastOwners
 }
 
 // reassignSlots returns the handoffs that lead from holders to m, and gives m's assignments the
 // resulting ownership epochs. Slots that no set owns need no seal, so their handoff has
 // no Source and already has its Output.
-func reassignSlots(m *clustermap.Map, holders []slotHolder) []controlstate.Handoff {
+func reassignSlots(m *clustermap.Map, lastOwners []lastOwner) []controlstate.Handoff {
 	builder := controlstate.HandoffBuilder{FormatVersion: catalog.GetHandoffFormat(m.GetFormatVersion())}
 	var assignments []clustermap.Assignment
 	for _, assignment := range m.Assignments {
 		for first, end := int(assignment.Slots.First), 0; first <= int(assignment.Slots.Last); first = end {
-			holder := holders[first]
-			for end = first; end <= int(assignment.Slots.Last) && holders[end] == holder; {
+			owner := lastOwners[first]
+			for end = first; end <= int(assignment.Slots.Last) && lastOwners[end] == owner; {
 				end++
 			}
 			id := controlstate.HandoffID{Epoch: m.Epoch, Target: assignment.Owner}
@@ -179,16 +179,16 @@ func reassignSlots(m *clustermap.Map, holders []slotHolder) []controlstate.Hando
 			part := assignment
 			part.Slots, part.Epoch = slots, m.Epoch
 			switch {
-			case holder.state == nil:
+			case owner.state == nil:
 				builder.AddSlots(id, slots, nil)
-			case holder.state.Status == catalog.SlotSealed:
-				builder.AddSlots(id, slots, append([]clustermap.Source{{Set: holder.set,
-					SealEpoch: holder.state.Epoch}}, holder.state.Sources...))
-			case holder.set != assignment.Owner:
-				id.Source = holder.set
+			case owner.state.Status == catalog.SlotSealed:
+				builder.AddSlots(id, slots, append([]clustermap.Source{{Set: owner.set,
+					SealEpoch: owner.state.Epoch}}, owner.state.Sources...))
+			case owner.set != assignment.Owner:
+				id.Source = owner.set
 				builder.AddSlots(id, slots, nil)
 			default:
-				part.Epoch = holder.state.Epoch
+				part.Epoch = owner.state.Epoch
 			}
 			assignments = append(assignments, part)
 		}

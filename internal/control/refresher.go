@@ -22,7 +22,7 @@ import (
 type syncRequest struct {
 	Node     clustermap.NodeID          `json:"Node"`
 	Location clusterhealth.NodeLocation `json:"Location"`
-	Held     controlstate.Stamp         `json:"Held"`
+	Held     controlstate.StateVersion  `json:"Held"`
 	// Incarnation is that of the sender's NodeReport.
 	Incarnation string `json:"Incarnation,omitempty"`
 }
@@ -159,11 +159,11 @@ func (r *refresher) fetchView() error {
 	if !r.isLocationCurrent(view.active.value) {
 		request.Location = r.getLocation()
 	}
-	p, err := r.agent.pullView(r.ctx, func(held controlstate.Stamp) (*publication, error) {
+	p, err := r.agent.pullView(r.ctx, func(held controlstate.StateVersion) (*publication, error) {
 		ctx, cancel := context.WithTimeout(r.ctx, refreshTimeout)
 		defer cancel()
 		// The location was judged by the map of view.
-		held.MapEpoch, held.PendingEpoch = view.stamp.MapEpoch, view.stamp.PendingEpoch
+		held.MapEpoch, held.PendingEpoch = view.stateVersion.MapEpoch, view.stateVersion.PendingEpoch
 		request.Held = held
 		return queryLeader[*publication](ctx, r.agent, methodSync, request)
 	})
@@ -191,13 +191,13 @@ func (r *refresher) fetchViewFromJoinAddress() {
 		return
 	}
 	id, address := r.agent.GetNodeID(), r.config.Join[rand.IntN(len(r.config.Join))]
-	p, err := r.agent.pullView(r.ctx, func(held controlstate.Stamp) (*publication, error) {
+	p, err := r.agent.pullView(r.ctx, func(held controlstate.StateVersion) (*publication, error) {
 		ctx, cancel := context.WithTimeout(r.ctx, probeTimeout)
 		defer cancel()
 		return callNode[*publication](ctx, r.config.Transport, address, methodGetView, syncRequest{Node: id, Held: held})
 	})
 	held := r.agent.view.Load()
-	if err != nil || p == nil || p.Stamp.MapEpoch <= held.stamp.MapEpoch {
+	if err != nil || p == nil || p.StateVersion.MapEpoch <= held.stateVersion.MapEpoch {
 		return
 	}
 	offered, err := held.decideAdoption(id, r.config.Name, p)

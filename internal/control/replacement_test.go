@@ -92,7 +92,7 @@ func TestFilesOfAReplacedDriveStayWhileItsSetKeepsExtents(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		require.Subset(t, nodetest.ListCatalogFiles(fenced, "/log/"), logs)
 
-		require.NoError(t, c.GetGateway().GetServices().Repair.ReleaseKeptExtentsForKey(t.Context(), 1, nodetest.AccessKey))
+		require.NoError(t, c.GetGateway().GetServices().Repair.ReleaseRetainedExtentsForKey(t.Context(), 1, nodetest.AccessKey))
 		c.WaitUntil("the former replica is deleted", func() bool { return len(nodetest.ListCatalogFiles(fenced, logs[0])) == 0 })
 	})
 }

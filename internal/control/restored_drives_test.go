@@ -51,7 +51,7 @@ func TestBodiesStayOnTheDrivesThatRanLastAndStatusNamesThose(t *testing.T) {
 		startTime := time.Now().UTC().Format("2006-01-02T15:04")
 		waitForJournalRelease(c)
 		require.Equal(t, http.StatusInternalServerError, c.GetGateway().SendS3Request(http.MethodGet, largePath, nil).Code)
-		remedy := c.WaitForProblem(fault.ExtentsKept).Remedy
+		remedy := c.WaitForProblem(fault.ExtentsRetained).Remedy
 		require.Contains(t, remedy, "Keep both")
 		require.Contains(t, remedy, "those that ran last, which were mounted at node-1:/d1, node-2:/d1, node-3:/d1 before the start at "+startTime)
 		require.NotContains(t, fmt.Sprint(c.GetStatus().ProblemDetails), "bring back the set's original drives")
@@ -115,7 +115,7 @@ func TestOriginalDrivesRegainTheStagedBodiesAfterTheSetHasRunFromOlderCopies(t *
 			}
 			time.Sleep(2 * time.Second) // The drives' commit marks advance.
 			swapDrives()
-			require.Contains(t, fmt.Sprint(c.WaitForProblem(fault.ExtentsKept)), "original drives")
+			require.Contains(t, fmt.Sprint(c.WaitForProblem(fault.ExtentsRetained)), "original drives")
 			for _, id := range versionIDs[:4] { // Compaction would move the fifth to the copies.
 				require.Equal(t, http.StatusNoContent, c.GetGateway().SendS3Request(http.MethodDelete, largePath+"?versionId="+id, nil).Code)
 			}
@@ -124,7 +124,7 @@ func TestOriginalDrivesRegainTheStagedBodiesAfterTheSetHasRunFromOlderCopies(t *
 			swapDrives()
 			waitForJournalRelease(c)
 			c.RequireObjectsReadable()
-			require.NoError(t, c.GetGateway().GetServices().Repair.ReleaseKeptExtentsForKey(t.Context(), 1, nodetest.AccessKey))
+			require.NoError(t, c.GetGateway().GetServices().Repair.ReleaseRetainedExtentsForKey(t.Context(), 1, nodetest.AccessKey))
 			waitForJournalRelease(c)
 			c.PutObjects(5, 50_000)
 			leader := c.ListCatalogVoters()[0]

@@ -197,9 +197,9 @@ func TestSetRefusesTheReleaseOfARevokedKey(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
 		c.RequireApplied(newKeyRequest("second"))
 		service := c.GetGateway().GetServices().Repair
-		require.NoError(t, service.ReleaseKeptExtentsForKey(t.Context(), 1, "second"))
+		require.NoError(t, service.ReleaseRetainedExtentsForKey(t.Context(), 1, "second"))
 		revokeKey(t, c.GetLeader(), "second")
-		require.ErrorIs(t, service.ReleaseKeptExtentsForKey(t.Context(), 1, "second"), control.ErrKeyRevoked)
+		require.ErrorIs(t, service.ReleaseRetainedExtentsForKey(t.Context(), 1, "second"), control.ErrKeyRevoked)
 	})
 }
 
@@ -236,16 +236,16 @@ func TestReleaseThatFollowsARevocationInTheLogIsRefused(t *testing.T) {
 		revocation := make(chan error, 1)
 		go func() { revocation <- services.Catalog.ApplySettings(t.Context(), 1, revoked) }()
 		time.Sleep(20 * time.Millisecond) // the release arrives while the leader replicates the revocation
-		assert.ErrorIs(t, services.Repair.ReleaseKeptExtentsForKey(t.Context(), 1, "second"), control.ErrKeyRevoked)
+		assert.ErrorIs(t, services.Repair.ReleaseRetainedExtentsForKey(t.Context(), 1, "second"), control.ErrKeyRevoked)
 		require.NoError(t, <-revocation)
-		hasKeptExtents := func() bool {
+		hasRetainedExtents := func() bool {
 			status, err := services.Repair.GetStatus(t.Context(), 1)
 			require.NoError(t, err)
-			return status.HasKeptExtents
+			return status.HasRetainedExtents
 		}
-		require.True(t, hasKeptExtents())
-		require.NoError(t, services.Repair.ReleaseKeptExtentsForKey(t.Context(), 1, nodetest.AccessKey))
-		require.False(t, hasKeptExtents())
+		require.True(t, hasRetainedExtents())
+		require.NoError(t, services.Repair.ReleaseRetainedExtentsForKey(t.Context(), 1, nodetest.AccessKey))
+		require.False(t, hasRetainedExtents())
 	})
 }
 

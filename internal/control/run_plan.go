@@ -74,7 +74,7 @@ func (r *runSupervisor) handlePlan(ctx context.Context, request controlstate.Req
 	result := RunPlan{TotalVersions: total.Versions, TotalBytes: total.Bytes, Flows: []PlannedFlow{}}
 	for _, flow := range plan.Flows {
 		result.Flows = append(result.Flows, PlannedFlow{s.Map.GetPool(flow.From).Name, s.Map.GetPool(flow.To).Name,
-			controlstate.Counts(flow.Tally)})
+			controlstate.Counts(flow.VersionCounts)})
 	}
 	for _, fill := range plan.Fill {
 		result.Pools = append(result.Pools, PlannedFill{s.Map.GetPool(fill.Pool).Name, fill.CapacityBytes,

@@ -19,7 +19,7 @@ func TestEstimateFollowsTheNarrowSideAndTheLastRun(t *testing.T) {
 		Settings: &settings.Settings{},
 	}
 	newPlan := func(sourceDrives, targetDrives int) clustermap.Plan {
-		flows := []clustermap.Flow{{To: 1, Tally: clustermap.Tally{Versions: 1e6, Bytes: 1e12}}}
+		flows := []clustermap.Flow{{To: 1, VersionCounts: clustermap.VersionCounts{Versions: 1e6, Bytes: 1e12}}}
 		return clustermap.Plan{Flows: flows, SourceDriveCount: sourceDrives, TargetDriveCount: targetDrives}
 	}
 	requireRate := func(expected float64, plan clustermap.Plan) {
@@ -49,19 +49,19 @@ func TestEstimateMatchesMeasuredRuns(t *testing.T) {
 	loaded := clustermap.NodeSpeeds{HasClients: true, LinkBytesPerSecond: 625e6, HardDiskShare: 0.07}
 	slowLink := clustermap.NodeSpeeds{HasClients: true, LinkBytesPerSecond: 65e6}
 	for _, run := range []struct {
-		moved                    clustermap.Tally
+		moved                    clustermap.VersionCounts
 		sourceNodes, targetNodes int
 		drivesPerNode            int
 		speeds                   clustermap.NodeSpeeds
 		seconds                  float64
 	}{
-		{clustermap.Tally{Versions: 32_744, Bytes: 24.8e9}, 32, 16, 1, idle, 31.8},
-		{clustermap.Tally{Versions: 34_657, Bytes: 25.3e9}, 16, 32, 1, idle, 20},
-		{clustermap.Tally{Versions: 33_418, Bytes: 24.4e9}, 32, 16, 1, loaded, 36.9},
-		{clustermap.Tally{Versions: 38_403, Bytes: 26e9}, 16, 32, 1, loaded, 26.5},
-		{clustermap.Tally{Versions: 50_000, Bytes: 34e9}, 16, 16, 1, slowLink, 80},
-		{clustermap.Tally{Versions: 7_200_808, Bytes: 6.6e9}, 64, 16, 4, slowLink, 87},
-		{clustermap.Tally{Versions: 8_008_079, Bytes: 7.3e9}, 16, 64, 4, slowLink, 94},
+		{clustermap.VersionCounts{Versions: 32_744, Bytes: 24.8e9}, 32, 16, 1, idle, 31.8},
+		{clustermap.VersionCounts{Versions: 34_657, Bytes: 25.3e9}, 16, 32, 1, idle, 20},
+		{clustermap.VersionCounts{Versions: 33_418, Bytes: 24.4e9}, 32, 16, 1, loaded, 36.9},
+		{clustermap.VersionCounts{Versions: 38_403, Bytes: 26e9}, 16, 32, 1, loaded, 26.5},
+		{clustermap.VersionCounts{Versions: 50_000, Bytes: 34e9}, 16, 16, 1, slowLink, 80},
+		{clustermap.VersionCounts{Versions: 7_200_808, Bytes: 6.6e9}, 64, 16, 4, slowLink, 87},
+		{clustermap.VersionCounts{Versions: 8_008_079, Bytes: 7.3e9}, 16, 64, 4, slowLink, 94},
 	} {
 		m, speeds := &clustermap.Map{}, map[clustermap.NodeID]clustermap.NodeSpeeds{}
 		for index, nodeCount := range []int{run.sourceNodes, run.targetNodes} {
@@ -72,7 +72,7 @@ func TestEstimateMatchesMeasuredRuns(t *testing.T) {
 			}
 		}
 		seconds, _ := estimateDuration(&controlstate.State{Map: m, Settings: &settings.Settings{}}, clustermap.RunRebalance, clustermap.Plan{
-			Flows:            []clustermap.Flow{{From: 1, To: 2, Tally: run.moved}},
+			Flows:            []clustermap.Flow{{From: 1, To: 2, VersionCounts: run.moved}},
 			SourceDriveCount: run.sourceNodes * run.drivesPerNode, TargetDriveCount: run.targetNodes * run.drivesPerNode,
 		}, speeds)
 		assert.InEpsilon(t, run.seconds, seconds, 0.2, "%+v: estimated %v s", run, seconds)

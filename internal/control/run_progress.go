@@ -11,8 +11,8 @@ import (
 	"github.com/poolstore/poolstore/internal/progress"
 )
 
-func getAmount(tally clustermap.Tally) progress.Amount {
-	return progress.Amount{Versions: tally.Versions, Bytes: tally.Bytes}
+func getAmount(counts clustermap.VersionCounts) progress.Amount {
+	return progress.Amount{Versions: counts.Versions, Bytes: counts.Bytes}
 }
 
 // progressTracker holds the leader's recent observations of the last run.
@@ -62,7 +62,7 @@ type runObservation struct {
 	progress.Forecast
 	done              progress.Amount // bodies in flight included
 	inFlightBytes     int64
-	sealed            clustermap.Tally
+	sealed            clustermap.VersionCounts
 	flows             []controlstate.FlowStatus
 	reportingSets     map[clustermap.SetID]bool // whose flows are all in flows
 	pauseReason       string
@@ -85,7 +85,7 @@ func (r *runSupervisor) observeRun(s *controlstate.State, run *controlstate.RunR
 		tracker.throttle, tracker.flowMeter = s.Settings.GetMigration().Throttle, progress.FlowMeter{}
 		tracker.meter.SetLimit(progress.Limit{
 			BytesPerSecond: float64(tracker.throttle.BytesPerSecond),
-			VersionBytes:   float64(clustermap.Tally{Versions: 1}.GetStoredBytes()),
+			VersionBytes:   float64(clustermap.VersionCounts{Versions: 1}.GetStoredBytes()),
 		})
 	}
 	sinceObservation := now.Sub(cmp.Or(tracker.observationTime, now))
@@ -107,7 +107,7 @@ func (r *runSupervisor) observeRun(s *controlstate.State, run *controlstate.RunR
 	tracker.total = getAmount(observed.sealed)
 	tracker.addFlows(observed)
 	if observed.Forecast = tracker.getForecast(now); tracker.meter.IsLimited() {
-		rate := observed.BytesPerSecond + observed.VersionsPerSecond*float64(clustermap.Tally{Versions: 1}.GetStoredBytes())
+		rate := observed.BytesPerSecond + observed.VersionsPerSecond*float64(clustermap.VersionCounts{Versions: 1}.GetStoredBytes())
 		observed.throttleShare = min(math.Round(100*rate/float64(tracker.throttle.BytesPerSecond))/100, 1)
 	}
 	// A source cannot report its own deadline while it is down, and a new leader's starts again.

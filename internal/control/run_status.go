@@ -106,7 +106,7 @@ func (r *runSupervisor) describeRun(m *clustermap.Map, run *controlstate.RunReco
 		}
 	}
 	for _, set := range slices.Sorted(maps.Keys(run.Reports)) {
-		if report := run.Reports[set]; m.FindAbandonment(set) == nil && (report.FailedVersions > 0 || report.Remaining != (clustermap.Tally{})) {
+		if report := run.Reports[set]; m.FindAbandonment(set) == nil && (report.FailedVersions > 0 || report.Remaining != (clustermap.VersionCounts{})) {
 			status.SourceSets = append(status.SourceSets, set)
 		}
 	}

@@ -200,9 +200,9 @@ func (r *runSupervisor) findUnresolvedRead(m *clustermap.Map, sets []clustermap.
 			slices.ContainsFunc(observation.Report.ReadSets, func(set clustermap.SetID) bool { return slices.Contains(sets, set) }) {
 			return fmt.Sprintf("node %s has not confirmed that its reads have left the pool", node.Name)
 		}
-		if holder := r.findSilentLeaseHolder(m, observation, sets); holder != nil {
+		if owner := r.findSilentLeaseHolder(m, observation, sets); owner != nil {
 			return fmt.Sprintf("node %s does not answer, and its GET may still read the pool; its lease ends within %v",
-				holder.Name, catalog.ReadLeaseDuration)
+				owner.Name, catalog.ReadLeaseDuration)
 		}
 	}
 	return ""
@@ -213,9 +213,9 @@ func (r *runSupervisor) findSilentLeaseHolder(
 	m *clustermap.Map, voter clusterhealth.NodeObservation, sets []clustermap.SetID,
 ) *clustermap.Node {
 	for _, described := range voter.Report.Replicas {
-		for _, holder := range described.LeaseHolders {
-			if node := m.GetNode(holder); node != nil && !node.Evicted && !voter.IsDown() &&
-				slices.Contains(sets, described.Set) && r.monitor.getNodeObservation(holder).IsDown() {
+		for _, owner := range described.LeaseHolders {
+			if node := m.GetNode(owner); node != nil && !node.Evicted && !voter.IsDown() &&
+				slices.Contains(sets, described.Set) && r.monitor.getNodeObservation(owner).IsDown() {
 				return node
 			}
 		}

@@ -203,11 +203,11 @@ func (c *scriptedCluster) publishView() {
 	view := cmp.Or(c.savedViews[c.getString("view")], c.deriveView())
 	for _, number := range c.getNumbers("nodes") {
 		id := clustermap.NodeID(number)
-		next, err := c.views[id].decideAdoption(id, c.Map.GetNode(id).Name, view.buildPublication(id, controlstate.Stamp{}))
+		next, err := c.views[id].decideAdoption(id, c.Map.GetNode(id).Name, view.buildPublication(id, controlstate.StateVersion{}))
 		require.NoError(c.t, err)
 		c.views[id] = next
 		c.pollNode(id)
-		c.printf("node-%d holds epoch %d, pending %d", id, next.stamp.MapEpoch, next.stamp.PendingEpoch)
+		c.printf("node-%d holds epoch %d, pending %d", id, next.stateVersion.MapEpoch, next.stateVersion.PendingEpoch)
 	}
 }
 
@@ -229,7 +229,7 @@ func (c *scriptedCluster) pollNode(id clustermap.NodeID) {
 			described.Role, described.Summary = replica.RoleLeader, c.summaries[drive.Set]
 		}
 	}
-	report := clusterhealth.NodeReport{Stamp: c.views[id].stamp, Replicas: []clusterhealth.ReplicaReport{described},
+	report := clusterhealth.NodeReport{StateVersion: c.views[id].stateVersion, Replicas: []clusterhealth.ReplicaReport{described},
 		Drives: []clusterhealth.DriveReport{{DriveSpec: clustermap.DriveSpec{UUID: drive.UUID, Path: drive.Path}}}}
 	var err error
 	if c.isDown[id] {
@@ -267,7 +267,7 @@ func (c *scriptedCluster) stepSet() {
 	if step.Kind == policy.StepApplyEpoch {
 		epoch := policy.BuildEpochCommand(c.State, set)
 		c.summaries[set].Epoch, c.summaries[set].Run = epoch.Epoch, epoch.Run
-		c.printf("  epoch %d, run %d, kept slots %v", epoch.Epoch, epoch.Run, epoch.KeptSlots)
+		c.printf("  epoch %d, run %d, kept slots %v", epoch.Epoch, epoch.Run, epoch.DivertedSlots)
 	}
 	var err error
 	if c.data.HasArg("lose-reply") {
@@ -290,8 +290,8 @@ func (c *scriptedCluster) setWalkReport() {
 	set := clustermap.SetID(c.getNumbers("set")[0])
 	sealed, moved := int64(c.getNumbers("sealed")[0]), int64(c.getNumbers("moved")[0])
 	c.summaries[set].Walk = clustermap.WalkReport{Run: c.summaries[set].Run, Finished: c.data.HasArg("finished"),
-		Sealed: clustermap.Tally{Versions: sealed}, Moved: clustermap.Tally{Versions: moved},
-		Remaining: clustermap.Tally{Versions: sealed - moved}}
+		Sealed: clustermap.VersionCounts{Versions: sealed}, Moved: clustermap.VersionCounts{Versions: moved},
+		Remaining: clustermap.VersionCounts{Versions: sealed - moved}}
 	c.recordSetContact(set, nil)
 }
 

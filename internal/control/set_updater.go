@@ -92,7 +92,7 @@ func (u *setUpdater) recordOverride(set clustermap.SetID, summary clustermap.Set
 		Message: fmt.Sprintf("the set has started generation %d", generation),
 	}
 	if summary.IntactParent == witnessed { // Otherwise there may have been another override in between.
-		operation.Message += controlstate.KeptQuorumSuffix
+		operation.Message += controlstate.HadQuorumSuffix
 	}
 	if _, exists := s.FindOperation(operation.ID); exists {
 		return nil
@@ -117,19 +117,19 @@ func (u *setUpdater) advanceHandoffs(ctx context.Context, s *controlstate.State,
 	return cmp.Or(sealErr, cmp.Or(errs...))
 }
 
-// checkSealable withholds the seals of an overridden set that alignOverriddenSets has yet to correct. A seal would give its
+// checkSealable withholds the seals of an overridden set that reconcileOverriddenSets has yet to correct. A seal would give its
 // outdated source lists the highest epoch. Every error is ErrFenced, because any other suspends the alignment.
 func (u *setUpdater) checkSealable(ctx context.Context, s *controlstate.State, set clustermap.SetID) error {
 	unsealed := s.ListUnsealed(set)
-	if len(unsealed) == 0 || !u.maps.needsAlignment(set) {
+	if len(unsealed) == 0 || !u.maps.needsReconciliation(set) {
 		return nil
 	}
-	tables, holders, err := u.maps.fetchSlotHolders(ctx, s.Map.ListLiveSets())
+	tables, lastOwners, err := u.maps.fetchLastOwners(ctx, s.Map.ListLiveSets())
 	if err != nil {
 		return fmt.Errorf("%w: overridden set %d seals no slots until every set answers: %w", catalog.ErrFenced, set, err)
 	}
 	for _, handoff := range unsealed {
-		if tables.isUnsealable(handoff) || tables.hasOutdatedOwnership(handoff, holders) {
+		if tables.isUnsealable(handoff) || tables.hasOutdatedOwnership(handoff, lastOwners) {
 			return fmt.Errorf("%w: overridden set %d has lost earlier handoffs of the slots to seal at epoch %d",
 				catalog.ErrFenced, set, handoff.ID.Epoch)
 		}

@@ -250,7 +250,7 @@ func (c *settingsChanger) describePauseOutcome(kind controlstate.OperationKind, 
 	unconfirmed := slices.DeleteFunc(s.Map.ListLiveSets(), func(set clustermap.SetID) bool {
 		observation := c.monitor.getSetObservation(set)
 		leader := c.monitor.getNodeObservation(observation.Summary.Leader)
-		return min(observation.Summary.SettingsRevision, leader.Report.Stamp.SettingsRevision) >= revision
+		return min(observation.Summary.SettingsRevision, leader.Report.StateVersion.SettingsRevision) >= revision
 	})
 	if len(unconfirmed) > 0 {
 		return fmt.Sprintf("not confirmed by %s; the setting applies there as soon as the cluster reaches them",

@@ -219,14 +219,14 @@ func (f *settingsFile) appendSettings(
 	return &next, recordCount, file.Sync()
 }
 
-// alignRecord returns the size of a delta's record. An append never rewrites a block, which a power loss could tear.
-func alignRecord(deltaBytes int) int64 {
+// reconcileRecord returns the size of a delta's record. An append never rewrites a block, which a power loss could tear.
+func reconcileRecord(deltaBytes int) int64 {
 	return (int64(deltaBytes) + recordHeaderBytes + drive.BlockSize - 1) / drive.BlockSize * drive.BlockSize
 }
 
 func encodeRecord(delta *settings.Delta) []byte {
 	encoded := delta.Encode()
-	record := make([]byte, alignRecord(len(encoded)))
+	record := make([]byte, reconcileRecord(len(encoded)))
 	binary.LittleEndian.PutUint32(record, uint32(len(encoded)))
 	binary.LittleEndian.PutUint64(record[4:], xxh3.Hash(encoded))
 	copy(record[recordHeaderBytes:], encoded)
@@ -238,7 +238,7 @@ func readRecord(reader io.Reader) ([]byte, error) {
 	header := make([]byte, recordHeaderBytes)
 	_, err := io.ReadFull(reader, header)
 	deltaBytes := min(int(binary.LittleEndian.Uint32(header)), replica.MaxProposalBytes) // Every delta fits into a log entry.
-	rest := make([]byte, alignRecord(deltaBytes)-recordHeaderBytes)
+	rest := make([]byte, reconcileRecord(deltaBytes)-recordHeaderBytes)
 	if err == nil {
 		_, err = io.ReadFull(reader, rest)
 	}
@@ -266,7 +266,7 @@ func (f *settingsFile) readRecords(
 		if err := visit(encoded); err != nil {
 			return 0, err
 		}
-		offset += alignRecord(len(encoded))
+		offset += reconcileRecord(len(encoded))
 	}
 	return offset, nil
 }

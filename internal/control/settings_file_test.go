@@ -257,7 +257,7 @@ func TestViewThatOvertakesAnotherIsAppendedToItsFile(t *testing.T) {
 	filesystem := drivetest.NewFS()
 	require.NoError(t, writeView(filesystem, 1, view, false))
 
-	p := &publication{Stamp: controlstate.Stamp{MapEpoch: 1, SettingsRevision: third.Revision, SettingsDigest: third.Digest}}
+	p := &publication{StateVersion: controlstate.StateVersion{MapEpoch: 1, SettingsRevision: third.Revision, SettingsDigest: third.Digest}}
 	p.resolvedSettings, err = first.ApplyDelta(third.BuildDelta(first.GetPosition()))
 	require.NoError(t, err)
 	view, err = view.deriveFromPublication(p)

@@ -27,19 +27,19 @@ func classifySettingsError(err error) error {
 	return err
 }
 
-// getHeldStamp returns what a sender needs to know to bring the node up to date.
-func (a *Agent) getHeldStamp() controlstate.Stamp {
-	stamp := a.view.Load().stamp
-	stamp.IncomingSettings = a.receiver.incoming.Load().GetPosition()
-	return stamp
+// getStoredStateVersion returns what a sender needs to know to bring the node up to date.
+func (a *Agent) getStoredStateVersion() controlstate.StateVersion {
+	stateVersion := a.view.Load().stateVersion
+	stateVersion.IncomingSettings = a.receiver.incoming.Load().GetPosition()
+	return stateVersion
 }
 
 // resolveSettings applies the delta of p, if the node needs it. The error
 // is errDocumentMissing if the node lacks its base, or further pages follow.
 func (a *Agent) resolveSettings(p *publication) error {
 	view, incoming := a.view.Load(), a.receiver.incoming.Load()
-	if p.SettingsDelta == nil || p.resolvedSettings != nil || view.findSettings(p.Stamp).value != nil ||
-		a.GetNodeID() != 0 && p.Stamp.Version <= view.stamp.Version {
+	if p.SettingsDelta == nil || p.resolvedSettings != nil || view.findSettings(p.StateVersion).value != nil ||
+		a.GetNodeID() != 0 && p.StateVersion.Version <= view.stateVersion.Version {
 		return nil
 	}
 	delta, err := settings.DecodeDelta(p.SettingsDelta)
@@ -54,7 +54,7 @@ func (a *Agent) resolveSettings(p *publication) error {
 	switch held := incoming.GetPosition(); {
 	case err != nil:
 		return fmt.Errorf("%w: %w", errDocumentMissing, err)
-	case next.GetPosition() == p.Stamp.GetSettingsPosition():
+	case next.GetPosition() == p.StateVersion.GetSettingsPosition():
 		p.resolvedSettings = next
 		return nil
 	case delta.Base.IsComplete() && held.Version == next.Version && held.Transfer.Remainder == delta.Target.Transfer.Remainder:
@@ -67,14 +67,14 @@ func (a *Agent) resolveSettings(p *publication) error {
 
 // pullView repeats fetch until its publication, which may be nil, has all the settings that
 // the node lacks. It gives up with errDocumentMissing when what the node holds no longer changes.
-func (a *Agent) pullView(ctx context.Context, fetch func(held controlstate.Stamp) (*publication, error)) (*publication, error) {
+func (a *Agent) pullView(ctx context.Context, fetch func(held controlstate.StateVersion) (*publication, error)) (*publication, error) {
 	for isLocked := false; ; {
-		held := a.getHeldStamp()
+		held := a.getStoredStateVersion()
 		p, err := fetch(held)
 		if err == nil && p != nil {
 			err = a.resolveSettings(p)
 		}
-		if !errors.Is(err, errDocumentMissing) || a.getHeldStamp() == held {
+		if !errors.Is(err, errDocumentMissing) || a.getStoredStateVersion() == held {
 			return p, err
 		}
 		if !isLocked && a.receiver.incoming.Load() != nil {

@@ -73,8 +73,8 @@ const (
 	probeRetryInterval = 100 * time.Millisecond
 	// quorumProbeInterval spares the probes to a command that is answered promptly.
 	quorumProbeInterval = 250 * time.Millisecond
-	// keptDeletionTimeout is how long a command waits for a node to delete a kept catalog. The deletion continues afterwards.
-	keptDeletionTimeout = 30 * time.Second
+	// retainedDeletionTimeout is how long a command waits for a node to delete a kept catalog. The deletion continues afterwards.
+	retainedDeletionTimeout = 30 * time.Second
 	// forcedRecoveryTimeout is how long a group gets to elect a leader. The replicas' override lasts as long.
 	forcedRecoveryTimeout = 15 * time.Second
 )

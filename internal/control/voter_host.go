@@ -74,7 +74,7 @@ func (h *voterHost) runVoterLoop() {
 			h.config.Logger.Error("cannot run the control replica", "error", err)
 		}
 		h.reportMisplacedVoter()
-		h.reportKeptVoters()
+		h.reportRetainedVoters()
 		if time.Since(scrubTime) >= ScrubInterval {
 			scrubTime = time.Now()
 			if err := h.scrubFiles(); err != nil && h.ctx.Err() == nil {
@@ -198,7 +198,7 @@ func (h *voterHost) startReplica(local LocalDrive, mayStart func() bool) error {
 		ID: replica.ControlGroup, Node: h.agent.GetNodeID(), FS: local.FS, Directory: voterLogDirectory,
 		StateMachine: machine, LogBytes: voterLogBytes, KeepsSuperseded: true, MayStart: mayStart,
 		// Only the view that `cluster init` installed has version 0.
-		MayBootstrap:    h.agent.view.Load().stamp.Version == 0,
+		MayBootstrap:    h.agent.view.Load().stateVersion.Version == 0,
 		GetVoters:       func() []clustermap.NodeID { return h.listDesiredVoters(machine) },
 		GetFormat:       func() clustermap.FormatVersion { return h.agent.GetMap().GetFormatVersion() },
 		ListFencedNodes: func() []clustermap.NodeID { return h.listEvictedNodes(machine) },

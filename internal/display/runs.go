@@ -137,8 +137,8 @@ func DescribeRunReport(run control.RunStatus) RunReport {
 	if account.Unchecked == (control.Counts{}) {
 		addRow("Moved and verified", account.Moved)
 	} else {
-		verified := clustermap.Tally(account.Moved)
-		verified.Subtract(clustermap.Tally(account.Unchecked))
+		verified := clustermap.VersionCounts(account.Moved)
+		verified.Subtract(clustermap.VersionCounts(account.Unchecked))
 		addRow("Moved and verified", control.Counts(verified))
 		addRow("Unchecked after an override", account.Unchecked)
 		report.Verdict = slices.Insert(report.Verdict, 1, "The counts do not show whether an override has lost the unchecked versions. "+

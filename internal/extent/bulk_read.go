@@ -132,7 +132,7 @@ type bulkRequest struct {
 
 // isStriped reports whether a piece of a BulkRead should be in its data shard.
 func (p piece) isStriped() bool {
-	return p.extent != nil && p.extent.holderIndex == nil && p.getEnd() <= p.extent.tailStart.Load()
+	return p.extent != nil && p.extent.journalIndex == nil && p.getEnd() <= p.extent.tailStart.Load()
 }
 
 func (p piece) isFetched() bool { return &p.dst[0] != &unfetchedBytes[0] }

@@ -21,8 +21,8 @@ import (
 // If every drive accepted it, the writer would release the pieces from which a repair writes a shorter one.
 type lateWriter struct {
 	*testCluster
-	stripe  *chunk
-	holders []uint8
+	stripe   *chunk
+	journals []uint8
 }
 
 func newLateWriter(c *testCluster) *lateWriter {
@@ -32,7 +32,7 @@ func newLateWriter(c *testCluster) *lateWriter {
 	require.NoError(c.test, err)
 	data := c.generateData(int(extent.GetStripeBytes()))
 	body, w := data[:len(data)-100], &lateWriter{testCluster: c, stripe: newChunk(extent, 0, int64(len(data)))}
-	_, w.holders, err = newTailReplicator(set).replicateBatch(c.test.Context(), staging.AppendCopy(nil, extent.id, staging.Fragment{Data: body}))
+	_, w.journals, err = newTailReplicator(set).replicateBatch(c.test.Context(), staging.AppendCopy(nil, extent.id, staging.Fragment{Data: body}))
 	require.NoError(c.test, err)
 	c.commitBody(body, record.Location{{Extent: extent.id, Length: int64(len(body))}})
 	w.stripe.appendData(data)
@@ -69,7 +69,7 @@ func TestFenceRefusesAWriterWhoseShardHasNoFileYet(t *testing.T) {
 	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
 		w := newLateWriter(c)
 		finishRepair := c.startBlockedRepair(c.ssds, drivetest.OperationRead, stagingName)
-		err := w.writeShard(w.holders[0])
+		err := w.writeShard(w.journals[0])
 		require.NoError(t, finishRepair())
 		require.ErrorIs(t, err, protocol.ErrFenced)
 		c.requireFullProtection()
@@ -100,7 +100,7 @@ func TestRepairKeepsALongerStripeWhileMoreThanMDrivesAreUnreachable(t *testing.T
 		w := newLateWriter(c)
 		for member := range uint8(len(c.drives)) {
 			require.NoError(t, w.writeShard(member))
-			if !slices.Contains(w.holders, member) {
+			if !slices.Contains(w.journals, member) {
 				c.drives[member].SetFaultHook(func(operation drivetest.Operation, name string) error {
 					if operation == drivetest.OperationRead && strings.HasPrefix(name, format.ShardsDirectory) {
 						return syscall.ENOMEM
@@ -119,9 +119,9 @@ func TestRepairKeepsALongerStripeWhileItsPiecesLackProtection(t *testing.T) {
 	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
 		w := newLateWriter(c)
 		for index := range uint8(3) {
-			require.NoError(t, w.writeShard((w.holders[0]+1+index)%6))
+			require.NoError(t, w.writeShard((w.journals[0]+1+index)%6))
 		}
-		c.Crash(getAddress(int(w.holders[0])))
+		c.Crash(getAddress(int(w.journals[0])))
 		for _, ssd := range c.ssds {
 			ssd.SetFaultHook(func(operation drivetest.Operation, _ string) error {
 				if operation == drivetest.OperationWrite {

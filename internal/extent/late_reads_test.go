@@ -14,16 +14,16 @@ func TestReadsStopWaitingForAMemberThatIsRepeatedlyLate(t *testing.T) {
 		require.NoError(t, err)
 		expected, err := c.reader.ReadBody(t.Context(), testSet, location)
 		require.NoError(t, err)
-		holder := getAddress(int(c.registry.listExtents()[0].Layout.Members[0]))
+		journal := getAddress(int(c.registry.listExtents()[0].Layout.Members[0]))
 		var durations []time.Duration
 		for range 2 * minLateReads {
-			c.Pause(holder)
+			c.Pause(journal)
 			start := time.Now()
 			actual, err := c.reader.ReadBody(t.Context(), testSet, location)
 			durations = append(durations, time.Since(start))
 			require.NoError(t, err)
 			require.Equal(t, expected, actual)
-			c.Resume(holder)
+			c.Resume(journal)
 			time.Sleep(20 * time.Millisecond)
 		}
 		require.GreaterOrEqual(t, durations[0], minInteractiveHedge)

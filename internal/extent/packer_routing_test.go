@@ -88,7 +88,7 @@ func TestBodiesAndTheirCopiesAvoidTheLeader(t *testing.T) {
 	})
 }
 
-func TestStagedReadAsksOnlyTheHoldersOfItsRange(t *testing.T) {
+func TestStagedReadAsksOnlyTheJournalsOfItsRange(t *testing.T) {
 	runStagedCluster(t, 12, 4, func(t *testing.T, c *testCluster) {
 		c.startMemberPackers()
 		const pieceBytes = 80_000
@@ -203,7 +203,7 @@ func TestSealFlushesFewTailsAtOnce(t *testing.T) {
 	})
 }
 
-func TestBatchBypassesItsLastHolderSoonAndThenAvoidsIt(t *testing.T) {
+func TestBatchBypassesItsLastJournalSoonAndThenAvoidsIt(t *testing.T) {
 	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
 		const delay = minJournalHedge - time.Millisecond
 		c.packBodies(1, 1024, 1)
@@ -227,11 +227,11 @@ func TestBatchBypassesItsLastHolderSoonAndThenAvoidsIt(t *testing.T) {
 	})
 }
 
-func TestCopiesAreFetchedOnceWhenTheirHoldersHaveChanged(t *testing.T) {
+func TestCopiesAreFetchedOnceWhenTheirJournalsHaveChanged(t *testing.T) {
 	const leader, first, second, third = MemberSet(1), MemberSet(2), MemberSet(4), MemberSet(8)
-	var index holderIndex
-	index.appendRuns(holderRun{10, leader | first | second}, holderRun{20, leader | second | third},
-		holderRun{30, leader | first | third}, holderRun{40, leader})
+	var index journalIndex
+	index.appendRuns(journalSpan{10, leader | first | second}, journalSpan{20, leader | second | third},
+		journalSpan{30, leader | first | third}, journalSpan{40, leader})
 	newPart := func(end int64, member MemberSet) sourcePart { return sourcePart{end, stagedSource{member, true}} }
 	require.Equal(t, []sourcePart{newPart(20, second), newPart(30, first), newPart(40, leader)},
 		index.planSources(0, 40, 0, leader))
@@ -240,13 +240,13 @@ func TestCopiesAreFetchedOnceWhenTheirHoldersHaveChanged(t *testing.T) {
 	require.Empty(t, index.planSources(40, 50, 0, 0))
 }
 
-func TestHolderThatIsSteadilySlowIsReplaced(t *testing.T) {
+func TestJournalThatIsSteadilySlowIsReplaced(t *testing.T) {
 	runStagedCluster(t, 12, 4, func(t *testing.T, c *testCluster) {
 		const fast, slow = 4 * time.Millisecond, 9 * time.Millisecond // A spare cannot overtake the slow one.
 		c.packBodies(1, 1024, 1)
 		for member, ssd := range c.ssds {
 			delay := fast
-			if member == 2 || member == 6 { // a holder, and the next spare
+			if member == 2 || member == 6 { // a journal, and the next spare
 				delay = slow
 			}
 			ssd.SetFaultHook(func(operation drivetest.Operation, _ string) error {

@@ -177,7 +177,7 @@ func (r *rangeRead) planRequests(
 			continue
 		}
 		tailStart := int64(protocol.EndOfExtent)
-		if extent.holderIndex != nil {
+		if extent.journalIndex != nil {
 			remaining, tailStart = extent.tail.readSuffix(remaining, offset), extent.tailStart.Load()
 		} else if lookup := r.lookups[extent]; lookup != nil {
 			remaining, tailStart = lookup.suffix.ReadSuffix(remaining, offset), lookup.tailStart

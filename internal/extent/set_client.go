@@ -67,8 +67,8 @@ type extentHandle struct {
 	// tailStart is the offset from which bytes may be only in the journals, as far as this node knows.
 	// It is protocol.EndOfExtent unless a Packer may be writing the extent.
 	tailStart atomic.Int64
-	// holderIndex is nil unless this node's Packer has opened the extent.
-	holderIndex *holderIndex
+	// journalIndex is nil unless this node's Packer has opened the extent.
+	journalIndex *journalIndex
 	// promoteDelegated promotes the last write of stripes that the extent's writer has delegated to this node.
 	promoteDelegated atomic.Pointer[context.CancelFunc]
 	// isRevoked tells this node's Packer to stop appending to the extent.
@@ -257,8 +257,8 @@ type extentOptions struct {
 	streamBytes int64
 	// stragglers defaults to shortWritePolicy.
 	stragglers stragglerPolicy
-	// holderIndex is set for an extent of a Packer.
-	holderIndex *holderIndex
+	// journalIndex is set for an extent of a Packer.
+	journalIndex *journalIndex
 }
 
 // openExtent opens an extent on the available members, with full parity, and keeps renewing it.
@@ -270,7 +270,7 @@ func (s *setClient) openExtent(
 	members := s.selectWritableMembers(ctx)
 	// Rotation spreads the data shards, and so the reads, over all drives.
 	members = rotateMembers(members, rand.IntN(len(members)))
-	if options.holderIndex != nil {
+	if options.journalIndex != nil {
 		// Readers find a Packer as the member of the last shard. That is parity, so they never ask a leader's drive for it.
 		members = moveMembersLast(members, s.getLocalMemberSet())
 	}
@@ -291,7 +291,7 @@ func (s *setClient) openExtent(
 	if len(members) < len(s.health) {
 		s.client.metrics.narrowExtents.Inc()
 	}
-	extent.holderIndex, extent.stragglers = options.holderIndex, cmp.Or(options.stragglers, shortWritePolicy)
+	extent.journalIndex, extent.stragglers = options.journalIndex, cmp.Or(options.stragglers, shortWritePolicy)
 	s.addLease(extent)
 	return extent, nil
 }

@@ -261,8 +261,8 @@ func (p *setPacker) startBatch() {
 	if len(p.batched) > 0 {
 		p.pacer.RecordBatch(time.Now(), count)
 		p.startTask(func() func() {
-			recipients, holders, err := p.replicator.replicateBatch(p.ctx, p.batch)
-			return func() { p.finishBatch(NewMemberSet(recipients), NewMemberSet(holders), err) }
+			recipients, journals, err := p.replicator.replicateBatch(p.ctx, p.batch)
+			return func() { p.finishBatch(NewMemberSet(recipients), NewMemberSet(journals), err) }
 		})
 	}
 	for _, extent := range touched {
@@ -301,13 +301,13 @@ func (p *setPacker) assignRequest(request *appendRequest) *sharedExtent {
 	return extent
 }
 
-func (p *setPacker) finishBatch(recipients, holders MemberSet, err error) {
+func (p *setPacker) finishBatch(recipients, journals MemberSet, err error) {
 	p.pacer.RecordRound(time.Since(p.pacer.GetLastTime()))
 	for _, extent := range p.batched {
-		extent.addHolders(recipients, extent.journalEnd)
+		extent.addJournals(recipients, extent.journalEnd)
 		if err == nil {
 			extent.journaled = extent.journalEnd
-			extent.holderIndex.appendRuns(holderRun{extent.journaled, holders})
+			extent.journalIndex.appendRuns(journalSpan{extent.journaled, journals})
 		}
 		extent.recordStagingFailure(err)
 		extent.advance()
@@ -334,7 +334,7 @@ func (p *setPacker) openExtent(group clustermap.SlotRange, failovers int) *share
 		}
 		options := extentOptions{
 			maxCellFrames: min(p.policy.maxCellFrames, p.set.getCellFrameLimit()),
-			holderIndex:   &holderIndex{isCoded: p.policy.isStaged && !p.policy.isSmall},
+			journalIndex:  &journalIndex{isCoded: p.policy.isStaged && !p.policy.isSmall},
 		}
 		if p.policy.isStaged {
 			options.stragglers = stagedStripePolicy
@@ -416,7 +416,7 @@ func (p *setPacker) findDrainedExtent() (longest *sharedExtent) {
 		return nil
 	}
 	for _, extent := range p.open {
-		if extent.holders&drained != 0 &&
+		if extent.journals&drained != 0 &&
 			(longest == nil || extent.acknowledged-extent.flushed > longest.acknowledged-longest.flushed) {
 			longest = extent
 		}

@@ -45,8 +45,8 @@ type sharedExtent struct {
 	// flushEnd and journalEnd are what the waiting requests need of flushed and journaled.
 	flushEnd, journalEnd int64
 	waiting              []*appendRequest             // in offset order
-	holders              MemberSet                    // the members that were sent a piece
-	holderEnds           [clustermap.MaxSetSize]int64 // by member, the end of the last fragment that it was sent
+	journals             MemberSet                    // the members that were sent a piece
+	journalEnds          [clustermap.MaxSetSize]int64 // by member, the end of the last fragment that it was sent
 	stagingCount         int                          // of the spans whose pieces are being sent
 	fragmentCount        int                          // since the last sync of stripes
 
@@ -97,7 +97,7 @@ func (e *sharedExtent) isObsolete() bool {
 // hasLostMember reports whether a member that has a piece or a shard of the extent has stopped responding.
 func (e *sharedExtent) hasLostMember() bool {
 	return time.Since(e.openTime) > maxUnresponsiveTime &&
-		slices.ContainsFunc((e.holders|NewMemberSet(e.Members)).ListMembers(), func(member int) bool {
+		slices.ContainsFunc((e.journals|NewMemberSet(e.Members)).ListMembers(), func(member int) bool {
 			return e.set.getUnresponsiveTime(uint8(member)) > maxUnresponsiveTime
 		})
 }
@@ -248,18 +248,18 @@ func (e *sharedExtent) acknowledgeRequests() {
 	}
 }
 
-func (e *sharedExtent) addHolders(members MemberSet, end int64) {
-	e.holders |= members
+func (e *sharedExtent) addJournals(members MemberSet, end int64) {
+	e.journals |= members
 	for ; members != 0; members &= members - 1 {
-		e.holderEnds[bits.TrailingZeros64(uint64(members))] = end
+		e.journalEnds[bits.TrailingZeros64(uint64(members))] = end
 	}
 }
 
 // releaseTails releases the bytes below end at the members that were sent any from start on.
 // All k+m drives have acknowledged a sync of the stripes below end.
 func (e *sharedExtent) releaseTails(start, end int64) {
-	for _, member := range e.holders.ListMembers() {
-		if e.holderEnds[member] > start {
+	for _, member := range e.journals.ListMembers() {
+		if e.journalEnds[member] > start {
 			e.releaseTail(uint8(member), end)
 		}
 	}
@@ -284,6 +284,6 @@ func (e *sharedExtent) close(length int64) {
 	}
 	e.packer.unwrittenBytes -= e.length - e.written
 	e.tailStart.Store(protocol.EndOfExtent)
-	e.holderIndex.discardBelow(protocol.EndOfExtent)
+	e.journalIndex.discardBelow(protocol.EndOfExtent)
 	e.set.closeExtent(e.extentHandle, length, commitGracePeriod-time.Since(e.activeTime))
 }

@@ -136,7 +136,7 @@ func (e *sharedExtent) finishFlush(planned stripeWrite, err error) {
 	e.written, e.isComplete = planned.end, planned.flags&protocol.WriteFinal != 0
 	e.writeTime = time.Now()
 	e.tailStart.Store(e.written)
-	e.holderIndex.discardBelow(e.written)
+	e.journalIndex.discardBelow(e.written)
 	e.cellStripes = slices.DeleteFunc(e.cellStripes, func(offset int64) bool { return offset < e.written })
 	if planned.flags&protocol.WriteSync != 0 && planned.end > e.flushed {
 		e.releaseTails(e.flushed, planned.end)
@@ -144,7 +144,7 @@ func (e *sharedExtent) finishFlush(planned stripeWrite, err error) {
 		e.tail.discardBelow(e.flushed)
 		e.packer.isWaitingForSpace = false
 	}
-	if e.holders&e.set.getFillingMembers() != 0 {
+	if e.journals&e.set.getFillingMembers() != 0 {
 		e.set.probeMembers() // The release may have ended the need to drain.
 	}
 	e.packer.scheduleFlushes() // The deferred ones precede this extent's next write.

@@ -45,7 +45,7 @@ type codedTail struct {
 type stagedSpan struct {
 	// fragments refer to the bodies of waiting requests.
 	fragments  staging.Fragments
-	dataPieces []holderRun
+	dataPieces []journalSpan
 	isDurable  bool
 	hasCells   bool
 }
@@ -117,7 +117,7 @@ func (e *sharedExtent) listWaitingBytes(start, end int64) (fragments staging.Fra
 func (e *sharedExtent) startSpan(span *stagedSpan) {
 	e.spans, e.stagingCount = append(e.spans, span), e.stagingCount+1
 	e.packer.stagingCount++
-	e.addHolders(NewMemberSet(e.set.listMembers()), span.fragments.GetEnd())
+	e.addJournals(NewMemberSet(e.set.listMembers()), span.fragments.GetEnd())
 	startTime := time.Now()
 	e.packer.startTask(func() func() {
 		var err error
@@ -143,7 +143,7 @@ func (e *sharedExtent) startSpan(span *stagedSpan) {
 func (e *sharedExtent) collectDurableSpans() {
 	for ; len(e.spans) > 0 && e.spans[0].isDurable; e.spans = slices.Delete(e.spans, 0, 1) {
 		span := e.spans[0]
-		e.holderIndex.appendRuns(span.dataPieces...)
+		e.journalIndex.appendRuns(span.dataPieces...)
 		if span.hasCells {
 			e.cellStripes, e.cellTime = append(e.cellStripes, e.staged), time.Now()
 		} else {

@@ -175,7 +175,7 @@ func TestStripeAfterAShortFragmentIsRestagedAtTheCodeRate(t *testing.T) {
 		require.NoError(t, err)
 		_, _, err = extent.stageStripe(t.Context(), staging.Fragments{stripe})
 		require.NoError(t, err)
-		c.Crash(getAddress(short[0].holders.ListMembers()[0]))
+		c.Crash(getAddress(short[0].journals.ListMembers()[0]))
 
 		loadTail := func() (*window, int) {
 			loaded := newWindow(extent, windowSpan{start: stripe.Offset - 1, end: stripe.GetEnd()})

@@ -24,7 +24,7 @@ func (e *extentHandle) visitStaged(
 	source stagedSource,
 	visit func(staging.Fragments),
 ) bool {
-	// The first attempt asks for data pieces alone: source, or all members if the holders are unknown.
+	// The first attempt asks for data pieces alone: source, or all members if the journals are unknown.
 	var members, spares []uint8
 	for _, member := range e.set.listMembers() {
 		switch isDown := e.set.isDown(member); {
@@ -80,8 +80,8 @@ func (r *rangeRead) readStaged(ctx context.Context) {
 }
 
 func (r *rangeRead) findStagedSource(extent *extentHandle, start, end int64) (source stagedSource) {
-	if extent.holderIndex != nil {
-		return extent.holderIndex.selectSource(start, end, r.set.getLocalMemberSet(), 0)
+	if extent.journalIndex != nil {
+		return extent.journalIndex.selectSource(start, end, r.set.getLocalMemberSet(), 0)
 	}
 	if lookup := r.lookups[extent]; lookup != nil {
 		source = lookup.source

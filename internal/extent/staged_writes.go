@@ -61,7 +61,7 @@ func (s *setClient) stageFragments(
 	ctx context.Context,
 	id record.ExtentID,
 	fragments staging.Fragments,
-) (dataPieces []holderRun, err error) {
+) (dataPieces []journalSpan, err error) {
 	var noSpaceErr error // It explains more than a journal that the earlier attempts have filled.
 	for failures := 0; failures <= maxFailovers; failures++ {
 		awaitFailoverDelay(ctx, failures)
@@ -85,7 +85,7 @@ func (s *setClient) sendPieces(
 	id record.ExtentID,
 	fragments staging.Fragments,
 	members []uint8,
-) ([]holderRun, error) {
+) ([]journalSpan, error) {
 	dataPieces := staging.ChooseDataPieces(len(fragments[0].Data), len(members)-s.parityShards)
 	// The rotation spreads the pieces of short bodies, and the reads of data pieces, over the members. A leader
 	// gets a piece only if the body needs every other member too, and then parity, which is normally never read.
@@ -97,11 +97,11 @@ func (s *setClient) sendPieces(
 	if err != nil {
 		return nil, err
 	}
-	runs := make([]holderRun, 0, len(fragments)*dataPieces)
+	runs := make([]journalSpan, 0, len(fragments)*dataPieces)
 	for _, fragment := range fragments {
 		pieceBytes := format.DivideRoundingUp(len(fragment.Data), dataPieces)
 		for index, member := range members[:dataPieces] {
-			runs = append(runs, holderRun{min(fragment.Offset+int64((index+1)*pieceBytes), fragment.GetEnd()), 1 << member})
+			runs = append(runs, journalSpan{min(fragment.Offset+int64((index+1)*pieceBytes), fragment.GetEnd()), 1 << member})
 		}
 	}
 	return runs, s.appendPieces(ctx, members, buffers)
@@ -120,7 +120,7 @@ func (s *setClient) appendPieces(ctx context.Context, members []uint8, buffers [
 }
 
 // stageStripe is stageFragments for the parts of a whole stripe. hasCells reports that each member of the layout has its own cell.
-func (e *extentHandle) stageStripe(ctx context.Context, parts staging.Fragments) (dataPieces []holderRun, hasCells bool, err error) {
+func (e *extentHandle) stageStripe(ctx context.Context, parts staging.Fragments) (dataPieces []journalSpan, hasCells bool, err error) {
 	buffers, err := staging.EncodeStripe(e.id, parts, e.DataShards, e.ParityShards)
 	if err == nil {
 		err = e.set.appendPieces(ctx, e.Members, buffers)
@@ -134,7 +134,7 @@ func (e *extentHandle) stageStripe(ctx context.Context, parts staging.Fragments)
 		return dataPieces, false, err
 	}
 	for shard, member := range e.Members[:e.DataShards] {
-		dataPieces = append(dataPieces, holderRun{parts[0].Offset + int64((shard+1)*e.CellBytes), 1 << member})
+		dataPieces = append(dataPieces, journalSpan{parts[0].Offset + int64((shard+1)*e.CellBytes), 1 << member})
 	}
 	return dataPieces, true, err
 }

@@ -123,7 +123,7 @@ func (w *stripeWrite) appendStaged(ctx context.Context, dst *chunk, end int64) e
 func (p *Packer) writeOrDelegateStripes(ctx context.Context, extent *extentHandle, write stripeWrite) error {
 	set, leaders := extent.set, extent.set.getAvoidedLeaders()
 	if delegate, isFound := extent.selectDelegate(write); isFound {
-		write.sources = extent.holderIndex.planSources(write.start, write.stagedEnd, 1<<delegate, leaders)
+		write.sources = extent.journalIndex.planSources(write.start, write.stagedEnd, 1<<delegate, leaders)
 		request := write.appendTo(codec.AppendUvarint(nil, extent.id))
 		err := set.runOnMember(ctx, delegate, delegatedWriteTimeout, func(ctx context.Context) error {
 			defer context.AfterFunc(write.untilPromoted, func() { extent.forwardPromotion(ctx, delegate) })()
@@ -138,7 +138,7 @@ func (p *Packer) writeOrDelegateStripes(ctx context.Context, extent *extentHandl
 			return classifyFailure(ctx, err)
 		}
 	}
-	write.sources = extent.holderIndex.planSources(write.start, write.stagedEnd, set.getLocalMemberSet(), leaders)
+	write.sources = extent.journalIndex.planSources(write.start, write.stagedEnd, set.getLocalMemberSet(), leaders)
 	return p.writeStripes(ctx, extent, write)
 }
 
@@ -159,17 +159,17 @@ func handlePromoteStripes(_ context.Context, set *setClient, reader *codec.Reade
 	return nil, reader.Finish()
 }
 
-// selectDelegate returns a holder of the staged bytes of write that leads no set, if this node does lead one.
+// selectDelegate returns a member that has the staged bytes of write and leads no set, if this node does lead one.
 func (e *extentHandle) selectDelegate(write stripeWrite) (delegate uint8, isFound bool) {
 	leaders := e.set.getAvoidedLeaders()
 	if leaders&e.set.getLocalMemberSet() == 0 || write.cellBytes > 0 {
 		return 0, false
 	}
-	var holders MemberSet
-	for _, run := range e.holderIndex.listRuns(write.start, write.stagedEnd) {
-		holders |= run.holders &^ leaders
+	var journals MemberSet
+	for _, run := range e.journalIndex.listRuns(write.start, write.stagedEnd) {
+		journals |= run.journals &^ leaders
 	}
-	candidates := slices.DeleteFunc(holders.ListMembers(), func(member int) bool { return e.set.isDown(uint8(member)) })
+	candidates := slices.DeleteFunc(journals.ListMembers(), func(member int) bool { return e.set.isDown(uint8(member)) })
 	if len(candidates) == 0 {
 		return 0, false
 	}

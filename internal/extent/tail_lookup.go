@@ -32,7 +32,7 @@ func (r *rangeRead) lookUpTails(ctx context.Context, extents []*extentHandle, ra
 	var lookups []*tailLookup
 	for index, requested := range ranges {
 		extent := extents[index]
-		if extent == nil || extent.holderIndex != nil || requested.End() <= extent.tailStart.Load() {
+		if extent == nil || extent.journalIndex != nil || requested.End() <= extent.tailStart.Load() {
 			continue
 		}
 		if r.lookups == nil {
@@ -67,13 +67,13 @@ func (p *Packer) handleLookUpTail(ctx context.Context, set *setClient, reader *c
 		return nil, err
 	}
 	tailStart, source, local := int64(protocol.EndOfExtent), stagedSource{}, set.getLocalMemberSet()
-	if extent := set.findCachedExtent(id); extent != nil && extent.holderIndex != nil {
+	if extent := set.findCachedExtent(id); extent != nil && extent.journalIndex != nil {
 		tailStart = extent.tailStart.Load()
 		start = max(start, tailStart)
 		if end-start > maxInteractiveBytes {
 			local = 0 // The caller fetches a long span itself, and not from a leader.
 		}
-		source = extent.holderIndex.selectSource(start, end, local, set.getAvoidedLeaders())
+		source = extent.journalIndex.selectSource(start, end, local, set.getAvoidedLeaders())
 	}
 	reply := source.appendTo(codec.AppendUint64(nil, uint64(tailStart)))
 	if source.members == 0 || source.members != local {

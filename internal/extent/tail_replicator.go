@@ -17,7 +17,7 @@ const (
 	minLastCopyHedge = 4 * time.Millisecond
 	// A copy is slow if it takes half as long again as the batch's median, and minSlowCopyExcess more than that.
 	minSlowCopyExcess = time.Millisecond
-	// A holder is replaced once its slow copies outnumber its others by maxSlowScore. One that is always slow stays
+	// A journal is replaced once its slow copies outnumber its others by maxSlowScore. One that is always slow stays
 	// for a tenth of a second, and one that is slow in every fifth batch for about a minute.
 	maxSlowScore = 6
 )
@@ -50,7 +50,7 @@ func newTailReplicator(set *setClient) *tailReplicator {
 
 // replicateBatch returns when m+1 members have synced batch, or too few remain. It returns
 // every member that was sent the batch, and those that have synced it.
-func (r *tailReplicator) replicateBatch(ctx context.Context, batch []byte) (recipients, holders []uint8, failure error) {
+func (r *tailReplicator) replicateBatch(ctx context.Context, batch []byte) (recipients, journals []uint8, failure error) {
 	// A local copy saves a transfer now, and another for each read.
 	if index := slices.Index(r.order, uint8(r.localMember)); index > 0 && time.Since(r.localTime) > stagingPenalty {
 		r.order = slices.Insert(slices.Delete(r.order, index, index+1), 0, uint8(r.localMember))
@@ -76,22 +76,22 @@ func (r *tailReplicator) replicateBatch(ctx context.Context, batch []byte) (reci
 	defer hedge.Stop()
 	var remoteResults []journalResult
 	var lastCopyHedge <-chan time.Time
-	for len(holders) < required {
-		if len(holders)+outstanding < required {
-			return recipients, holders, classifyFailure(ctx, failure)
+	for len(journals) < required {
+		if len(journals)+outstanding < required {
+			return recipients, journals, classifyFailure(ctx, failure)
 		}
 		select {
 		case result := <-results:
 			outstanding--
 			if result.err == nil {
-				holders = append(holders, result.member)
+				journals = append(journals, result.member)
 				r.set.health[result.member].replyCount.Add(1)
 				if int(result.member) != r.localMember {
 					r.latency.addSample(result.latency)
 					remoteResults = append(remoteResults, result)
 				}
 				// Once all others have answered, the delay is not this node's own, and one more request can bypass it.
-				if len(holders) == required-1 && len(recipients) == required {
+				if len(journals) == required-1 && len(recipients) == required {
 					lastCopyHedge = time.After(max(minLastCopyHedge, r.latency.getEstimate()*3/2) - time.Since(startTime))
 				}
 				continue
@@ -106,25 +106,25 @@ func (r *tailReplicator) replicateBatch(ctx context.Context, batch []byte) (reci
 			sendBatch(1)
 		case <-hedge.C:
 			if time.Since(startTime) > operationTimeout {
-				return recipients, holders, classifyFailure(ctx, context.DeadlineExceeded)
+				return recipients, journals, classifyFailure(ctx, context.DeadlineExceeded)
 			}
-			sendBatch(required - len(holders))
+			sendBatch(required - len(journals))
 		case <-ctx.Done():
-			return recipients, holders, errShuttingDown
+			return recipients, journals, errShuttingDown
 		}
 	}
 	if len(recipients) > required {
 		r.demoteMembers(func(member uint8) bool {
-			return slices.Contains(recipients, member) && !slices.Contains(holders, member)
+			return slices.Contains(recipients, member) && !slices.Contains(journals, member)
 		})
 	}
-	r.demoteSlowHolders(remoteResults)
-	return recipients, holders, nil
+	r.demoteSlowJournals(remoteResults)
+	return recipients, journals, nil
 }
 
-// demoteSlowHolders takes a batch's results in the order of their arrival. A holder that is steadily slow
+// demoteSlowJournals takes a batch's results in the order of their arrival. A journal that is steadily slow
 // raises the hedge delay itself, so no hedge would ever replace it.
-func (r *tailReplicator) demoteSlowHolders(results []journalResult) {
+func (r *tailReplicator) demoteSlowJournals(results []journalResult) {
 	for _, result := range results {
 		score := &r.slowScores[result.member]
 		if median := results[(len(results)-1)/2].latency; result.latency <= median*3/2+minSlowCopyExcess {

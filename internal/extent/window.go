@@ -25,8 +25,8 @@ type windowSpan struct {
 
 func (s windowSpan) getClass() rpc.Class {
 	if s.endRow == s.firstRow {
-		const holderCount = 8 // A span that is long enough to matter is coded over at least so many members.
-		return chooseClass(int(s.end-s.start) / holderCount)
+		const journalCount = 8 // A span that is long enough to matter is coded over at least so many members.
+		return chooseClass(int(s.end-s.start) / journalCount)
 	}
 	return chooseClass(int(s.endRow-s.firstRow) * format.FrameBytes)
 }

@@ -15,5 +15,5 @@ const StagingFailed Kind = "staging_failed"
 // StagingAdvised means that a node has hard disks and no SSD on which to stage new bodies.
 const StagingAdvised Kind = "staging_advised"
 
-// ExtentsKept means that a set keeps the files of extents which its catalog may have lost.
-const ExtentsKept Kind = "extents_kept"
+// ExtentsRetained means that a set keeps the files of extents which its catalog may have lost.
+const ExtentsRetained Kind = "extents_kept"

@@ -17,7 +17,7 @@ func (k *keyReconciler) updateAttributes(kept []versionPair) error {
 		}
 		switch {
 		case pair.stored.isMarker || pair.original.Attributes != nil:
-		case pair.stored.foreign.Pass == k.id.Pass: // an interrupted step of this pass has just read them
+		case pair.stored.external.Pass == k.id.Pass: // an interrupted step of this pass has just read them
 		case k.bucket.Import.SkipsAttributes:
 			k.result.Counts.UncomparedVersions++
 		default:

@@ -109,7 +109,7 @@ func (s *Service) Start(ctx context.Context, request StartRequest) (Status, erro
 	case !hasEarlierPass(found.Bucket):
 		checked, err = s.claimBucket(ctx, request.Bucket, found.Bucket, settings)
 	case !request.IsForced:
-		if err = checkProtectionsKept(found.Bucket, settings); err == nil {
+		if err = checkProtectionsPreserved(found.Bucket, settings); err == nil {
 			err = s.checkDeletions(ctx, found, options)
 		}
 	}
@@ -181,7 +181,7 @@ func (s *Service) claimBucket(
 			return newImportChangedError(name)
 		}
 		bucket.Import, claimed = cmp.Or(bucket.Import, claim), bucket
-		return checkProtectionsKept(bucket, settings)
+		return checkProtectionsPreserved(bucket, settings)
 	})
 	if err != nil {
 		return nil, err

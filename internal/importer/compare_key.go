@@ -17,7 +17,7 @@ func (c *comparer) compareKey(ctx context.Context, job *keyJob, isFromKnownStore
 		return found, err
 	}
 	storedCount := len(history)
-	history = slices.DeleteFunc(history, func(version *storedVersion) bool { return version.foreign.Pass == 0 })
+	history = slices.DeleteFunc(history, func(version *storedVersion) bool { return version.external.Pass == 0 })
 	found.ImportedVersions, found.LocalVersions = int64(len(history)), int64(storedCount-len(history))
 	resolved, err := resolveKey(ctx, c.source, job, history)
 	if err != nil {
@@ -88,7 +88,7 @@ func (c *Comparison) compareOrder(
 // compareDetails records whether a copy is unchecked, and whether its tags, locks or headers differ.
 func (c *comparer) compareDetails(ctx context.Context, key string, pair versionPair, found *Comparison) (err error) {
 	id, attributes := pair.original.ID, pair.original.Attributes
-	if pair.stored.foreign.IsUnchecked {
+	if pair.stored.external.IsUnchecked {
 		cause := "no ETag or checksum could check its body"
 		if !c.skipsAttributes {
 			isIncomplete, err := c.source.HasMissingMetadata(ctx, key, id)

@@ -25,7 +25,7 @@ func cutBatch(pairs []versionPair, isKept func(versionPair) bool) []versionPair 
 	for index, pair := range pairs {
 		batchBytes += pair.original.Size
 		if pair.original.Size > maxBatchedBodyBytes || batchBytes > maxBatchBytes ||
-			index == catalog.MaxForeignVersions || isKept(pair) {
+			index == catalog.MaxExternalVersions || isKept(pair) {
 			return pairs[:max(index, 1)]
 		}
 	}
@@ -34,7 +34,7 @@ func cutBatch(pairs []versionPair, isKept func(versionPair) bool) []versionPair 
 
 // versionCopy is one version of a batch.
 type versionCopy struct {
-	catalog.ForeignVersion
+	catalog.ExternalVersion
 	body []byte // if it is small
 	err  error
 }
@@ -99,7 +99,7 @@ func (k *keyReconciler) checkNames(original *source.Version) error {
 		return fmt.Errorf("%w: its key is not UTF-8 of at most %d bytes", source.ErrUnreadable, maxKeyBytes)
 	}
 	selector, ok := catalog.ParseBucketSelector(k.bucket, original.ID)
-	if !ok || !selector.Null && selector.ForeignID == "" || !httpguts.ValidHeaderFieldValue(original.ID) {
+	if !ok || !selector.Null && selector.ExternalID == "" || !httpguts.ValidHeaderFieldValue(original.ID) {
 		return fmt.Errorf("%w: its ID is invalid, or has the form of this bucket's own IDs", source.ErrUnreadable)
 	}
 	return nil
@@ -120,8 +120,8 @@ func (b *batchCopy) streamVersion() error {
 			return err
 		}
 		stream.DescribeBody(&copied.Immutable, storedSize, crc)
-		b.completeVersion(&copied.ForeignVersion, pair)
-		return b.appendVersions([]catalog.ForeignVersion{copied.ForeignVersion}, stored)
+		b.completeVersion(&copied.ExternalVersion, pair)
+		return b.appendVersions([]catalog.ExternalVersion{copied.ExternalVersion}, stored)
 	}
 	return b.service.config.Objects.StoreVerified(b.ctx, b.target, stream, storedSize, commit)
 }
@@ -133,12 +133,12 @@ func (b *batchCopy) copySmallVersions() error {
 		pair := b.pairs[index]
 		return b.readChecked(pair.original, func() error { return b.readSmallVersion(pair, &b.copies[index]) })
 	})
-	versions, bodies := make([]catalog.ForeignVersion, 0, len(b.pairs)), make(net.Buffers, 0, len(b.pairs))
+	versions, bodies := make([]catalog.ExternalVersion, 0, len(b.pairs)), make(net.Buffers, 0, len(b.pairs))
 	var bodyBytes, receivedBytes int64
 	for index := range b.copies {
 		copied := &b.copies[index]
 		if copied.err = errs[index]; copied.err == nil {
-			versions, bodies = append(versions, copied.ForeignVersion), append(bodies, copied.body)
+			versions, bodies = append(versions, copied.ExternalVersion), append(bodies, copied.body)
 			copied.body, bodyBytes, receivedBytes = nil, bodyBytes+copied.GetStoredSize(), receivedBytes+copied.Size
 		}
 	}
@@ -167,31 +167,31 @@ func (b *batchCopy) readSmallVersion(pair versionPair, copied *versionCopy) erro
 			return err
 		}
 	}
-	b.completeVersion(&copied.ForeignVersion, pair)
+	b.completeVersion(&copied.ExternalVersion, pair)
 	return nil
 }
 
 // completeVersion adds what the listing says to what the body says.
-func (k *keyReconciler) completeVersion(version *catalog.ForeignVersion, pair versionPair) {
+func (k *keyReconciler) completeVersion(version *catalog.ExternalVersion, pair versionPair) {
 	modTime := pair.original.ModTime
 	if modTime.IsZero() { // an unlisted marker may have none
 		modTime = time.Now()
 	}
-	version.ModTime, version.Foreign.Pass = modTime.UnixNano(), k.id.Pass
+	version.ModTime, version.External.Pass = modTime.UnixNano(), k.id.Pass
 	if version.Null = pair.original.ID == record.NullVersionID; !version.Null {
-		version.Foreign.ID = pair.original.ID
+		version.External.ID = pair.original.ID
 	}
 	if pair.stored != nil {
 		version.Replaced = pair.stored.sequence
 	}
 }
 
-func (b *batchCopy) appendVersions(versions []catalog.ForeignVersion, body catalog.Body) error {
+func (b *batchCopy) appendVersions(versions []catalog.ExternalVersion, body catalog.Body) error {
 	if err := b.awaitPredecessor(); err != nil { // so one batch at a time uses the key's latest sequence
 		return err
 	}
-	request := catalog.ForeignAppend{Target: b.target, Latest: b.latest, Versions: versions, Body: body}
-	result, err := b.service.config.Objects.AppendForeign(b.ctx, &request)
+	request := catalog.ExternalAppend{Target: b.target, Latest: b.latest, Versions: versions, Body: body}
+	result, err := b.service.config.Objects.AppendExternal(b.ctx, &request)
 	if err == nil {
 		result.Sequence.Position += uint64(len(versions) - 1)
 		b.latest, b.appended = result.Sequence, result.Sequence

@@ -55,9 +55,9 @@ func checkNextPass(bucket *clustermap.Bucket, next *clustermap.ImportSource, isF
 	return nil
 }
 
-// checkProtectionsKept refuses a pass whose source's settings would replace a protection of bucket. Before the first
+// checkProtectionsPreserved refuses a pass whose source's settings would replace a protection of bucket. Before the first
 // pass, a client has chosen the bucket's settings. Later they follow the source, in the changes that S3 allows.
-func checkProtectionsKept(bucket *clustermap.Bucket, next source.BucketSettings) error {
+func checkProtectionsPreserved(bucket *clustermap.Bucket, next source.BucketSettings) error {
 	var protection string
 	switch isFirstPass, lock := !hasEarlierPass(bucket), bucket.ObjectLock; {
 	case lock.Enabled && !next.ObjectLock.Enabled:

@@ -27,7 +27,7 @@ type storedVersion struct {
 	size       int64
 	etag       string
 	hasParts   bool
-	foreign    record.Foreign
+	external   record.External
 	attributes source.Attributes
 	headers    []clustermap.Pair
 	isOutdated bool // a new copy would have other headers, or the parts that this one lacks
@@ -37,7 +37,7 @@ func newStoredVersion(stored *record.Record) *storedVersion {
 	version := &storedVersion{
 		id: stored.VersionID(), sequence: stored.Sequence, modTime: time.Unix(0, stored.ModTime),
 		isMarker: stored.Marker, revision: stored.Revision,
-		size: stored.Size, hasParts: len(stored.Parts) > 0, foreign: stored.Foreign,
+		size: stored.Size, hasParts: len(stored.Parts) > 0, external: stored.External,
 		attributes: stored.Mutable, headers: stored.Headers,
 	}
 	// The source knows nothing of this cluster's revisions and tiers.
@@ -171,7 +171,7 @@ func (k *keyReconciler) reconcile(job *keyJob) error {
 func (k *keyReconciler) markOutdatedCopies(expected []source.Version) (err error) {
 	for index := range expected {
 		original, version := &expected[index], k.stored[expected[index].ID]
-		if version == nil || !version.lacksParts() || version.foreign.Pass == k.id.Pass ||
+		if version == nil || !version.lacksParts() || version.external.Pass == k.id.Pass ||
 			k.bucket.Import.SkipsAttributes {
 			continue
 		}
@@ -189,7 +189,7 @@ func (k *keyReconciler) markChangedHeaders(expected []source.Version) error {
 	errs := k.requestConcurrently(len(expected), func(index int) error {
 		original, version := &expected[index], k.stored[expected[index].ID]
 		if version == nil || version.isMarker || !version.isCopyOf(original) || version.isOutdated ||
-			version.foreign.Pass == k.id.Pass || k.bucket.Import.SkipsAttributes {
+			version.external.Pass == k.id.Pass || k.bucket.Import.SkipsAttributes {
 			return nil
 		}
 		name, err := k.source.FindChangedHeader(k.ctx, k.target.Key, original, version.headers)
@@ -267,8 +267,8 @@ func (k *keyReconciler) deleteVersions(absent []*storedVersion) error {
 }
 
 func (k *keyReconciler) changeVersion(version *storedVersion, mutable *record.Mutable) error {
-	change := catalog.ForeignChange{Target: k.target, Pass: k.id.Pass, Version: version.sequence, Mutable: mutable}
-	return k.service.config.Objects.ChangeForeign(k.ctx, &change)
+	change := catalog.ExternalChange{Target: k.target, Pass: k.id.Pass, Version: version.sequence, Mutable: mutable}
+	return k.service.config.Objects.ChangeExternal(k.ctx, &change)
 }
 
 func (k *keyReconciler) deleteVersion(version *storedVersion) error {
@@ -302,9 +302,9 @@ func (k *keyReconciler) countVersion(original *source.Version, version *storedVe
 		UnlistedVersions: countIf(original.IsUnlisted),
 	}
 	if version != nil {
-		counts.CopiedVersions = countIf(version.foreign.Pass == k.id.Pass)
+		counts.CopiedVersions = countIf(version.external.Pass == k.id.Pass)
 		counts.CopiedBytes = counts.CopiedVersions * version.size
-		counts.UncheckedVersions = countIf(version.foreign.IsUnchecked)
+		counts.UncheckedVersions = countIf(version.external.IsUnchecked)
 		counts.PartlessVersions = countIf(version.lacksParts())
 	}
 	k.result.Counts.Add(counts)

@@ -55,7 +55,7 @@ func (r *keyReader) sampleStoredPage(ctx context.Context, keys clustermap.KeyRan
 	var absentCount atomic.Int64
 	errs := r.requestConcurrently(len(chunks), func(index int) error {
 		entry := &chunks[index][0]
-		found, err := r.source.FindVersion(ctx, entry.Key, record.FormatVersionID(entry.Sequence, entry.Null, entry.Foreign.ID))
+		found, err := r.source.FindVersion(ctx, entry.Key, record.FormatVersionID(entry.Sequence, entry.Null, entry.External.ID))
 		if isSourceError(err) { // a pass keeps such a version
 			return nil
 		}

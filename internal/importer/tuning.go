@@ -29,7 +29,7 @@ const (
 	// maxKeyBatches transfer at once, so that a history of large versions is not held to the speed of one stream.
 	maxKeyBatches = 6
 	// maxExtraRequests bounds a node's goroutines beyond one for each key. It allows four whole batches.
-	maxExtraRequests = 4 * catalog.MaxForeignVersions
+	maxExtraRequests = 4 * catalog.MaxExternalVersions
 	// maxStepBytes ends a step, so that its checkpoint and the next split come within seconds.
 	maxStepBytes = 1 << 30
 	// minSplitBytes is the least work that repays the extra listing of a split.

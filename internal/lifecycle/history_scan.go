@@ -20,9 +20,9 @@ type historyScan struct {
 	key       string
 	isSkipped bool          // the key's remaining records need no visit
 	pending   *versionState // the key's last version so far, which may be its oldest
-	// keptVersion is the oldest version of the key so far that this scan does not delete. The age of a
+	// oldestSurvivingVersion is the oldest version of the key so far that this scan does not delete. The age of a
 	// noncurrent version rests on it, and not on the direct successor, which the scan may delete first.
-	keptVersion record.Sequence
+	oldestSurvivingVersion record.Sequence
 	// isPartial means that other sets may hold records of the key. One set's part can make a
 	// marker look alone and an old version current, so an action that is due only sets needsMerge.
 	isPartial, needsMerge bool
@@ -155,10 +155,10 @@ func (h *historyScan) finishHistory() {
 func (h *historyScan) applyRules(version *versionState) {
 	due, decided := h.policy.selectAction(version, h.bucket.Versioning), decision{bucket: h.bucket}
 	if version.newerCount > 0 {
-		decided.newerVersion = h.keptVersion
+		decided.newerVersion = h.oldestSurvivingVersion
 	}
 	if due.kind != actionExpireNoncurrent {
-		h.keptVersion = version.sequence
+		h.oldestSurvivingVersion = version.sequence
 	}
 	if due.kind == actionNone {
 		return

@@ -16,7 +16,7 @@ import (
 type recordSize struct{ encodedBytes, bodyBytes int64 }
 
 func measureRecord(key record.Key, value record.Value) recordSize {
-	return recordSize{int64(len(key) + len(value.Bytes())), value.Tally(key.Kind()).Bytes}
+	return recordSize{int64(len(key) + len(value.Bytes())), value.VersionCounts(key.Kind()).Bytes}
 }
 
 type batchSize struct {
@@ -49,11 +49,11 @@ func (l batchLimit) needsSegments(bodyBytes int64) bool {
 // hasSpace reports whether a batch of size, which is not empty, takes the next record.
 // A body that needs segments is alone in its batch.
 func (l batchLimit) hasSpace(size batchSize, next recordSize) bool {
-	return l.hasSpaceInStretch(size, next) && !l.needsSegments(next.bodyBytes) && !l.needsSegments(size.getBodyBytes())
+	return l.hasSpaceInReadRange(size, next) && !l.needsSegments(next.bodyBytes) && !l.needsSegments(size.getBodyBytes())
 }
 
-// hasSpaceInStretch is hasSpace for a reference that needs no segments of its own.
-func (l batchLimit) hasSpaceInStretch(size batchSize, next recordSize) bool {
+// hasSpaceInReadRange is hasSpace for a reference that needs no segments of its own.
+func (l batchLimit) hasSpaceInReadRange(size batchSize, next recordSize) bool {
 	return size.work.Records < l.records && size.encodedBytes < maxBatchEncodedBytes &&
 		size.work.Bytes+next.bodyBytes/2 < l.bytes && l.limiter.EstimateDuration(size.work) < l.duration
 }

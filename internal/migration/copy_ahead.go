@@ -21,7 +21,7 @@ import (
 )
 
 // The catalogs move small records cheaply only in key order, and the drives read their bodies cheaply only by position.
-// So the bodies of a dense range are copied ahead of its records. Each stretch of them takes steps 1 and 2, and the target
+// So the bodies of a dense range are copied ahead of its records. Each read range of them takes steps 1 and 2, and the target
 // saves the list of those bodies. A batch in key order then gets its new locations from the lists.
 //
 // A list has the range and 16 bits of the CRC of each body that matched its upload, and an extent never stores other bytes
@@ -146,7 +146,7 @@ func (w *walk) copyStage(r *slotRange, after record.Key, stages *stagePlan, onLa
 	return finder.through
 }
 
-// appendSmallBodyReference leaves out a body of several ranges, whose CRC no one stretch could check.
+// appendSmallBodyReference leaves out a body of several ranges, whose CRC no one read range could check.
 func appendSmallBodyReference(dst []reference, value record.Value, location record.Location) []reference {
 	if len(location) > 1 || location[0].Length == 0 || location[0].Length > maxCopiedAheadBytes || checkSourceRecord(value, location).isFailure() {
 		return dst
@@ -154,14 +154,14 @@ func appendSmallBodyReference(dst []reference, value record.Value, location reco
 	return append(dst, reference{Range: location[0], bodyCRC: value.DecodeSummary().BodyCRC})
 }
 
-// copyCutter divides the small bodies of a range into stretches.
+// copyCutter divides the small bodies of a range into read ranges.
 type copyCutter struct {
 	*walk
 	slotRange  *slotRange
 	uncutBytes int64
 	copies     sync.WaitGroup
 
-	// The next stretch has the encoded references from first to last.
+	// The next read range has the encoded references from first to last.
 	encoded     []byte
 	first, last reference
 	size        batchSize
@@ -179,7 +179,7 @@ func (c *copyCutter) addReferences(references []reference) error {
 			continue
 		}
 		size := recordSize{int64(len(next.key)) + referenceOverhead/4, next.Length}
-		if len(c.encoded) > 0 && (next.group != c.last.group || next.Compare(c.last.Range) < 0 || !c.limit.hasSpaceInStretch(c.size, size)) {
+		if len(c.encoded) > 0 && (next.group != c.last.group || next.Compare(c.last.Range) < 0 || !c.limit.hasSpaceInReadRange(c.size, size)) {
 			if err := c.startCopy(); err != nil {
 				return err
 			}
@@ -196,7 +196,7 @@ func (c *copyCutter) addReferences(references []reference) error {
 	return nil
 }
 
-// startCopy returns when the pending stretch is in flight.
+// startCopy returns when the pending read range is in flight.
 func (c *copyCutter) startCopy() error {
 	if len(c.encoded) == 0 {
 		return nil

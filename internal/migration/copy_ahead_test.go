@@ -27,7 +27,7 @@ const (
 	denseTotalBytes   = denseVersionCount * denseBodyBytes
 )
 
-// putDenseRange stores a range whose bodies are copied ahead in several stretches.
+// putDenseRange stores a range whose bodies are copied ahead in several read ranges.
 func (f *fixture) putDenseRange() []storedVersion {
 	f.reduceLimits()
 	return f.putExtents(f.listRangeKeys(denseVersionCount), denseVersionCount/4, denseBodyBytes)

@@ -34,7 +34,7 @@ func (f *fixture) reviseVersionsWithoutBodies() (versions []storedVersion) {
 }
 
 func TestRevisedVersionWithoutABodyIsCountedOnce(t *testing.T) {
-	expected := clustermap.Tally{Versions: 3, Tiered: 1}
+	expected := clustermap.VersionCounts{Versions: 3, Tiered: 1}
 	for name, test := range map[string]struct {
 		owner   clustermap.SetID
 		sources []clustermap.SetID // in the order of their walks
@@ -52,7 +52,7 @@ func TestRevisedVersionWithoutABodyIsCountedOnce(t *testing.T) {
 				f.HandOff(catalogtest.GetAllSlots(), test.owner)
 				f.startRun()
 				for _, source := range test.sources {
-					require.Equal(t, map[clustermap.SetID]clustermap.Tally{1: expected}[source], f.finishWalk(source).Moved)
+					require.Equal(t, map[clustermap.SetID]clustermap.VersionCounts{1: expected}[source], f.finishWalk(source).Moved)
 					require.Zero(t, f.getSummary(source).Stored)
 				}
 				require.Equal(t, expected, f.getSummary(test.owner).Stored)
@@ -79,7 +79,7 @@ func TestReclaimerLeavesTheOriginalOfARevisionToTheWalk(t *testing.T) {
 		f.deleteVersion(f.reviseVersionsWithoutBodies()[0])
 		f.startRun()
 		f.reclaimSealedRanges(1)
-		expected := clustermap.Tally{Versions: 2, Tiered: 1}
+		expected := clustermap.VersionCounts{Versions: 2, Tiered: 1}
 		require.Equal(t, expected, f.getSummary(1).Stored)
 		f.finishWalk(1)
 		require.Equal(t, expected, f.getSummary(2).Stored)
@@ -95,6 +95,6 @@ func TestRevisionIsCountedOnceItsSlotHasNoSource(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, f.client.Remove(t.Context(), fence, entries, receipts)) // without an import
 		f.finishWalk(1)
-		require.Equal(t, clustermap.Tally{Versions: 3, Tiered: 1}, f.getSummary(2).Stored)
+		require.Equal(t, clustermap.VersionCounts{Versions: 3, Tiered: 1}, f.getSummary(2).Stored)
 	})
 }

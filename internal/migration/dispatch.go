@@ -163,7 +163,7 @@ func (w *walk) chooseBatchLimit(t *target, isStream bool) batchLimit {
 }
 
 // startBatch returns when the records of b, which may be nil, and parts are in flight.
-func (w *walk) startBatch(r *slotRange, b *batch, parts []stretchPart, saved *savedCopies) error {
+func (w *walk) startBatch(r *slotRange, b *batch, parts []readRangePart, saved *savedCopies) error {
 	t := &task{slotRange: r, batch: b}
 	if b != nil {
 		t.size = b.batchSize
@@ -173,12 +173,12 @@ func (w *walk) startBatch(r *slotRange, b *batch, parts []stretchPart, saved *sa
 	}
 	for _, part := range parts {
 		t.size.work.Bytes += sumLengths(part.spans)
-		part.body.stretches.Add(1)
+		part.body.readRanges.Add(1)
 	}
 	t.isStream = len(parts) > 0 || b.isScattered && b.getBodyBytes() > 0
 	return w.startTask(&r.batches, t, func() error {
 		for _, part := range parts {
-			defer part.body.stretches.Done()
+			defer part.body.readRanges.Done()
 		}
 		w.metrics.recordsInFlight.Add(float64(t.size.work.Records))
 		defer w.metrics.recordsInFlight.Sub(float64(t.size.work.Records))
@@ -199,7 +199,7 @@ func (w *walk) startBatch(r *slotRange, b *batch, parts []stretchPart, saved *sa
 }
 
 // sendBatch has a worker move the records of an attempt, and save the segments of parts.
-func (w *walk) sendBatch(a *attempt, parts []stretchPart, copies copiedBodies) ([]catalog.FailedSpan, error) {
+func (w *walk) sendBatch(a *attempt, parts []readRangePart, copies copiedBodies) ([]catalog.FailedSpan, error) {
 	r, b := a.task.slotRange, a.batch
 	if b == nil {
 		b = &batch{batchHeader: batchHeader{r.Fence, true, w.groupSlots}}

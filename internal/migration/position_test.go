@@ -163,10 +163,10 @@ func TestLargeRangeIsMovedThroughItsRecordLists(t *testing.T) {
 	})
 }
 
-// recordStretches returns a function that lists, for each batch so far, the source's bytes that it has copied.
-func (f *fixture) recordStretches() (listStretches func() []record.Location) {
+// recordReadRanges returns a function that lists, for each batch so far, the source's bytes that it has copied.
+func (f *fixture) recordReadRanges() (listReadRanges func() []record.Location) {
 	var mutex sync.Mutex
-	var stretches []record.Location
+	var readRanges []record.Location
 	f.Network.SetRequestObserver(func(_ string, method rpc.Method, payload []byte) {
 		if method != methodMoveBatch {
 			return
@@ -188,27 +188,27 @@ func (f *fixture) recordStretches() (listStretches func() []record.Location) {
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		stretches = append(stretches, joined)
+		readRanges = append(readRanges, joined)
 	})
 	return func() []record.Location {
 		mutex.Lock()
 		defer mutex.Unlock()
-		return slices.Clone(stretches)
+		return slices.Clone(readRanges)
 	}
 }
 
-func TestInterleavedPartsAreReadInContiguousStretches(t *testing.T) {
+func TestInterleavedPartsAreReadInContiguousReadRanges(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.reduceLimits()
 		versions := f.putInterleavedVersions(4, 20, 40_001)
 		f.HandOff(catalogtest.GetAllSlots(), 2)
 		f.startRun()
-		listStretches := f.recordStretches()
+		listReadRanges := f.recordReadRanges()
 		require.Zero(t, f.finishWalk(1).FailedVersions)
 		f.requireStoredIn(2, versions...)
-		require.Greater(t, len(listStretches()), 4)
-		for _, stretch := range listStretches() {
-			require.Len(t, stretch, 1)
+		require.Greater(t, len(listReadRanges()), 4)
+		for _, readRange := range listReadRanges() {
+			require.Len(t, readRange, 1)
 		}
 		require.EqualValues(t, 80*40_001, f.sumCopiedBytes())
 		f.requireReferencedBytes(2, 80*40_001)

@@ -43,7 +43,7 @@ func (r *reclaimer) listUnwalkedStates(run clustermap.RunID) (states []catalog.S
 	if run == 0 {
 		return table
 	}
-	for _, slots := range r.config.View.GetMap().ListKeptSlots(r.set.ID()) {
+	for _, slots := range r.config.View.GetMap().ListDivertedSlots(r.set.ID()) {
 		states = append(states, table.GetStates(slots)...)
 	}
 	return states

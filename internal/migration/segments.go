@@ -28,7 +28,7 @@ type largeBody struct {
 	failure   atomic.Pointer[moveFailure] // the first of any segment
 	// savedBytes is this body's part of taskTracker.segmentBytes.
 	savedBytes atomic.Int64
-	// dispatchedBytes is what stretches have already taken from target.undispatched.
+	// dispatchedBytes is what read ranges have already taken from target.undispatched.
 	dispatchedBytes int64
 	readsDataOnly   bool // as in task
 }

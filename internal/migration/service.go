@@ -16,7 +16,7 @@
 //
 // Small records are batched in key order, and where many batches would read the same extents, their
 // bodies take steps 1 and 2 ahead of them (copy_ahead.go). Large ones are batched by the position of their bodies, in
-// stretches of the source's extents. A body that is larger than a batch, or lies in several stretches, is
+// read ranges of the source's extents. A body that is larger than a batch, or lies in several read ranges, is
 // divided into segments. Each takes steps 1 and 2 and is then saved in the target's log, so that no failure repeats it.
 //
 // # Why this is safe
@@ -152,7 +152,7 @@ func (s *Service) RunSet(ctx context.Context, set *catalogserver.Set) {
 	var loops sync.WaitGroup
 	defer loops.Wait()
 	loops.Go(func() { s.runReclaimer(ctx, set) })
-	loops.Go(func() { s.config.Throttle.FollowUrgency(ctx, set.ID(), set.SetMoveUrgency) })
+	loops.Go(func() { s.config.Throttle.FollowPriority(ctx, set.ID(), set.SetMovePriority) })
 	for ctx.Err() == nil {
 		changed, delay := set.StateChanged(), reclaimInterval
 		if run := set.GetRun(); run != 0 && s.config.IsRunEnding(run) {

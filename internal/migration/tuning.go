@@ -30,7 +30,7 @@ const (
 	maxKeyOrderBatchDuration = 2 * time.Minute
 	// maxSegments bounds the ranges that a move adds to the location of one body.
 	maxSegments = 1024
-	// maxPartBytes is the longest range that shares a stretch with other bodies. A longer upload has its own extent.
+	// maxPartBytes is the longest range that shares a read range with other bodies. A longer upload has its own extent.
 	maxPartBytes = extent.MinOwnedBytes
 	// largeBodyBytes is the mean body size from which drives and network limit a range, and not the catalogs.
 	// Key order reads each body by itself: at a mean of 60 KB, capped disks delivered 25 MB/s instead of 500.

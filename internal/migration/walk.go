@@ -77,7 +77,7 @@ func (s *Service) runWalk(ctx context.Context, set *catalogserver.Set, run clust
 		return errOwnershipChanged
 	}
 	// The map names the kept slots before the set's log does.
-	states := catalog.SlotTable(set.GetSlotStates()).MarkKeptSlots(clusterMap.ListKeptSlots(set.ID()))
+	states := catalog.SlotTable(set.GetSlotStates()).MarkDivertedSlots(clusterMap.ListDivertedSlots(set.ID()))
 	fences, err := planRanges(clusterMap, set.ID(), run, states)
 	if err != nil {
 		s.config.View.RequestRefresh()

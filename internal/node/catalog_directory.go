@@ -97,7 +97,7 @@ func (n *Node) sweepFormerDrives() {
 				continue
 			}
 			// Such a catalog stays for an operator, like any other that is kept.
-			if n.reportKeptCatalogs(former.Set, catalogLocation{n.config.CatalogFS, getCatalogDirectory(former.UUID)}) {
+			if n.reportRetainedCatalogs(former.Set, catalogLocation{n.config.CatalogFS, getCatalogDirectory(former.UUID)}) {
 				continue
 			}
 			if err := n.deleteFormerDriveFiles(former); err == nil {
@@ -122,7 +122,7 @@ func (n *Node) deleteFormerDriveFiles(former clustermap.FormerDrive) error {
 	switch {
 	case status.IsChecking || len(status.IncompleteMembers)+status.UnrecoverableCount+status.PendingExtents > 0:
 		return errors.New("the set is not rebuilt yet")
-	case status.HasKeptExtents:
+	case status.HasRetainedExtents:
 		return errors.New("the set has lost log entries, which the drive's catalog and pieces may hold")
 	case n.agent.GetMap().GetDriveByUUID(former.UUID) != nil:
 		return errors.New("the drive has returned to its set")

@@ -72,7 +72,7 @@ func (d *localDrive) superviseReplica(ctx context.Context, opened *drive.Drive, 
 	for backoff := (wait.Backoff{Min: minReopenDelay, Max: maxReopenDelay}); ; {
 		start := time.Now()
 		d.installRestoredCatalog(assigned.Set, location)
-		d.node.reportKeptCatalogs(assigned.Set, location)
+		d.node.reportRetainedCatalogs(assigned.Set, location)
 		err := d.runReplica(ctx, opened, assigned, location)
 		if ctx.Err() != nil {
 			return

@@ -49,8 +49,8 @@ func TestFinishFencesTheLastPassBeforeItCompares(t *testing.T) {
 		var lateErr error
 		store.SetInterceptor(func(_ http.ResponseWriter, request *http.Request) bool {
 			if request.URL.Query().Has("tagging") { // the comparison has read the stored version
-				lateErr = services.Objects.ChangeForeign(t.Context(),
-					&catalog.ForeignChange{Target: target, Pass: 2, Version: versions[0].Sequence})
+				lateErr = services.Objects.ChangeExternal(t.Context(),
+					&catalog.ExternalChange{Target: target, Pass: 2, Version: versions[0].Sequence})
 			}
 			return false
 		})

@@ -159,7 +159,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	logger.Info("joined the cluster", "cluster", view.GetMap().ClusterID, "node_id", id)
 	return control.Services{Replicas: s.Replicas, Catalog: s.Catalog.ControlClient, IsBucketEmpty: s.Catalog.IsBucketEmpty, IsTierInUse: s.Catalog.IsTierInUse,
 		WaitUntilArchived: s.Catalog.WaitUntilStateArchived,
-		FindScrubBlocker:  findRetirementBlocker, DeleteKeptCatalogs: n.deleteKeptCatalogs,
+		FindScrubBlocker:  findRetirementBlocker, DeleteRetainedCatalogs: n.deleteRetainedCatalogs,
 		GetShardHealth: n.getShardHealth, ListReplicas: n.listReplicas, ListReadSets: s.Objects.ListReadSets}, nil
 }
 

@@ -40,6 +40,6 @@ func TestDamagedPartIsListedWithItsUploadID(t *testing.T) {
 		require.NoError(t, c.AbortUpload(t.Context(), newTarget("key"), upload))
 		c.SetRun(2)
 		time.Sleep(time.Minute)
-		require.Zero(t, c.getTally(1))
+		require.Zero(t, c.getCounts(1))
 	})
 }

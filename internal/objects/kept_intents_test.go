@@ -43,7 +43,7 @@ func (c *testCluster) revealLostEntries(set clustermap.SetID) {
 func (c *testCluster) requireRemoteObjectUntilRelease(set clustermap.SetID) {
 	time.Sleep(5 * time.Minute)
 	require.Len(c.t, c.remote.GetObjects(), 1)
-	require.NoError(c.t, c.WaitForLeader(set).Set.ReleaseKeptExtents(c.t.Context()))
+	require.NoError(c.t, c.WaitForLeader(set).Set.ReleaseRetainedExtents(c.t.Context()))
 	time.Sleep(5 * time.Minute)
 	require.Empty(c.t, c.remote.GetObjects())
 }

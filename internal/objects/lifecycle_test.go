@@ -28,7 +28,7 @@ func (c *testCluster) importPlaceholder(key string) {
 	require.NoError(c.t, err)
 }
 
-func (c *testCluster) getTally(set clustermap.SetID) clustermap.Tally {
+func (c *testCluster) getCounts(set clustermap.SetID) clustermap.VersionCounts {
 	summary, err := c.Gateway.Client.GetSummary(c.t.Context(), set)
 	require.NoError(c.t, err)
 	return summary.Stored
@@ -58,7 +58,7 @@ func TestPlaceholdersStopNeitherLifecycleScansNorMoves(t *testing.T) {
 				time.Sleep(settleDuration)
 			}
 			c.applyRules(clustermap.LifecycleRule{Enabled: true, Transitions: []clustermap.LifecycleAction{{Tier: tierName}}})
-			require.Equal(t, clustermap.Tally{Versions: 2 * keyCount, Tiered: keyCount}, c.getTally(owner))
+			require.Equal(t, clustermap.VersionCounts{Versions: 2 * keyCount, Tiered: keyCount}, c.getCounts(owner))
 		})
 	}
 }

@@ -102,7 +102,7 @@ func TestWalkCompletesDamagedRestoredCopiesFromTheirTier(t *testing.T) {
 					c.corruptRowAt(originals[key], originals[key].Size*3/4)
 				}
 				c.walkToSecondSet()
-				require.Zero(t, c.getTally(1).Versions)
+				require.Zero(t, c.getCounts(1).Versions)
 				c.remote.SetObjects(map[string][]byte{})
 				for key, body := range bodies {
 					moved := c.getVersion(key, catalog.Selector{})
@@ -123,8 +123,8 @@ func TestDamagedRestoredCopyStaysIfItsRemoteObjectIsLostOrDiffers(t *testing.T) 
 		}
 		c.remote.SetObjects(map[string][]byte{c.remote.ListKeys()[0]: make([]byte, bodyBytes)})
 		c.walkToSecondSet()
-		require.EqualValues(t, 2, c.getTally(1).Versions)
-		require.Zero(t, c.getTally(2).Versions)
+		require.EqualValues(t, 2, c.getCounts(1).Versions)
+		require.Zero(t, c.getCounts(2).Versions)
 	})
 }
 
@@ -134,7 +134,7 @@ func TestVersionWhoseRestoredCopyHasNoShardsLeavesItsSource(t *testing.T) {
 		body := c.storeDamagedRestoredCopy()
 		c.startWalker(c.WaitForLeader(1))
 		c.walkToSecondSet()
-		require.Zero(t, c.getTally(1).Versions)
+		require.Zero(t, c.getCounts(1).Versions)
 		version := c.getVersion("key", catalog.Selector{})
 		require.True(t, bytes.Equal(body, c.readBody(version, 0, version.Size)))
 	})

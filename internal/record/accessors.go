@@ -6,23 +6,23 @@ import (
 )
 
 // VersionID returns the S3 version ID.
-func (r *Record) VersionID() string { return FormatVersionID(r.Sequence, r.Null, r.Foreign.ID) }
+func (r *Record) VersionID() string { return FormatVersionID(r.Sequence, r.Null, r.External.ID) }
 
 // FormatVersionID returns the S3 version ID of a version.
-func FormatVersionID(sequence Sequence, isNull bool, foreignID string) string {
+func FormatVersionID(sequence Sequence, isNull bool, externalID string) string {
 	switch {
 	case isNull:
 		return NullVersionID
-	case foreignID != "":
-		return foreignID
+	case externalID != "":
+		return externalID
 	}
 	return sequence.FormatID()
 }
 
 // ETag returns the entity tag, without quotes.
 func (i *Immutable) ETag() string {
-	if i.Foreign.OpaqueETag != "" {
-		return i.Foreign.OpaqueETag
+	if i.External.OpaqueETag != "" {
+		return i.External.OpaqueETag
 	}
 	var buffer [40]byte
 	return string(appendETag(buffer[:0], i.MD5, len(i.Parts)))
@@ -30,8 +30,8 @@ func (i *Immutable) ETag() string {
 
 // AppendETag appends the entity tag, without quotes.
 func (s *Summary) AppendETag(dst []byte) []byte {
-	if s.Foreign.OpaqueETag != "" {
-		return append(dst, s.Foreign.OpaqueETag...)
+	if s.External.OpaqueETag != "" {
+		return append(dst, s.External.OpaqueETag...)
 	}
 	return appendETag(dst, s.MD5, s.PartCount)
 }

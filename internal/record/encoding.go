@@ -28,7 +28,7 @@ func (r *Record) AppendValue(dst []byte) []byte {
 }
 
 func (r *Record) appendLiveValue(dst []byte, flags byte) []byte {
-	flags |= selectFlag(r.Foreign.Pass != 0, flagImported) | selectFlag(r.IsTransformed(), flagTransformed)
+	flags |= selectFlag(r.External.Pass != 0, flagImported) | selectFlag(r.IsTransformed(), flagTransformed)
 	dst = append(dst, valueFormatVersion, flags|selectFlag(r.Marker, flagMarker)|selectFlag(r.Null, flagNull))
 	dst = codec.AppendUint16(dst, uint16(r.Slot))
 	header := dst[len(dst)-headerBytes:]
@@ -79,7 +79,7 @@ type Summary struct {
 	PartCount int
 	Algorithm ChecksumAlgorithm
 	Composite bool
-	Foreign   Foreign
+	External  External
 }
 
 // DecodeSummary returns the summary of a live value.
@@ -181,8 +181,8 @@ func appendSection(dst, header, fields []byte) []byte {
 func appendImmutableFields(dst []byte, immutable *Immutable) []byte {
 	dst = codec.AppendUint64(dst, uint64(immutable.ModTime))
 	dst = appendSizes(dst, immutable)
-	if immutable.Foreign.Pass != 0 {
-		dst = immutable.Foreign.AppendTo(dst)
+	if immutable.External.Pass != 0 {
+		dst = immutable.External.AppendTo(dst)
 	}
 	if immutable.Marker {
 		return dst
@@ -203,7 +203,7 @@ func (v Value) readSummary(reader *codec.Reader) Summary {
 	summary := Summary{ModTime: int64(reader.Uint64())}
 	summary.Size, summary.Transform = v.readSizes(reader)
 	if v.IsImported() {
-		summary.Foreign = ReadForeign(reader)
+		summary.External = ReadExternal(reader)
 	}
 	if !v.IsMarker() {
 		summary.BodyCRC = reader.Uint64()
@@ -219,7 +219,7 @@ func (v Value) readImmutableFields(reader *codec.Reader) Immutable {
 	immutable := Immutable{
 		ModTime: summary.ModTime, Marker: isMarker, Size: summary.Size, BodyCRC: summary.BodyCRC, MD5: summary.MD5,
 	}
-	immutable.Transform, immutable.Foreign = summary.Transform, summary.Foreign
+	immutable.Transform, immutable.External = summary.Transform, summary.External
 	if isMarker {
 		return immutable
 	}

@@ -46,15 +46,15 @@ func mergeIntact(local, incoming Value) (Value, error) {
 	if order == 0 && !bytes.Equal(local.getMutableSection(), incoming.getMutableSection()) {
 		return Value{}, fmt.Errorf("%w: the mutable parts differ at revision %v", ErrConflict, local.Revision())
 	}
-	merged, bodyHolder := local.WithoutLocation(), local
+	merged, bodyRecord := local.WithoutLocation(), local
 	if order < 0 {
 		merged = incoming.WithoutLocation()
 	}
 	if !local.HasLocation() {
-		bodyHolder = incoming
+		bodyRecord = incoming
 	}
 	if merged.NeedsBody() {
-		merged.data = append(merged.data, bodyHolder.data[bodyHolder.locationStart:]...)
+		merged.data = append(merged.data, bodyRecord.data[bodyRecord.locationStart:]...)
 	}
 	return merged, nil
 }

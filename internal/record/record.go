@@ -20,7 +20,7 @@ const (
 	KindIntent                        // a transition that may have written a remote object
 	KindPendingDelete                 // a remote object that must be deleted
 	KindRestore                       // a local copy of a tiered body that must be made or freed
-	KindAlias                         // leads from the foreign ID of an imported version to its sequence
+	KindAlias                         // leads from the external ID of an imported version to its sequence
 	KindEvent                         // a notification that awaits its delivery, from format version 5
 	KindChange                        // a change that the other site lacks, likewise
 	KindResync                        // a key whose versions the other site may lack, likewise
@@ -86,8 +86,8 @@ type Immutable struct {
 	Headers   []clustermap.Pair // lowercase names, user metadata (x-amz-meta-*) included
 	Parts     []Part
 	// Origin is the upload that produced a multipart version, or the version of an intent or a restore.
-	Origin  Sequence
-	Foreign Foreign
+	Origin   Sequence
+	External External
 }
 
 // Remote names an object in a tier. The zero value means no object.

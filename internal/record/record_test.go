@@ -64,7 +64,7 @@ func TestTransformedRecordHasBothSizes(t *testing.T) {
 	for _, actual := range []Value{value, NewPlaceholder(damaged, PlaceholderFields{MayBeTransformed: true})} {
 		require.EqualValues(t, 25, actual.PlainSize())
 		require.EqualValues(t, 30, actual.StoredSize())
-		require.EqualValues(t, 30, actual.Tally(KindVersion).Bytes)
+		require.EqualValues(t, 30, actual.VersionCounts(KindVersion).Bytes)
 		require.EqualValues(t, 77, actual.DecodeSummary().BodyCRC)
 	}
 	upload := Record{Immutable: Immutable{Transform: Transform{Key: KeyReference{ID: 9}}}}
@@ -221,7 +221,7 @@ func FuzzDecode(f *testing.F) {
 			return
 		}
 		value.Revision()
-		value.Tally(Key(key).Kind())
+		value.VersionCounts(Key(key).Kind())
 		if value.IsLive() {
 			require.Equal(t, value.PlainSize(), value.DecodeSummary().Size)
 			_, err := NewPlaceholder(value, PlaceholderFields{MayBeTransformed: len(data)%2 == 0}).DecodeSalvaged()

@@ -231,23 +231,23 @@ func ComputeDigest(key Key, value Value) uint64 {
 // ComputeMutableDigest hashes the mutable part.
 func (v Value) ComputeMutableDigest() uint64 { return xxh3.Hash(v.getMutableSection()) }
 
-// Tally returns what the record adds to the counters of the set that stores it.
-func (v Value) Tally(kind Kind) (tally clustermap.Tally) {
+// VersionCounts returns what the record adds to the counters of the set that stores it.
+func (v Value) VersionCounts(kind Kind) (counts clustermap.VersionCounts) {
 	if v.HasLocation() {
-		tally.Bytes = v.StoredSize()
+		counts.Bytes = v.StoredSize()
 	}
 	// A revision without its body is counted by the set that holds the body.
 	if kind != KindVersion || !v.IsLive() || !v.HasLocation() && v.NeedsBody() {
-		return tally
+		return counts
 	}
-	tally.Versions = 1
+	counts.Versions = 1
 	if v.IsMarker() {
-		tally.Markers = 1
+		counts.Markers = 1
 	}
 	if v.IsTiered() {
-		tally.Tiered = 1
+		counts.Tiered = 1
 	}
-	return tally
+	return counts
 }
 
 func (v Value) hasFlag(flag byte) bool      { return v.Exists() && v.data[1]&flag != 0 }
@@ -280,9 +280,9 @@ func matchesDigest(header, section []byte) bool {
 	return len(section) == 0 || binary.BigEndian.Uint64(section) == hashSection(header, section[digestBytes:])
 }
 
-// Stamp returns a copy of an intact, live value with the fields that the owner decides
+// WithOwnerFields returns a copy of an intact, live value with the fields that the owner decides
 // when it creates the record. It is equivalent to decoding, setting them and encoding.
-func (v Value) Stamp(slot clustermap.Slot, modTime int64, isNull bool, location Location) Value {
+func (v Value) WithOwnerFields(slot clustermap.Slot, modTime int64, isNull bool, location Location) Value {
 	v = v.WithLocation(location)
 	v.data[1] = v.data[1]&^flagNull | selectFlag(isNull, flagNull)
 	binary.BigEndian.PutUint16(v.data[2:], uint16(slot))

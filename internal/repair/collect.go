@@ -33,10 +33,10 @@ func dropExtents(
 	ids []record.ExtentID,
 	isBusy bool,
 ) (droppedCount int, err error) {
-	if len(set.ListDivergedVoters()) > 0 || set.GetKeptExtents().KeepsAllBodies {
+	if len(set.ListDivergedVoters()) > 0 || set.GetRetainedExtents().KeepsAllBodies {
 		return 0, nil
 	}
-	ids = slices.DeleteFunc(slices.Clone(ids), set.GetKeptExtents().IsUnknown)
+	ids = slices.DeleteFunc(slices.Clone(ids), set.GetRetainedExtents().IsUnknown)
 	var dropped []record.ExtentID
 	for batch := range slices.Chunk(ids, dropBatchSize) {
 		var confirmed []record.ExtentID
@@ -51,7 +51,7 @@ func dropExtents(
 	if err := set.WaitUntilArchived(ctx); err != nil {
 		return droppedCount, err
 	}
-	kept := set.GetKeptExtents() // at least as new as the entries
+	kept := set.GetRetainedExtents() // at least as new as the entries
 	for batch := range slices.Chunk(slices.DeleteFunc(dropped, kept.Contains), dropBatchSize) {
 		drives.DeleteShards(ctx, batch, isBusy)
 	}
@@ -61,7 +61,7 @@ func dropExtents(
 // deleteOrphans deletes the files of ids, which the extent table lacks. In a set with an archive it
 // leaves that to runCollections, because no poll and no inventory may wait for the archive.
 func (w *setWorker) deleteOrphans(ctx context.Context, ids []record.ExtentID, isBusy bool) error {
-	if ids = slices.DeleteFunc(ids, w.set.GetKeptExtents().Contains); !w.set.HasArchive() {
+	if ids = slices.DeleteFunc(ids, w.set.GetRetainedExtents().Contains); !w.set.HasArchive() {
 		_, err := dropExtents(ctx, w.set, w.drives, ids, isBusy)
 		return err
 	}

@@ -28,7 +28,7 @@ func (w *setWorker) runCompaction(ctx context.Context) {
 		conditions, startTime := w.getCompactionConditions(ctx), time.Now()
 		plans, err := policy.planRewrites(conditions)
 		w.logFailure(ctx, "choose extents to rewrite", err)
-		if w.set.GetKeptExtents().KeepsAllBodies { // A rewritten body would be only on the copies.
+		if w.set.GetRetainedExtents().KeepsAllBodies { // A rewritten body would be only on the copies.
 			plans = slices.DeleteFunc(plans, func(plan *rewritePlan) bool { return !plan.hasStuckTail })
 		}
 		planningTime := time.Since(startTime)

@@ -18,7 +18,7 @@ const (
 // runDeferredDeletions ends the deferrals that are due. They are a precaution, so all end once the set needs their space.
 func (w *setWorker) runDeferredDeletions(ctx context.Context) {
 	for stagingTime := time.Now(); wait.Sleep(ctx, pollInterval) == nil; {
-		if len(w.set.GetKeptExtents().Deferred) == 0 {
+		if len(w.set.GetRetainedExtents().Deferred) == 0 {
 			stagingTime = time.Now()
 			continue
 		}
@@ -40,7 +40,7 @@ func (w *setWorker) runDeferredDeletions(ctx context.Context) {
 
 // endDeferrals lets the inventory delete the files of dropped extents, and repair truncate those of the others.
 func (w *setWorker) endDeferrals(ctx context.Context, dueTime int64) error {
-	due, _ := w.set.GetKeptExtents().Deferred.SplitAt(dueTime)
+	due, _ := w.set.GetRetainedExtents().Deferred.SplitAt(dueTime)
 	if len(due) == 0 {
 		return nil
 	}
@@ -54,7 +54,7 @@ func (w *setWorker) endDeferrals(ctx context.Context, dueTime int64) error {
 			if err != nil {
 				return err
 			}
-			if w.repairedKeptIDs.Delete(id); exists && descriptor.Closed && descriptor.LiveBytes > 0 {
+			if w.repairedRetainedIDs.Delete(id); exists && descriptor.Closed && descriptor.LiveBytes > 0 {
 				w.queue.addDamage(descriptor, damage{hasTail: true})
 			}
 		}

@@ -108,7 +108,7 @@ func (w *setWorker) addToBatch(ctx context.Context, batch *repairBatch, attempt 
 		return err
 	}
 	task := extent.RepairTask{Extent: descriptor, Scope: attempt.scope}
-	kept := w.set.GetKeptExtents()
+	kept := w.set.GetRetainedExtents()
 	task.KeepsExcess = kept.IsUnfinished(descriptor.ID) || kept.Deferred.Contains(descriptor.ID)
 	task.KeepsTail = kept.IsUnfinished(descriptor.ID) && kept.KeepsAllBodies
 	batch.attempts, batch.tasks = append(batch.attempts, attempt), append(batch.tasks, task)
@@ -158,7 +158,7 @@ func (w *setWorker) runBatch(ctx context.Context, batch repairBatch, nodeIndex i
 			w.logger.Error("extent has lost more shards than parity can restore", "extent", attempt.id, "error", errs[index])
 		}
 		if errs[index] == nil && attempt.hasTail && batch.tasks[index].KeepsExcess {
-			w.repairedKeptIDs.Store(attempt.id, true)
+			w.repairedRetainedIDs.Store(attempt.id, true)
 		}
 		w.queue.finishRepair(attempt, errs[index])
 	}

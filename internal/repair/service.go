@@ -102,7 +102,7 @@ func (s *Service) RunSet(ctx context.Context, set *catalogserver.Set) {
 	s.workers.Store(set.ID(), worker)
 	defer s.workers.CompareAndDelete(set.ID(), worker)
 	defer s.metrics.forgetSet(set.ID())
-	defer s.config.Faults.ClearReport(fault.ExtentsKept, worker.getFaultSubject())
+	defer s.config.Faults.ClearReport(fault.ExtentsRetained, worker.getFaultSubject())
 	worker.run(ctx)
 }
 

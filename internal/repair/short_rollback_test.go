@@ -98,7 +98,7 @@ func TestQuarantineKeepsAnInterruptedUploadUntilItEnds(t *testing.T) {
 	}
 	for name, endQuarantine := range map[string]func(*fixture){
 		"after seven days": func(f *fixture) { setClock(f, 7*24*time.Hour) },
-		"by a release":     (*fixture).releaseKeptExtents,
+		"by a release":     (*fixture).releaseRetainedExtents,
 		"on a full drive":  func(f *fixture) { f.Nodes[2].FS.SetCapacity(1 << 20) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -109,7 +109,7 @@ func TestQuarantineKeepsAnInterruptedUploadUntilItEnds(t *testing.T) {
 				time.Sleep(settleTime)
 				status := f.awaitStatus()
 				require.Zero(t, status.Extents.Count+status.PendingExtents)
-				require.False(t, status.HasKeptExtents, "no operator has to act")
+				require.False(t, status.HasRetainedExtents, "no operator has to act")
 				require.Greater(t, f.countStoredBytes(), int64(len(body)))
 				endQuarantine(f)
 				time.Sleep(time.Minute)
@@ -122,7 +122,7 @@ func TestQuarantineKeepsAnInterruptedUploadUntilItEnds(t *testing.T) {
 func TestFormatVersion4LogsNoQuarantine(t *testing.T) {
 	runWithFixtureAtFormat(t, clustermap.FormatVersion4, func(t *testing.T, f *fixture) {
 		f.interruptUpload()
-		require.Zero(t, f.WaitForLeader(testSet).Set.GetKeptExtents())
+		require.Zero(t, f.WaitForLeader(testSet).Set.GetRetainedExtents())
 	})
 }
 

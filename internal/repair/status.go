@@ -30,8 +30,8 @@ type Status struct {
 	// with a stripe that has lost more than its parity.
 	UnrecoverableCount   int               `json:"UnrecoverableCount"`
 	UnrecoverableExtents []record.ExtentID `json:"UnrecoverableExtents"`
-	// HasKeptExtents is set from an override or a rollback until the operator releases its extents.
-	HasKeptExtents bool `json:"HasKeptExtents"`
+	// HasRetainedExtents is set from an override or a rollback until the operator releases its extents.
+	HasRetainedExtents bool `json:"HasKeptExtents"`
 	// RepairedBytes counts the shard bytes rewritten under the current leader.
 	RepairedBytes int64        `json:"RepairedBytes"`
 	Extents       ExtentTotals `json:"Extents"`

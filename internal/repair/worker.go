@@ -42,8 +42,8 @@ type setWorker struct {
 	repairedBytes atomic.Int64
 	// needsFullListing makes the next inventory list all pages.
 	needsFullListing atomic.Bool
-	// repairedKeptIDs has the kept extents whose remaining pieces no record of this catalog needs.
-	repairedKeptIDs sync.Map
+	// repairedRetainedIDs has the kept extents whose remaining pieces no record of this catalog needs.
+	repairedRetainedIDs sync.Map
 
 	mutex   sync.Mutex
 	members []memberState
@@ -89,7 +89,7 @@ func (w *setWorker) logFailure(ctx context.Context, step string, err error) {
 
 func (w *setWorker) getStatus() Status {
 	status := Status{RepairedBytes: w.repairedBytes.Load(), Scrub: w.scrubber.getCheckpoint().ScrubStatus}
-	status.Extents, status.HasKeptExtents = w.getTotals(), len(w.set.GetKeptExtents().Unknown) > 0
+	status.Extents, status.HasRetainedExtents = w.getTotals(), len(w.set.GetRetainedExtents().Unknown) > 0
 	// An inventory queues a member's damage before it marks the member as checked, so the members are read first.
 	w.mutex.Lock()
 	var incomplete, unchecked extent.MemberSet
@@ -150,7 +150,7 @@ func (w *setWorker) getOfflineMembers() extent.MemberSet {
 
 // runPolls collects the drives' reports.
 func (w *setWorker) runPolls(ctx context.Context) {
-	appliedIndex, retained := w.set.GetSummary().AppliedIndex, map[keptTail]bool{}
+	appliedIndex, retained := w.set.GetSummary().AppliedIndex, map[retainedTail]bool{}
 	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, pollInterval) == nil {
 		statuses := w.pollDrives(ctx, pollInterval)
 		operationCount := w.set.GetSummary().AppliedIndex - appliedIndex
@@ -160,12 +160,12 @@ func (w *setWorker) runPolls(ctx context.Context) {
 		}
 		w.isBusy.Store(float64(operationCount) >= minBusyRate*pollInterval.Seconds())
 		w.logFailure(ctx, "handle drive reports", w.handleReports(ctx, statuses))
-		w.retainKeptTails(ctx, statuses, retained)
+		w.retainTails(ctx, statuses, retained)
 		select {
 		case w.polledStatuses <- statuses:
 		default:
 		}
-		w.reportKeptExtents()
+		w.reportRetainedExtents()
 		w.service.metrics.recordStatus(w.set.ID(), w.getStatus())
 	}
 }
@@ -176,7 +176,7 @@ func (w *setWorker) runTailProtections(ctx context.Context) {
 	for {
 		select {
 		case statuses := <-w.polledStatuses:
-			w.logFailure(ctx, "protect kept pieces", w.protectKeptTail(ctx, statuses, protections))
+			w.logFailure(ctx, "protect kept pieces", w.protectRetainedTail(ctx, statuses, protections))
 		case <-ctx.Done():
 			return
 		}
@@ -236,7 +236,7 @@ func (w *setWorker) queueReports(statuses []extent.DriveStatus) (unknown []recor
 	}
 	for member, status := range statuses {
 		members := extent.NewMemberSet([]int{member})
-		addReports(slices.DeleteFunc(slices.Clone(status.Unfinished), w.isTailKept), damage{hasTail: true})
+		addReports(slices.DeleteFunc(slices.Clone(status.Unfinished), w.isTailRetained), damage{hasTail: true})
 		addReports(status.Absent, damage{})
 		addReports(status.Damaged, damage{scope: extent.RepairAll, members: members})
 		for _, id := range status.Absent {

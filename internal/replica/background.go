@@ -33,8 +33,8 @@ type BackgroundCommand struct {
 	Data []byte
 	// Cost should not exceed MaxBackgroundCost.
 	Cost int
-	// Urgency, unless it is zero, multiplies the rate at which the gate admits such commands.
-	Urgency float64
+	// Priority, unless it is zero, multiplies the rate at which the gate admits such commands.
+	Priority float64
 	// Distribution, if set, is the result of DistributePayload for the end of Data.
 	Distribution Distribution
 }
@@ -44,7 +44,7 @@ func (g *Group) ProposeBackground(ctx context.Context, command BackgroundCommand
 	if len(command.Data) > MaxProposalBytes {
 		return nil, ErrTooLarge
 	}
-	if err := g.gate.Wait(ctx, float64(command.Cost)*g.costs.getUnitSeconds()/cmp.Or(command.Urgency, 1)); err != nil {
+	if err := g.gate.Wait(ctx, float64(command.Cost)*g.costs.getUnitSeconds()/cmp.Or(command.Priority, 1)); err != nil {
 		return nil, err
 	}
 	return awaitOutcome(ctx, func(done func(any, error)) {

@@ -41,13 +41,13 @@ var errPayloadCacheFull = rpc.NewError("replica.payload_cache_full", "cache of d
 type Distribution struct {
 	id           uint64
 	payloadBytes int64
-	holders      []clustermap.NodeID
+	delayQueues  []clustermap.NodeID
 }
 
 // AppendTo appends the encoding of d.
 func (d Distribution) AppendTo(dst []byte) []byte {
-	dst = codec.AppendUvarint(codec.AppendUvarint(codec.AppendUint64(dst, d.id), d.payloadBytes), len(d.holders))
-	for _, node := range d.holders {
+	dst = codec.AppendUvarint(codec.AppendUvarint(codec.AppendUint64(dst, d.id), d.payloadBytes), len(d.delayQueues))
+	for _, node := range d.delayQueues {
 		dst = codec.AppendUvarint(dst, node)
 	}
 	return dst
@@ -57,7 +57,7 @@ func (d Distribution) AppendTo(dst []byte) []byte {
 func ReadDistribution(r *codec.Reader) Distribution {
 	d := Distribution{id: r.Uint64(), payloadBytes: r.Size()}
 	for range r.Count() {
-		d.holders = append(d.holders, clustermap.NodeID(r.Uvarint()))
+		d.delayQueues = append(d.delayQueues, clustermap.NodeID(r.Uvarint()))
 	}
 	return d
 }
@@ -82,7 +82,7 @@ func DistributePayload(
 	}
 	for range followers {
 		if node := <-results; node != 0 {
-			if d.holders = append(d.holders, node); len(d.holders) == (len(followers)+1)/2 {
+			if d.delayQueues = append(d.delayQueues, node); len(d.delayQueues) == (len(followers)+1)/2 {
 				timeout := time.AfterFunc(max(minStragglerDelay, 2*time.Since(startTime)), cancel)
 				defer timeout.Stop()
 			}
@@ -169,19 +169,19 @@ type payloadReferences map[uint64]*payloadReference
 type payloadReference struct {
 	key         payloadKey
 	prefixBytes int                 // of the entry, before the payload
-	holders     []clustermap.NodeID // those that have not been sent the entry
+	delayQueues []clustermap.NodeID // those that have not been sent the entry
 	proposeTime time.Time
 }
 
 // newPayloadReference returns nil unless some follower holds the end of entryData.
 func newPayloadReference(d Distribution, entryData []byte) *payloadReference {
-	if len(d.holders) == 0 || d.payloadBytes > int64(len(entryData)) {
+	if len(d.delayQueues) == 0 || d.payloadBytes > int64(len(entryData)) {
 		return nil
 	}
 	prefixBytes := len(entryData) - int(d.payloadBytes)
 	return &payloadReference{
 		key: payloadKey{d.id, xxh3.Hash(entryData[prefixBytes:])}, prefixBytes: prefixBytes,
-		holders: slices.Clone(d.holders),
+		delayQueues: slices.Clone(d.delayQueues),
 	}
 }
 
@@ -196,8 +196,8 @@ func (p payloadReferences) abbreviateAppend(m *raftpb.Message) {
 		if reference == nil {
 			continue
 		}
-		if index := slices.Index(reference.holders, getNode(m.GetTo())); index >= 0 {
-			reference.holders = slices.Delete(reference.holders, index, index+1)
+		if index := slices.Index(reference.delayQueues, getNode(m.GetTo())); index >= 0 {
+			reference.delayQueues = slices.Delete(reference.delayQueues, index, index+1)
 			m.Entries[offset] = &raftpb.Entry{Term: entry.Term, Type: entry.Type, Data: entry.Data[:reference.prefixBytes]}
 			m.Type, m.Context = msgAbbreviatedAppend.Enum(), codec.AppendUvarint(m.Context, offset)
 			m.Context = codec.AppendUint64(codec.AppendUint64(m.Context, reference.key.id), reference.key.digest)

@@ -10,7 +10,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
-// Every override starts a generation, and a replica that meets a higher generation leaves its log behind, as kept.go says.
+// Every override starts a generation, and a replica that meets a higher generation leaves its log behind, as retained_replicas.go says.
 // The survivors of two overrides may share no replica and no witness, so the clock orders the generations.
 
 // minClockGeneration separates the generations that are Unix milliseconds from the counted ones of earlier releases.

@@ -20,7 +20,7 @@ type leadership struct {
 	clientIndex       uint64    // of the last entry that is not a background command
 	backgroundIndexes [2]uint64 // the last index of each of the last two rounds with background commands
 	references        payloadReferences
-	appends           appendHolder
+	appends           appendDelayQueue
 	readQuorum        readQuorum
 
 	transferTarget   uint64
@@ -52,7 +52,7 @@ func (l *raftLoop) updateLeader(state *raft.SoftState) {
 		l.leadership = &leadership{
 			firstIndex:   l.storage.getLast().Index + 1,
 			nextTickTime: l.now,
-			appends:      newAppendHolder(l.transmitAppend),
+			appends:      newAppendDelayQueue(l.transmitAppend),
 			references:   payloadReferences{},
 		}
 		l.group.proposals.setTerm(l.state.term)
@@ -101,7 +101,7 @@ func (l *raftLoop) advanceLeadership() time.Time {
 	return s.nextTickTime
 }
 
-func (l *raftLoop) advanceHeldAppends() time.Time {
+func (l *raftLoop) advanceDelayedAppends() time.Time {
 	s := l.leadership
 	if s == nil {
 		return time.Time{}

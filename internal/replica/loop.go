@@ -137,7 +137,7 @@ func (l *raftLoop) runIteration() time.Time {
 		(*raftLoop).advanceReads,
 		(*raftLoop).advanceReadHedge,
 		(*raftLoop).advanceBackground,
-		(*raftLoop).advanceHeldAppends,
+		(*raftLoop).advanceDelayedAppends,
 		(*raftLoop).advanceTruncation,
 	} {
 		next = selectEarlier(next, advance(l))

@@ -16,7 +16,7 @@ import (
 //	1  queue    proposer   ProposeAsync      proposalQueue
 //	2  propose  Raft loop  advanceProposals  Raft, which emits 3a and 3b at once
 //	3a persist  appender   queueAppend       logWrite: one write and one fsync for all pending entries
-//	3b send     Raft loop  sendMessage       appendHolder and the transport; each follower runs 3a
+//	3b send     Raft loop  sendMessage       appendDelayQueue and the transport; each follower runs 3a
 //	4  commit   Raft loop  dispatchEntries   the applier's tasks, once a quorum has finished 3a
 //	5  apply    applier    runTask           StateMachine.Apply, then the proposers' callbacks
 //

@@ -51,11 +51,11 @@ func TestEntriesConfirmReadsOnlyWhileCommitsAreFast(t *testing.T) {
 
 func TestAppendHolder(t *testing.T) {
 	var sent []string
-	holder := newAppendHolder(func(m *raftpb.Message) {
+	delayQueue := newAppendDelayQueue(func(m *raftpb.Message) {
 		sent = append(sent, fmt.Sprintf("%d entries after %d to %d", len(m.Entries), m.GetIndex(), m.GetTo()))
 	})
 	sendEntry := func(follower, previousIndex uint64) {
-		holder.sendAppend(&raftpb.Message{To: &follower, Index: &previousIndex, Entries: []*raftpb.Entry{{}}},
+		delayQueue.sendAppend(&raftpb.Message{To: &follower, Index: &previousIndex, Entries: []*raftpb.Entry{{}}},
 			testTime, 10)
 	}
 	requireSent := func(expected ...string) {
@@ -63,17 +63,17 @@ func TestAppendHolder(t *testing.T) {
 		require.Equal(t, expected, sent)
 		sent = nil
 	}
-	holder.chooseEagerVoters(true, membership{Voters: []uint64{1, 2, 3}}, 1, func(id uint64) uint64 { return id })
+	delayQueue.chooseEagerVoters(true, membership{Voters: []uint64{1, 2, 3}}, 1, func(id uint64) uint64 { return id })
 	for previousIndex := uint64(10); previousIndex < 12; previousIndex++ {
 		sendEntry(2, previousIndex)
 		sendEntry(3, previousIndex)
 	}
 	requireSent("1 entries after 10 to 3", "1 entries after 11 to 3")
-	require.Equal(t, testTime.Add(maxAppendDelay), holder.releaseDue(testTime, nil, time.Millisecond))
+	require.Equal(t, testTime.Add(maxAppendDelay), delayQueue.releaseDue(testTime, nil, time.Millisecond))
 	requireSent()
 
 	late := []*proposalBatch{{index: 12, proposeTime: testTime}}
-	require.Zero(t, holder.releaseDue(testTime.Add(time.Millisecond), late, time.Millisecond))
+	require.Zero(t, delayQueue.releaseDue(testTime.Add(time.Millisecond), late, time.Millisecond))
 	requireSent("2 entries after 10 to 2")
 
 	sendEntry(2, 12)

@@ -216,7 +216,7 @@ func (s *supervisor) recover(self report) {
 		s.setFloor(self, decision.Floor)
 	default:
 		if decision.Awaited == recovery.AwaitStoppedLog {
-			s.copyStoppedTail(p, decision.LogHolder)
+			s.copyStoppedTail(p, decision.BestLogVoter)
 		}
 		if entry := decision.MissingEntry; entry.Index != 0 {
 			s.group.host.callNodes(s.group.ctx, s.group.config.ID, p.GetMembership().ListNodes(), methodReportMissingMark,

@@ -101,11 +101,11 @@ func encodeMirrored(version *catalog.Version) record.Value {
 		LegalHold: version.LegalHold, IsLegalHoldReleased: version.IsLegalHoldReleased, IsBodyLost: isBodyLost(version),
 	}}
 	mirrored.RemoveTransform()
-	if mirrored.Origin = (record.Sequence{}); mirrored.Foreign.Pass == 0 {
-		mirrored.Foreign.Pass = record.NativePass
+	if mirrored.Origin = (record.Sequence{}); mirrored.External.Pass == 0 {
+		mirrored.External.Pass = record.NativePass
 	}
 	if !version.Null {
-		mirrored.Foreign.ID = version.VersionID()
+		mirrored.External.ID = version.VersionID()
 	}
 	return mirrored.Encode()
 }

@@ -29,7 +29,7 @@ type admission struct {
 }
 
 // holdings are what one request has taken. They implement catalog.SetWaiter.
-type holdings struct {
+type reservations struct {
 	share shareKey // belongs to the request's goroutine
 	// These are constant after attachWaiter.
 	admission *admission
@@ -145,7 +145,7 @@ func (a *admission) releaseRequest(r *request) {
 }
 
 // releaseGrants needs the mutex of held.
-func (a *admission) releaseGrants(held *holdings) {
+func (a *admission) releaseGrants(held *reservations) {
 	a.buffers.releaseGrant(&held.memory)
 	a.slots.releaseGrant(&held.slot)
 	a.waitSlots.releaseGrant(&held.waitSlot)

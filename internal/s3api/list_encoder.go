@@ -99,7 +99,7 @@ func (e *listEncoder) appendTime(name string, nanoseconds int64) {
 
 // appendLastModified gives an imported version the milliseconds that its source's listing had.
 func (e *listEncoder) appendLastModified(entry *catalog.ListEntry) {
-	if !entry.Foreign.HasForeignTime() {
+	if !entry.External.HasExternalTime() {
 		e.appendTime("LastModified", entry.ModTime)
 		return
 	}
@@ -139,8 +139,8 @@ func (e *listEncoder) appendVersions() {
 }
 
 func (e *listEncoder) appendVersionID(entry *catalog.ListEntry) {
-	if entry.Null || entry.Foreign.ID != "" {
-		e.appendText("VersionId", record.FormatVersionID(entry.Sequence, entry.Null, entry.Foreign.ID))
+	if entry.Null || entry.External.ID != "" {
+		e.appendText("VersionId", record.FormatVersionID(entry.Sequence, entry.Null, entry.External.ID))
 		return
 	}
 	e.appendMarkup("<VersionId>")
@@ -162,8 +162,8 @@ func (e *listEncoder) appendUploads() {
 }
 
 func (e *listEncoder) appendBodyElements(entry *catalog.ListEntry) {
-	if entry.Foreign.OpaqueETag != "" {
-		e.appendText("ETag", quoteETag(entry.Foreign.OpaqueETag))
+	if entry.External.OpaqueETag != "" {
+		e.appendText("ETag", quoteETag(entry.External.OpaqueETag))
 	} else {
 		e.appendMarkup(`<ETag>"`)
 		e.buffer = entry.AppendETag(e.buffer)

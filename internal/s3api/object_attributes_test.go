@@ -53,7 +53,7 @@ func TestListedPartNumbersSelectTheListedParts(t *testing.T) {
 func TestPartsOfAnImportedVersionAreNumberedFromOne(t *testing.T) {
 	for subset := 1; subset < 1<<6; subset++ {
 		version := &catalog.Version{}
-		version.Foreign.ID = "source-id"
+		version.External.ID = "source-id"
 		for bit := range uint16(6) {
 			if subset>>bit&1 == 1 {
 				version.Parts = append(version.Parts, record.Part{Number: bit + 1, Size: int64(bit) + 1})

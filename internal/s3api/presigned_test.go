@@ -84,7 +84,7 @@ func TestCopySourceInTheQueryIsSignedAndAuthorized(t *testing.T) {
 	})
 }
 
-func TestListBucketsRefusesAForeignSessionToken(t *testing.T) {
+func TestListBucketsRefusesAnotherServicesSessionToken(t *testing.T) {
 	gateway := newTestGateway(Config{})
 	require.Equal(t, "InvalidToken", getErrorCode(t, gateway.sendAsAdmin(http.MethodGet, "/", "", "X-Amz-Security-Token", "token")))
 	require.Equal(t, "InvalidToken", gateway.sendPresigned(t, "admin", newTestRequest(http.MethodGet, "/?X-Amz-Security-Token=token", "")))

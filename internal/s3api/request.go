@@ -37,7 +37,7 @@ type request struct {
 	startTime            time.Time
 
 	notes         auditNotes
-	held          holdings
+	held          reservations
 	waiterContext waiterContext
 	receivedBytes int64
 	sentBytes     int64

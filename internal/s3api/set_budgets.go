@@ -12,7 +12,7 @@ import (
 // waiterContext is the context of a request, with its holdings as the catalog.SetWaiter.
 type waiterContext struct {
 	context.Context
-	held *holdings
+	held *reservations
 }
 
 // Value implements context.Context.
@@ -42,7 +42,7 @@ func getSetShare(set clustermap.SetID) shareKey { return shareKey{class: classSt
 
 // ChargeSet implements catalog.SetWaiter. It may exceed the set's share, so that the requests
 // which were in progress when the set stalled do not compete with later ones.
-func (h *holdings) ChargeSet(set clustermap.SetID) {
+func (h *reservations) ChargeSet(set clustermap.SetID) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.slot.share == nil {
@@ -61,7 +61,7 @@ func (h *holdings) ChargeSet(set clustermap.SetID) {
 
 // AdmitToSet implements catalog.SetWaiter. It refuses no request that holds memory: the
 // buffers bound their number, and refusing the commit of a stored body would discard finished work.
-func (h *holdings) AdmitToSet(set clustermap.SetID) bool {
+func (h *reservations) AdmitToSet(set clustermap.SetID) bool {
 	h.mutex.Lock()
 	holdsSlot, holdsMemory, isRefused := h.slot.share != nil, h.memory.share != nil, h.isRefused
 	if !holdsMemory {
@@ -121,7 +121,7 @@ func (h *Handler) waitForOwner(r *request, target catalog.Target) error {
 }
 
 // checkUploadOwner probes the set only while a budget is under pressure, because most uploads are just long.
-func (h *Handler) checkUploadOwner(held *holdings, owner clustermap.SetID) {
+func (h *Handler) checkUploadOwner(held *reservations, owner clustermap.SetID) {
 	if h.objects.IsSetStalled(owner) {
 		held.ChargeSet(owner)
 	} else if h.admission.slots.isUnderPressure() || h.admission.buffers.isUnderPressure() {
@@ -134,7 +134,7 @@ func (h *Handler) checkUploadOwner(held *holdings, owner clustermap.SetID) {
 	}
 }
 
-func (h *holdings) stopWatching() {
+func (h *reservations) stopWatching() {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.watchTimer.Stop()

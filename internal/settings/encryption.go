@@ -160,8 +160,8 @@ func (s *Settings) isAbandoned(key *EncryptionKey) bool {
 	return encryption.IsWrapped(key.Material) && slices.Contains(s.GetEncryption().AbandonedRootKeyIDs, encryption.GetWrappingKeyID(key.Material))
 }
 
-// CheckKeysKept returns ErrKeysDropped unless next has every encryption key of s.
-func (s *Settings) CheckKeysKept(next *Settings) error {
+// CheckKeysPreserved returns ErrKeysDropped unless next has every encryption key of s.
+func (s *Settings) CheckKeysPreserved(next *Settings) error {
 	for id := range EncryptionKeys.List(s) {
 		if EncryptionKeys.Get(next, id) == nil {
 			return fmt.Errorf("%w: %s", ErrKeysDropped, id)

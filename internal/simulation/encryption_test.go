@@ -41,7 +41,7 @@ func listEncryptionMutations() []mutation {
 	return []mutation{
 		{"key is used before it is archived", []edit{{"control", `summary\.Archive != nil && summary\.Archive\.SettingsRevision < revision`, "false"}},
 			`has used key \S+ that \S+ cannot have archived`},
-		{"set accepts settings without its keys", []edit{insertAtStart("settings", "Settings", "CheckKeysKept", "if s != nil { return nil }")}, unreadable},
+		{"set accepts settings without its keys", []edit{insertAtStart("settings", "Settings", "CheckKeysPreserved", "if s != nil { return nil }")}, unreadable},
 		{"rotation skips the bodies' keys", []edit{{"settings", `stored\.rootKeyID == id \|\|`, "$0 key.Kind == encryptionKeyKind && stored.rootKeyID != \"\" ||"},
 			{"settings", `stored\.rootKeyID != state\.RootKeyID && !stored\.isLocked`, "stored == nil"},
 			{"control", `range current\.ListOtherRootKeyIDs\(\)`, "$0[:0]"}}, unreadable},

@@ -99,7 +99,7 @@ func listGuardGroups() []guardGroup {
 		{"catalog/statemachine", "control DeletionHold", [][2]string{{"k.bucket.ObjectLock.Enabled && !version.value.IsMarker()", "false"}}},
 		{"catalog/statemachine", "lifecycle DeletionHold", [][2]string{{"held.keyWrite = &write", ""}}},
 		{"lifecycle", "Undelete|DeletedDuringAnUpload", [][2]string{
-			{"decided.newerVersion = h.keptVersion", ""},
+			{"decided.newerVersion = h.oldestSurvivingVersion", ""},
 			{"d.bucket != nil && !hasSameRules", "false && !hasSameRules"},
 		}},
 		{"catalog/catalogserver", "ALaterWrite|NotAppliedYet|QueuedWrites", [][2]string{
@@ -362,7 +362,7 @@ func listGuardGroups() []guardGroup {
 			{"status.IsChecking || len(status.IncompleteMembers)+status.UnrecoverableCount+status.PendingExtents > 0", "false && status.IsChecking"},
 		}},
 		{"node", "control StayWhileItsSet", [][2]string{
-			{"case status.HasKeptExtents:", "case false:"},
+			{"case status.HasRetainedExtents:", "case false:"},
 		}},
 		{"node", "WithoutItsSSD", [][2]string{
 			{"case isMissing && (", "case false && isMissing && ("},

@@ -93,14 +93,14 @@ func (c *cluster) countVersions(isIncluded func(clustermap.SetID, clustermap.Slo
 		if replica == nil {
 			continue
 		}
-		var tally clustermap.Tally
+		var counts clustermap.VersionCounts
 		require.NoError(c.test, replica.ScanRecords(allSlots, nil, func(key record.Key, value record.Value) bool {
 			if isIncluded(id, value.Slot()) {
-				tally.Add(value.Tally(key.Kind()))
+				counts.Add(value.VersionCounts(key.Kind()))
 			}
 			return true
 		}))
-		count += tally.Versions
+		count += counts.Versions
 	}
 	return count
 }

@@ -24,7 +24,7 @@ import (
 // maxRelocatedBodies of one partition go into each extent of a relocator.
 const maxRelocatedBodies = 24
 
-// TestMovesByPosition gives a few hundred versions the paths of a partition of millions: record lists, stretches,
+// TestMovesByPosition gives a few hundred versions the paths of a partition of millions: record lists, read ranges,
 // split bodies and saved copies. Meanwhile bodies are relocated, as by a compaction that began before the run.
 func TestMovesByPosition(t *testing.T) {
 	runSeeds(t, "simulation-position", func(t *testing.T, seed uint64, logger *slog.Logger) {
@@ -215,7 +215,7 @@ func listPositionMutations() []mutation {
 			`keeps \d+ keys of saved copies`},
 		{"copy is saved although it differs", []edit{{"migration", `cmp\.Or\(c\.mismatch, failure\)`, "cmp.Or(failure)"}},
 			wrongBody + `|UnrecoverableExtents:\[\d+|lack more shards than the parity covers`},
-		{"segment of a stretch has another offset", []edit{
+		{"segment of a read range has another offset", []edit{
 			{"migration", `Ranges: location\.Slice\(span\.offset, `, "Ranges: location.Slice(0, "},
 			{"migration", `m\.moveFailures\[0\] = checkBodyCRC\(value, crc\)`, "_ = crc"},
 		}, wrongBody},

@@ -26,7 +26,7 @@ var allSlots = clustermap.SlotRange{Last: clustermap.SlotCount - 1}
 // catalogScan is what a scan of one replica finds.
 type catalogScan struct {
 	digest          uint64
-	tally           clustermap.Tally
+	counts          clustermap.VersionCounts
 	referencedBytes map[record.ExtentID]int64
 }
 
@@ -43,14 +43,14 @@ func scanCatalog(current *clustermap.Map, set *catalogserver.Set) (catalogScan, 
 				value.IsTombstone())
 		}
 		scan.digest = xxh3.HashSeed(value.Bytes(), xxh3.HashSeed(key, scan.digest))
-		scan.tally.Add(value.Tally(key.Kind()))
+		scan.counts.Add(value.VersionCounts(key.Kind()))
 		for _, span := range value.Location() {
 			scan.referencedBytes[span.Extent] += span.Length
 		}
 		return leak == nil
 	})
-	if counted := set.GetSummary().Stored; leak == nil && counted != scan.tally {
-		leak = fmt.Errorf("the counters show %+v, but the records sum to %+v", counted, scan.tally)
+	if counted := set.GetSummary().Stored; leak == nil && counted != scan.counts {
+		leak = fmt.Errorf("the counters show %+v, but the records sum to %+v", counted, scan.counts)
 	}
 	return scan, errors.Join(err, leak)
 }
@@ -100,11 +100,11 @@ func (c *cluster) listReplicas(current *clustermap.Map, id clustermap.SetID) ([]
 	return replicas, nil
 }
 
-func (c *cluster) checkSet(current *clustermap.Map, id clustermap.SetID) (clustermap.Tally, error) {
+func (c *cluster) checkSet(current *clustermap.Map, id clustermap.SetID) (clustermap.VersionCounts, error) {
 	replicas, err := c.listReplicas(current, id)
 	var previous catalogScan
 	if err != nil {
-		return previous.tally, err
+		return previous.counts, err
 	}
 	for i, replica := range replicas {
 		scan, err := scanCatalog(current, replica)
@@ -115,24 +115,24 @@ func (c *cluster) checkSet(current *clustermap.Map, id clustermap.SetID) (cluste
 			err = c.checkExtents(current, replica, scan)
 		}
 		if err != nil {
-			return scan.tally, fmt.Errorf("replica %d: %w", i, err)
+			return scan.counts, fmt.Errorf("replica %d: %w", i, err)
 		}
 		previous = scan
 	}
-	return previous.tally, nil
+	return previous.counts, nil
 }
 
 // checkStorage checks that a cluster at rest has identical replicas and has
 // leaked no record, extent, shard file or remote object. It returns what is stored.
-func (c *cluster) checkStorage() (total clustermap.Tally, err error) {
+func (c *cluster) checkStorage() (total clustermap.VersionCounts, err error) {
 	current := c.getMap()
 	for _, id := range current.ListLiveSets() {
 		c.closeStagedExtents(id)
-		tally, err := c.checkSet(current, id)
+		counts, err := c.checkSet(current, id)
 		if err != nil {
 			return total, fmt.Errorf("set %d: %w", id, err)
 		}
-		total.Add(tally)
+		total.Add(counts)
 	}
 	if remoteCount := len(c.tier.ListKeys()); int64(remoteCount) != total.Tiered {
 		return total, fmt.Errorf("the tier holds %d objects for %d tiered versions", remoteCount, total.Tiered)
@@ -142,11 +142,11 @@ func (c *cluster) checkStorage() (total clustermap.Tally, err error) {
 
 // waitUntilNothingIsLeaked first releases the quarantines that would outlast the seed. A replica that has taken part in
 // a cold start can begin its quarantine later, when it first leads. So the release is repeated if that has happened.
-func (c *cluster) waitUntilNothingIsLeaked() (stored clustermap.Tally) {
+func (c *cluster) waitUntilNothingIsLeaked() (stored clustermap.VersionCounts) {
 	var knownLeaders []*replica.Group
 	if c.quarantineDuration == 0 {
 		knownLeaders = c.listColdStartedLeaders()
-		c.releaseKeptExtents()
+		c.releaseRetainedExtents()
 	}
 	startTime := time.Now()
 	c.waitUntil("nothing is leaked", func() (err error) {
@@ -156,7 +156,7 @@ func (c *cluster) waitUntilNothingIsLeaked() (stored clustermap.Tally) {
 		for _, leader := range c.listColdStartedLeaders() {
 			if !slices.Contains(knownLeaders, leader) {
 				knownLeaders = append(knownLeaders, leader)
-				c.releaseKeptExtents()
+				c.releaseRetainedExtents()
 			}
 		}
 		return err
@@ -177,19 +177,19 @@ func (c *cluster) listColdStartedLeaders() (groups []*replica.Group) {
 	return groups
 }
 
-// releaseKeptExtents ends the quarantines of cold starts. No fault of the model may have kept anything else.
-func (c *cluster) releaseKeptExtents() {
+// releaseRetainedExtents ends the quarantines of cold starts. No fault of the model may have kept anything else.
+func (c *cluster) releaseRetainedExtents() {
 	service := c.findNewestNode(0).GetServices().Repair
 	for _, id := range c.getMap().ListLiveSets() {
 		c.waitUntil("the quarantine is released", func() error {
 			status, err := service.GetStatus(c.ctx, id)
-			if err == nil && status.HasKeptExtents {
+			if err == nil && status.HasRetainedExtents {
 				err = fmt.Errorf("set %d keeps extents as after a loss of log entries", id)
 			}
 			if err != nil {
 				return err
 			}
-			return service.ReleaseKeptExtentsForKey(c.ctx, id, accessKey)
+			return service.ReleaseRetainedExtentsForKey(c.ctx, id, accessKey)
 		})
 	}
 }

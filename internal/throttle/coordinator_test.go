@@ -29,8 +29,8 @@ func TestSetWithMoreWorkLeftThanTheOthersIsUrgent(t *testing.T) {
 	}
 	// The sources have equal work. The targets' weighted mean is 108.5, and set 12 takes no part.
 	for set, expected := range map[clustermap.SetID]float64{0: 1, 3: 1, 7: 0.5, 8: 1.06, 9: 0.5, 10: 2, 11: 0.5, 12: 1} {
-		urgency, err := c.handleGetUrgency(t.Context(), 0, set)
+		priority, err := c.handleGetPriority(t.Context(), 0, set)
 		require.NoError(t, err)
-		require.InDelta(t, expected, urgency, 0.01, "set %d", set)
+		require.InDelta(t, expected, priority, 0.01, "set %d", set)
 	}
 }

@@ -26,7 +26,7 @@ import (
 const (
 	methodGetTotal = rpc.MethodBaseMigration + 0x82 + iota
 	methodGetShares
-	methodGetUrgency
+	methodGetPriority
 )
 
 const (
@@ -65,7 +65,7 @@ func New(config Config) *Service {
 		Help: "Time for which a fixed throttle rate held the walks that this node leads.",
 	})
 	rpc.HandleJSON(config.Transport, methodGetShares, s.coordinator.handleGetShares)
-	rpc.HandleJSON(config.Transport, methodGetUrgency, s.coordinator.handleGetUrgency)
+	rpc.HandleJSON(config.Transport, methodGetPriority, s.coordinator.handleGetPriority)
 	rpc.HandleJSON(config.Transport, methodGetTotal, s.monitor.handleGetTotal)
 	s.loops.Go(func() { s.followSetting(ctx) })
 	s.loops.Go(func() { s.reportFloor(ctx) })

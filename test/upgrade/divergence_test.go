@@ -54,7 +54,7 @@ func TestMajorityThatDivergedUnderAnEarlierReleaseServesNothing(t *testing.T) {
 
 			c.MustRunCLI("cluster", "recover", "1", "--keep", c.Nodes[2].Name, "--yes")
 			c.WaitUntilHealthy(2 * time.Minute)
-			require.Eventually(t, func() bool { return c.hasProblem(fault.ReplicaKept) }, time.Minute, 100*time.Millisecond)
+			require.Eventually(t, func() bool { return c.hasProblem(fault.ReplicaRetained) }, time.Minute, 100*time.Millisecond)
 			c.RequireCleanAudit(c.session)
 		})
 	}

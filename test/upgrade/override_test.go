@@ -108,7 +108,7 @@ func TestSlotsThatLeaveASetOverriddenFromFormat3AreHandedOff(t *testing.T) {
 func TestUpgradeKeepsTheWritesSinceAnOverrideAtFormat3(t *testing.T) {
 	t.Parallel()
 	oldBinary := buildRelease(t, clustermap.FormatVersion3)
-	startMixedCluster(t, oldBinary).requireWritesSinceOverrideKept(oldBinary)
+	startMixedCluster(t, oldBinary).requireWritesSinceOverridePreserved(oldBinary)
 }
 
 func TestUpgradeKeepsThoseWritesIfALaterReleaseHasOverriddenTheSetBefore(t *testing.T) {
@@ -120,10 +120,10 @@ func TestUpgradeKeepsThoseWritesIfALaterReleaseHasOverriddenTheSetBefore(t *test
 	c.overrideWithout(c.Nodes[1:], "control", "1")
 	require.NoError(t, c.StartNodes(t.Context(), c.Nodes[1:]...))
 	c.restartNodes(oldBinary, c.Nodes...)
-	c.requireWritesSinceOverrideKept(oldBinary)
+	c.requireWritesSinceOverridePreserved(oldBinary)
 }
 
-func (c *mixedCluster) requireWritesSinceOverrideKept(oldBinary string) {
+func (c *mixedCluster) requireWritesSinceOverridePreserved(oldBinary string) {
 	t := c.t
 	newBinary, err := os.Executable()
 	require.NoError(t, err)

@@ -126,7 +126,7 @@ func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 	c.MustRunCLI("migration", "throttle", "max")
 	c.MustRunCLI("decommission", "status", "pool-1", "--wait")
 	require.NoError(t, traffic.Stop().Err())
-	requireChangesKept := stopChanges()
+	requireChangesPreserved := stopChanges()
 	require.NoError(t, devcluster.KillNodes(c.Nodes...))
 	remainingNodes := c.GetPoolNodes("pool-2")
 	c.selectBinary(oldBinary)
@@ -134,5 +134,5 @@ func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 	c.selectBinary(newBinary)
 	require.NoError(t, c.StartNodes(t.Context(), remainingNodes...))
 	c.RequireCleanAudit(c.session)
-	requireChangesKept(remainingNodes)
+	requireChangesPreserved(remainingNodes)
 }

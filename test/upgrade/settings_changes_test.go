@@ -56,7 +56,7 @@ func (c *mixedCluster) startSettingsChanges() (stop func() func([]*devcluster.No
 		worker.Wait()
 		c.t.Logf("acknowledged %d buckets, %d valid and %d revoked keys", len(changes.buckets), len(changes.validKeyIDs), len(changes.revokedKeyIDs))
 		require.NotEmpty(c.t, changes.revokedKeyIDs)
-		return changes.requireKept
+		return changes.requirePreserved
 	}
 }
 
@@ -106,7 +106,7 @@ func (c *settingsChanges) putObject(ctx context.Context, node *devcluster.Node, 
 	return err
 }
 
-func (c *settingsChanges) requireKept(nodes []*devcluster.Node) {
+func (c *settingsChanges) requirePreserved(nodes []*devcluster.Node) {
 	ctx, client := c.t.Context(), c.ConnectAdmin()
 	for index, name := range c.buckets {
 		_, err := c.ConnectS3(nodes[index%len(nodes)]).PutObject(ctx, &s3.PutObjectInput{Bucket: &name, Key: &name})

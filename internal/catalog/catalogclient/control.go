@@ -135,7 +135,7 @@ func (c *ControlClient) GetUsage(ctx context.Context, set clustermap.SetID) (usa
 	}
 	for r.Len() > 0 {
 		slot, counted := catalog.ReadSlotCounters(r)
-		usage.Slots = append(usage.Slots, clustermap.SlotTally{Slot: slot, Tally: counted.Tally})
+		usage.Slots = append(usage.Slots, clustermap.SlotCounts{Slot: slot, VersionCounts: counted.VersionCounts})
 	}
 	return usage, r.Err()
 }

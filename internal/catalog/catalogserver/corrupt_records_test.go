@@ -140,7 +140,7 @@ func TestRecordWithoutAnIntactCopyCanBeDeleted(t *testing.T) {
 				require.NoError(t, err)
 				_, err = f.getVersion("key", catalog.Selector{})
 				require.ErrorIs(t, err, catalog.ErrNoSuchKey)
-				require.Zero(t, f.getTally(owner))
+				require.Zero(t, f.getCounts(owner))
 			})
 		}
 	}

@@ -157,24 +157,24 @@ func (s *Set) isFirstTermAfterColdStart() bool {
 	return s.idCheck.term.Load() == 0 && s.group.HasColdStarted()
 }
 
-// ReleaseKeptExtents lets repair delete the files of GetKeptExtents. The replica must be the leader.
-func (s *Set) ReleaseKeptExtents(ctx context.Context) error {
-	if s.GetKeptExtents().IsEmpty() {
+// ReleaseRetainedExtents lets repair delete the files of GetRetainedExtents. The replica must be the leader.
+func (s *Set) ReleaseRetainedExtents(ctx context.Context) error {
+	if s.GetRetainedExtents().IsEmpty() {
 		return s.group.ReadBarrier(ctx)
 	}
-	_, err := s.propose(ctx, catalog.OpReleaseKeptExtents, nil)
+	_, err := s.propose(ctx, catalog.OpReleaseRetainedExtents, nil)
 	return err
 }
 
-// ReleaseKeptExtentsForKey is ReleaseKeptExtents unless accessKey is revoked. The log entry checks that.
-func (s *Set) ReleaseKeptExtentsForKey(ctx context.Context, accessKey string) error {
+// ReleaseRetainedExtentsForKey is ReleaseRetainedExtents unless accessKey is revoked. The log entry checks that.
+func (s *Set) ReleaseRetainedExtentsForKey(ctx context.Context, accessKey string) error {
 	if !s.HasAccessKey(accessKey) {
 		return catalog.ErrAccessKeyRevoked
 	}
-	if s.GetKeptExtents().IsEmpty() {
-		return s.ReleaseKeptExtents(ctx)
+	if s.GetRetainedExtents().IsEmpty() {
+		return s.ReleaseRetainedExtents(ctx)
 	}
-	_, err := proposeJSON[struct{}](ctx, s, catalog.OpReleaseKeptExtentsForKey, accessKey)
+	_, err := proposeJSON[struct{}](ctx, s, catalog.OpReleaseRetainedExtentsForKey, accessKey)
 	return err
 }
 

@@ -50,9 +50,9 @@ func (f *fixture) requireExactlyOnce(maxLatency time.Duration, injectFaults func
 	injectFaults()
 	stop()
 	require.NoError(f.t, writers.Wait())
-	var stored clustermap.Tally
+	var stored clustermap.VersionCounts
 	for _, set := range f.View.GetMap().Sets {
-		stored.Add(f.getTally(set.ID))
+		stored.Add(f.getCounts(set.ID))
 	}
 	require.Positive(f.t, stored.Markers)
 	require.Equal(f.t, acknowledgedCount.Load(), stored.Markers)
@@ -131,7 +131,7 @@ func TestReadErrorInADryRunDoesNotHideTheVersionFromItsDelete(t *testing.T) {
 		require.NoError(t, leader.Set.GetTestHooks().FlushStore())
 		leader.FS.FailOperations(drivetest.OperationRead)
 		f.deleteVersion("key", version)
-		require.Zero(t, f.getTally(1).Versions)
+		require.Zero(t, f.getCounts(1).Versions)
 	})
 }
 

@@ -77,7 +77,7 @@ func (f *fixture) requireBody(key string, selector catalog.Selector, expected st
 	return version
 }
 
-func (f *fixture) getTally(set clustermap.SetID) clustermap.Tally {
+func (f *fixture) getCounts(set clustermap.SetID) clustermap.VersionCounts {
 	f.t.Helper()
 	summary, err := f.client.GetSummary(f.t.Context(), set)
 	require.NoError(f.t, err)

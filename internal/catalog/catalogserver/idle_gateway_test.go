@@ -19,6 +19,6 @@ func TestIdleGatewayWritesToABusySetAlthoughItsLeaderPauses(t *testing.T) {
 		f.putVersion("key", "second")
 		f.Network.Heal()
 		time.Sleep(time.Second)
-		require.EqualValues(t, 2, f.getTally(1).Versions)
+		require.EqualValues(t, 2, f.getCounts(1).Versions)
 	})
 }

@@ -100,7 +100,7 @@ func (m *keyModel) runDelete(selector catalog.Selector) {
 	m.removeVersion(selector)
 }
 
-// runChurn leaves enough consecutive deleted versions for searches to record a gap.
+// runChurn leaves enough consecutive deleted versions for searches to record a deleted range.
 func (m *keyModel) runChurn() {
 	for range 60 {
 		m.runPut()

@@ -120,7 +120,7 @@ func (s *Set) checkOverrideLogged() error {
 
 // serveHasLostEntries reads the marker first, because it ends only after the kept extents are applied.
 func serveHasLostEntries(_ context.Context, s *Set, _ struct{}) (bool, error) {
-	return s.override.isPending() || len(s.GetKeptExtents().Unknown) > 0, nil
+	return s.override.isPending() || len(s.GetRetainedExtents().Unknown) > 0, nil
 }
 
 // watchOverride ends an override that another replica has logged, so that this one does not repeat it as a

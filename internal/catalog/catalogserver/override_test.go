@@ -32,7 +32,7 @@ func TestOverrideSurvivesARestart(t *testing.T) {
 		f.StartNode(2, secondDisk)
 		f.StartNode(3, thirdDisk)
 		time.Sleep(time.Minute)
-		require.NotEmpty(t, f.WaitForLeader(1).Set.GetKeptExtents().Unfinished)
+		require.NotEmpty(t, f.WaitForLeader(1).Set.GetRetainedExtents().Unfinished)
 	})
 }
 
@@ -42,7 +42,7 @@ func TestLaterLeadersDoNotRepeatAnOverride(t *testing.T) {
 		leader := f.WaitForLeader(1)
 		time.Sleep(2 * time.Second)
 		f.putVersion("key", "body") // opens an extent
-		require.NoError(t, leader.Set.ReleaseKeptExtents(t.Context()))
+		require.NoError(t, leader.Set.ReleaseRetainedExtents(t.Context()))
 		f.StartNode(3, thirdDisk)
 		time.Sleep(time.Minute)
 		f.StartNode(2, f.CrashNode(2))
@@ -51,7 +51,7 @@ func TestLaterLeadersDoNotRepeatAnOverride(t *testing.T) {
 		require.NoError(t, f.Nodes[1].Set.Group().Resign(t.Context()))
 		time.Sleep(time.Minute)
 		require.EqualValues(t, 2, f.WaitForLeader(1).ID)
-		require.Zero(t, f.Nodes[2].Set.GetKeptExtents())
+		require.Zero(t, f.Nodes[2].Set.GetRetainedExtents())
 	})
 }
 

@@ -40,7 +40,7 @@ func TestWriteThatAPausedRelayHoldsIsAppliedOnce(t *testing.T) {
 		require.Less(t, time.Since(startTime), time.Second)
 		f.Network.Resume(relayAddress)
 		time.Sleep(time.Second)
-		require.EqualValues(t, 4, f.getTally(1).Versions)
+		require.EqualValues(t, 4, f.getCounts(1).Versions)
 	})
 }
 
@@ -61,7 +61,7 @@ func TestRelayThatCannotReachTheLeaderIsAvoided(t *testing.T) {
 		}
 		require.Len(t, delays, 1)
 		require.Less(t, delays[0], time.Second)
-		require.EqualValues(t, 3+writeCount, f.getTally(1).Versions)
+		require.EqualValues(t, 3+writeCount, f.getCounts(1).Versions)
 	})
 }
 
@@ -76,7 +76,7 @@ func TestAbandonedWriteIsRefusedAfterARequestedRelayResumes(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		f.Network.Resume(relayAddress)
 		time.Sleep(time.Minute)
-		require.EqualValues(t, 3, f.getTally(1).Versions)
+		require.EqualValues(t, 3, f.getCounts(1).Versions)
 	})
 }
 

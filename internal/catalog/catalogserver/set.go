@@ -68,7 +68,7 @@ type Set struct {
 
 	walkObserver     atomic.Pointer[WalkObserver]
 	backlogObserver  atomic.Pointer[func() []catalog.Backlog]
-	moveUrgency      atomic.Pointer[float64]
+	movePriority     atomic.Pointer[float64]
 	isStagingBlocked atomic.Bool
 	isStagingFull    atomic.Bool
 	// purgeCursor is where purgeAbsentSlots continues.
@@ -231,8 +231,8 @@ func (s *Set) proposeBackground(
 	if command.Data, err = s.store.EncodeCommand(op, command.Data); err != nil {
 		return nil, err
 	}
-	if urgency := s.moveUrgency.Load(); urgency != nil && class == admission.ClassMove {
-		command.Urgency = *urgency
+	if priority := s.movePriority.Load(); priority != nil && class == admission.ClassMove {
+		command.Priority = *priority
 	}
 	return statemachine.UnpackResult(s.group.ProposeBackground(admission.WithClass(ctx, class), command))
 }

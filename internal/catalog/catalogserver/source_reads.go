@@ -12,8 +12,8 @@ import (
 const (
 	// maxSourceRounds bounds the source reads of one attempt. The client then retries.
 	maxSourceRounds = 256
-	// A search that needs more than maxRoundsWithoutGap source reads is passing many deleted versions.
-	maxRoundsWithoutGap = 2
+	// A search that needs more than maxRoundsWithoutDeletedRange source reads is passing many deleted versions.
+	maxRoundsWithoutDeletedRange = 2
 )
 
 // collectSourceRecords reads missing, if it is not nil, and then whatever dry runs ask for.
@@ -25,9 +25,9 @@ func (q *keyRequest) collectSourceRecords(missing *statemachine.SourceQuery) (ca
 				return catalog.Body{}, err
 			}
 		}
-		// After a barrier, a search may remember deleted versions as a gap, which keeps them out of the proposal too.
-		hadPassedGap := q.HasPassedGap()
-		isCurrent := (hadPassedGap || q.sourceRounds > maxRoundsWithoutGap) && q.set.group.ReadBarrier(q.set.ctx) == nil
+		// After a barrier, a search may remember deleted versions as a deleted range, which keeps them out of the proposal too.
+		hadPassedDeletedRange := q.HasPassedDeletedRange()
+		isCurrent := (hadPassedDeletedRange || q.sourceRounds > maxRoundsWithoutDeletedRange) && q.set.group.ReadBarrier(q.set.ctx) == nil
 		dryRun, err := q.evaluate(isCurrent)
 		q.endStage(stageDryRun)
 		// What a failed store has prefetched must not reach the log. The final evaluation decides other errors.
@@ -35,7 +35,7 @@ func (q *keyRequest) collectSourceRecords(missing *statemachine.SourceQuery) (ca
 			return catalog.Body{}, err
 		}
 		missing = dryRun.Missing
-		if missing == nil && q.HasPassedGap() == hadPassedGap {
+		if missing == nil && q.HasPassedDeletedRange() == hadPassedDeletedRange {
 			return dryRun.AttachedBody, nil
 		}
 	}

@@ -75,7 +75,7 @@ func TestSetSettingsDecideAuthorization(t *testing.T) {
 		}), catalog.ErrBucketFrozen.Error())
 		require.ErrorIs(t, putAfterChange(settingstest.DeleteBuckets), catalog.ErrNoSuchBucket)
 		require.ErrorIs(t, putAfterChange(func(change *settings.Change) { settings.Keys.Delete(change, "user") }), catalog.ErrAccessKeyRevoked)
-		require.Equal(t, clustermap.Tally{Versions: 1, Bytes: 4}, f.getTally(1))
+		require.Equal(t, clustermap.VersionCounts{Versions: 1, Bytes: 4}, f.getCounts(1))
 	})
 }
 
@@ -145,7 +145,7 @@ func TestCheckEmptyNamesWhatRemains(t *testing.T) {
 		usage, err := f.client.GetUsage(t.Context(), 1)
 		require.NoError(t, err)
 		slot, _ := f.client.GetOwner(testBucket, "lone-marker")
-		require.Equal(t, []clustermap.SlotTally{{Slot: slot, Tally: clustermap.Tally{Versions: 1, Markers: 1}}},
+		require.Equal(t, []clustermap.SlotCounts{{Slot: slot, VersionCounts: clustermap.VersionCounts{Versions: 1, Markers: 1}}},
 			usage.Slots)
 		require.Equal(t, []clustermap.SlotRange{catalogtest.GetAllSlots()}, usage.Sealed)
 	})
@@ -161,7 +161,7 @@ func TestConditionalWriteRemembersDeletedVersions(t *testing.T) {
 		request.Conditions.IfNoneMatch = "*"
 		_, err := f.client.PutVersion(t.Context(), request)
 		require.ErrorIs(t, err, catalog.ErrPreconditionFailed)
-		require.Equal(t, 1, f.WaitForLeader(1).Set.GetTestHooks().CountGapKeys())
+		require.Equal(t, 1, f.WaitForLeader(1).Set.GetTestHooks().CountDeletedRangeKeys())
 		f.requireBody("key", catalog.Selector{}, "oldest")
 	})
 }

@@ -98,8 +98,8 @@ func (s *Set) ReleaseSlots(ctx context.Context, fence catalog.Fence) error {
 	return err
 }
 
-// SetMoveUrgency sets the replica.BackgroundCommand.Urgency of imports and removals.
-func (s *Set) SetMoveUrgency(urgency float64) { s.moveUrgency.Store(&urgency) }
+// SetMovePriority sets the replica.BackgroundCommand.Priority of imports and removals.
+func (s *Set) SetMovePriority(priority float64) { s.movePriority.Store(&priority) }
 
 // WalkObserver describes the walk that a leader runs. Its methods must not wait for other nodes.
 type WalkObserver interface {

@@ -43,7 +43,7 @@ func needsWriteQuorum(op catalog.Opcode) bool {
 	case catalog.OpKeepExtents, catalog.OpSkipPositions, catalog.OpSkipUnconfirmedExtentIDs, catalog.OpRaiseFormat,
 		catalog.OpApplySettings, catalog.OpApplySettingsDelta, catalog.OpApplyEpoch, catalog.OpSeal, catalog.OpAcquire,
 		catalog.OpQuarantineExtents, catalog.OpEndDeferrals,
-		catalog.OpReleaseKeptExtentsForKey:
+		catalog.OpReleaseRetainedExtentsForKey:
 		return false
 	default:
 		return true

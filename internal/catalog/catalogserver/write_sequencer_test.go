@@ -239,7 +239,7 @@ func TestQueuedWritesCommitInQueueOrderAndOnce(t *testing.T) {
 		laterCall.Wait()
 		require.ErrorIs(t, discardResult(f.deliverRequest(earlier)), replica.ErrOutcomeUnknown)
 		require.GreaterOrEqual(t, f.requireBody("key", catalog.Selector{}, "later").ModTime, confirmationTime.UnixNano())
-		require.EqualValues(t, 4, f.getTally(1).Versions)
+		require.EqualValues(t, 4, f.getCounts(1).Versions)
 	})
 }
 
@@ -299,7 +299,7 @@ func measureHotKey(t *testing.T, format clustermap.FormatVersion, delay time.Dur
 		for _, node := range f.Nodes {
 			require.NoError(t, discardResult(node.Client.PutVersion(t.Context(), newPutRequest("other", "body"))))
 		}
-		storedCount, leader := f.getTally(1).Versions, f.WaitForLeader(1).Transport.GetAddress()
+		storedCount, leader := f.getCounts(1).Versions, f.WaitForLeader(1).Transport.GetAddress()
 		f.Network.SetConditions(rpctest.Conditions{Delay: 500 * time.Microsecond})
 		for _, gateway := range []clustermap.NodeID{4, 5, 6, 7} {
 			f.Network.SetLinkConditions(rpctest.GetAddress(gateway), leader, rpctest.Conditions{Delay: delay})
@@ -315,7 +315,7 @@ func measureHotKey(t *testing.T, format clustermap.FormatVersion, delay time.Dur
 		}
 		writers.Wait()
 		duration = time.Since(startTime)
-		require.Equal(t, storedCount+writerCount*writeCount, f.getTally(1).Versions)
+		require.Equal(t, storedCount+writerCount*writeCount, f.getCounts(1).Versions)
 	})
 	return duration
 }

@@ -239,7 +239,7 @@ func summarizeVersion(version *catalog.Version) catalog.ListEntry {
 	entry := catalog.ListEntry{Key: version.Key, Sequence: version.Sequence, Null: version.Null,
 		Marker: version.Marker, Summary: record.Summary{
 			ModTime: version.ModTime, Size: version.Size, MD5: version.MD5, PartCount: len(version.Parts),
-			Algorithm: version.Checksum.Algorithm, Composite: version.Checksum.Composite, Foreign: version.Foreign,
+			Algorithm: version.Checksum.Algorithm, Composite: version.Checksum.Composite, External: version.External,
 		}}
 	if version.IsTiered() {
 		entry.Tiering = &record.Mutable{

@@ -237,7 +237,7 @@ func (w *setPageWriter) appendRow(objectKey []byte, sequence record.Sequence, va
 	w.rows = codec.AppendBool(append(codec.AppendUvarint(dst, summary.PartCount), byte(summary.Algorithm)),
 		summary.Composite)
 	if flags&rowImported != 0 {
-		w.rows = summary.Foreign.AppendTo(w.rows)
+		w.rows = summary.External.AppendTo(w.rows)
 	}
 	if flags&rowTiered != 0 {
 		dst = codec.AppendString(codec.AppendString(w.rows, mutable.Remote.Tier), mutable.Remote.Object)
@@ -312,7 +312,7 @@ func (r *listRow) readFields(fields *codec.Reader) {
 	r.summary.PartCount, r.summary.Algorithm, r.summary.Composite = int(fields.Size()), record.ChecksumAlgorithm(
 		fields.Byte()), fields.Bool()
 	if r.has(rowImported) {
-		r.summary.Foreign = record.ReadForeign(fields)
+		r.summary.External = record.ReadExternal(fields)
 	}
 	if r.has(rowTiered) {
 		r.tiering = &record.Mutable{Remote: record.Remote{Tier: fields.String(), Object: fields.String()}}

@@ -74,8 +74,8 @@ func TestAbandonmentFenceRemovesTheSetFromEverySourceList(t *testing.T) {
 	}
 }
 
-// A gap may rest on tombstones of the abandoned set. Replicas that cache different gaps would then apply an entry differently.
-func TestAbandonmentFenceDiscardsGaps(t *testing.T) {
+// A deleted range may rest on tombstones of the abandoned set. Replicas that cache different deleted ranges would then apply an entry differently.
+func TestAbandonmentFenceDiscardsDeletedRanges(t *testing.T) {
 	s := newOwnerStore(t)
 	s.raiseToFormatVersion5()
 	require.NoError(t, s.applyAll(s.encodePut("key"))[0].err)
@@ -85,7 +85,7 @@ func TestAbandonmentFenceDiscardsGaps(t *testing.T) {
 		return err
 	}
 	identity := record.Identity{Slot: s.newHeader("key", nil).Slot, Kind: record.KindVersion, Bucket: 1, Key: "key"}
-	s.readerGaps.put(identity.AppendObjectPrefix(nil), 0, gapList{{top: record.Sequence{Epoch: 3}}})
+	s.readerDeletedRanges.put(identity.AppendObjectPrefix(nil), 0, deletedRangeList{{top: record.Sequence{Epoch: 3}}})
 	require.ErrorIs(t, readLatest(), catalog.ErrNoSuchKey)
 	s.fenceAbandonedSet()
 	require.NoError(t, readLatest())

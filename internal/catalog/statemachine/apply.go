@@ -27,7 +27,7 @@ type applyContext struct {
 	changes          counterChanges
 	requests         []byte            // this batch's entry of the request journal
 	cancelled        map[uint64]uint64 // the last valid position of each cancelled request, by nonce
-	gaps             *gapCache
+	deletedRanges    *deletedRangeCache
 	retries          *retryFilter // nil until it is used
 	tierChanges      []tierChange
 	usage            usageCounters
@@ -54,12 +54,12 @@ type commandResult struct {
 
 func newApplyContext(s *Store, loaded progress, cancelled map[uint64]uint64) applyContext {
 	return applyContext{
-		reader:    reader{store: s, writes: &writeTracker{loadedPosition: loaded.position}},
-		progress:  loaded,
-		changes:   newCounterChanges(),
-		cancelled: cancelled,
-		gaps:      &gapCache{},
-		usage:     usageCounters{buckets: map[clustermap.BucketID]*usageEntry{}},
+		reader:        reader{store: s, writes: &writeTracker{loadedPosition: loaded.position}},
+		progress:      loaded,
+		changes:       newCounterChanges(),
+		cancelled:     cancelled,
+		deletedRanges: &deletedRangeCache{},
+		usage:         usageCounters{buckets: map[clustermap.BucketID]*usageEntry{}},
 	}
 }
 
@@ -190,7 +190,7 @@ func (a *applyContext) set(key, value []byte) {
 
 // beginWrite records a write of key, and returns the batch that takes it.
 func (a *applyContext) beginWrite(key []byte) *pebble.Batch {
-	delete(a.outbox.fresh, string(key))
+	delete(a.outbox.recent, string(key))
 	if a.isBulk && key[0] < record.PartitionCount {
 		return a.batch.getBulkBatch(key, a.position)
 	}
@@ -208,7 +208,7 @@ func (a *applyContext) deleteRange(lower, upper []byte) {
 	a.writes.recordRangeDelete(lower, upper, a.position)
 	a.rangeDeleteCount++
 	if len(lower) == 0 || lower[0] < record.PartitionCount {
-		a.outbox.fresh = nil
+		a.outbox.recent = nil
 	}
 	a.check(a.batch.indexed.DeleteRange(lower, upper, nil))
 }
@@ -224,10 +224,10 @@ func (a *applyContext) setJSON(key []byte, value any) {
 func (a *applyContext) putRecord(key record.Key, previous, value record.Value) {
 	a.recordKeyChange(value.Slot(), key)
 	a.accountRecord(key, previous, value)
-	_, wasFresh := a.outbox.fresh[string(key)] // a caller that stages a new record does not read previous
+	_, wasRecent := a.outbox.recent[string(key)] // a caller that stages a new record does not read previous
 	a.set(key, value.Bytes())
-	if !previous.Exists() && !wasFresh && key.Kind().IsOutbox() {
-		a.addFreshRecord(key, value)
+	if !previous.Exists() && !wasRecent && key.Kind().IsOutbox() {
+		a.addRecentRecord(key, value)
 	}
 }
 

@@ -22,7 +22,7 @@ func TestResultOfAWriteDoesNotDependOnCompaction(t *testing.T) {
 		s.applyAll(s.encodePut("key"))
 		only := catalog.Selector{Sequence: record.Sequence{Epoch: 2, Position: s.position.Load()}}
 		var deletes [][]byte
-		for range 2 * minGapRecords {
+		for range 2 * minDeletedRangeRecords {
 			s.applyAll(s.encodePut("key"))
 			deletes = append(deletes, s.encodeDelete("key", s.position.Load()))
 		}
@@ -36,10 +36,10 @@ func TestResultOfAWriteDoesNotDependOnCompaction(t *testing.T) {
 			codec.AppendBool((&catalog.Conditions{IfOnlyVersion: true}).AppendTo(only.AppendTo(nil)), false))
 		prefix := (&keyContext{Target: header.Target, slot: header.Slot}).getVersionPrefix()
 		carried, lower := &sourceRecords{epoch: 2, sourceCount: 1}, prefix
-		for index := range uint64(maxGapsPerKey) {
-			skipped := gap{record.Sequence{Epoch: 1, Position: 1000 - 10*index},
+		for index := range uint64(maxDeletedRangesPerKey) {
+			skipped := deletedRange{record.Sequence{Epoch: 1, Position: 1000 - 10*index},
 				record.Sequence{Epoch: 1, Position: 995 - 10*index}}
-			carried.gaps = append(carried.gaps, skipped)
+			carried.deletedRanges = append(carried.deletedRanges, skipped)
 			carried.pages = append(carried.pages, sourcePage{
 				lower: lower, upper: record.AppendKeySequence(prefix, skipped.top),
 			})

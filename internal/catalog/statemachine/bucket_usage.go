@@ -60,11 +60,11 @@ func (a *applyContext) editUsage(bucket clustermap.BucketID) *catalog.BucketUsag
 	return &entry.BucketUsage
 }
 
-func addRecordUsage(usage *catalog.BucketUsage, kind record.Kind, value record.Value, tally clustermap.Tally, sign int64) {
-	if kind == record.KindPart && tally.Bytes > 0 {
+func addRecordUsage(usage *catalog.BucketUsage, kind record.Kind, value record.Value, counts clustermap.VersionCounts, sign int64) {
+	if kind == record.KindPart && counts.Bytes > 0 {
 		usage.UploadBytes += sign * value.PlainSize()
 	}
-	if tally.Versions == 0 {
+	if counts.Versions == 0 {
 		return
 	}
 	var tier []byte
@@ -73,7 +73,7 @@ func addRecordUsage(usage *catalog.BucketUsage, kind record.Kind, value record.V
 	}
 	counted := editTierUsage(usage, tier, value.IsTransformed())
 	counted.Versions += sign
-	counted.Markers += sign * tally.Markers
+	counted.Markers += sign * counts.Markers
 	counted.Bytes += sign * value.PlainSize()
 }
 
@@ -151,7 +151,7 @@ func (r *reader) createUsageCounters() {
 		value, err := record.ParseValue(data)
 		if err == nil { // a request that reads the record reports the damage
 			kind := record.Key(key).Kind()
-			addRecordUsage(buckets[bucket], kind, value, value.Tally(kind), 1)
+			addRecordUsage(buckets[bucket], kind, value, value.VersionCounts(kind), 1)
 		}
 		return true
 	})

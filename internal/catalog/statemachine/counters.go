@@ -177,7 +177,7 @@ func (a *applyContext) countRecord(key record.Key, value record.Value, sign int6
 	if !value.Exists() {
 		return
 	}
-	tally, slot := a.getTally(key, value), a.editSlotCounters(value.Slot())
+	counts, slot := a.getCounts(key, value), a.editSlotCounters(value.Slot())
 	slot.Records += sign
 	if value.IsTiered() {
 		a.countTierRecord(value.TierName(), sign)
@@ -186,12 +186,12 @@ func (a *applyContext) countRecord(key record.Key, value record.Value, sign int6
 	case value.IsTombstone():
 		slot.Tombstones += sign
 	case sign > 0:
-		slot.Add(tally)
+		slot.Add(counts)
 	default:
-		slot.Subtract(tally)
+		slot.Subtract(counts)
 	}
 	if hasUsage(key.Kind()) {
-		addRecordUsage(a.editUsage(key.Bucket()), key.Kind(), value, tally, sign)
+		addRecordUsage(a.editUsage(key.Bucket()), key.Kind(), value, counts, sign)
 	}
 	a.ranges = value.AppendRanges(a.ranges[:0])
 	a.countReferences(key, a.ranges, sign)

@@ -9,19 +9,19 @@ import (
 )
 
 func applyEpoch(a *applyContext, command catalog.EpochCommand) (struct{}, error) {
-	for _, slots := range command.KeptSlots {
+	for _, slots := range command.DivertedSlots {
 		if err := catalog.ValidateSlotRange(slots); err != nil {
 			return struct{}{}, err
 		}
 	}
 	if command.Epoch > a.state.Epoch {
 		isOtherRun := command.Run != a.state.Run
-		if !isOtherRun && !slices.Equal(command.KeptSlots, a.state.KeptSlots) {
-			a.changeWalkedSlots(func(state *setState) { state.KeptSlots = command.KeptSlots })
+		if !isOtherRun && !slices.Equal(command.DivertedSlots, a.state.DivertedSlots) {
+			a.changeWalkedSlots(func(state *setState) { state.DivertedSlots = command.DivertedSlots })
 			a.updateWalkReport(func(report *clustermap.WalkReport) { report.Finished = false })
 		}
 		a.updateState(func(state *setState) {
-			state.Epoch, state.Run, state.KeptSlots = command.Epoch, command.Run, command.KeptSlots
+			state.Epoch, state.Run, state.DivertedSlots = command.Epoch, command.Run, command.DivertedSlots
 		})
 		if isOtherRun {
 			a.beginWalkReport()

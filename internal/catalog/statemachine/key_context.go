@@ -64,12 +64,12 @@ type keyContext struct {
 	// extraPositions is how many positions after that of sequence the operation has used, and the log skips.
 	extraPositions int
 
-	versionPrefix []byte
-	gaps          gapList
-	hasNewGap     bool
-	hasFixedGaps  bool            // no gap may be added, because skippedCount differs between replicas
-	skippedCount  int             // deleted records that scans have stepped over
-	lastDeleted   record.Sequence // the last of them that was a tombstone
+	versionPrefix         []byte
+	deletedRanges         deletedRangeList
+	hasNewDeletedRange    bool
+	hasFixedDeletedRanges bool            // no deleted range may be added, because skippedCount differs between replicas
+	skippedCount          int             // deleted records that scans have stepped over
+	lastDeleted           record.Sequence // the last of them that was a tombstone
 
 	// attachedBody is a body that the server appends to the reply of a read, if it can.
 	attachedBody catalog.Body
@@ -199,15 +199,15 @@ func (a *applyContext) applyKeyWrite(op operation, r *codec.Reader) ([]byte, err
 	if err := a.checkLocation(location); err != nil {
 		return nil, err
 	}
-	// With sources, gaps decide whether the source records suffice, so every replica must use
+	// With sources, deleted ranges decide whether the source records suffice, so every replica must use
 	// the same ones. Without, they change only the cost.
-	k.gaps, k.hasFixedGaps = k.sourceRecords.gaps, len(k.slotState.Sources) > 0
-	if !k.hasFixedGaps && len(a.gaps.lists) > 0 {
-		k.gaps = a.gaps.get(k.getVersionPrefix(), a.state.AbandonmentEpoch)
+	k.deletedRanges, k.hasFixedDeletedRanges = k.sourceRecords.deletedRanges, len(k.slotState.Sources) > 0
+	if !k.hasFixedDeletedRanges && len(a.deletedRanges.lists) > 0 {
+		k.deletedRanges = a.deletedRanges.get(k.getVersionPrefix(), a.state.AbandonmentEpoch)
 	}
 	reply, err := op.keyWrite.apply(k, header.Payload)
-	if k.hasNewGap {
-		a.gaps.put(k.getVersionPrefix(), a.state.AbandonmentEpoch, k.gaps)
+	if k.hasNewDeletedRange {
+		a.deletedRanges.put(k.getVersionPrefix(), a.state.AbandonmentEpoch, k.deletedRanges)
 	}
 	if err != nil {
 		return nil, err

@@ -20,8 +20,8 @@ type KeyOperation struct {
 	Attempt  CheckedAttempt  // zero for a read
 	Origin   catalog.Origin  // likewise
 
-	sourceRecords sourceRecords
-	hasPassedGap  bool
+	sourceRecords         sourceRecords
+	hasPassedDeletedRange bool
 }
 
 // KeyOutcome is the result of evaluating or applying a key operation.
@@ -40,8 +40,8 @@ func NewKeyOutcome(reply []byte, err error) (KeyOutcome, error) {
 	return KeyOutcome{Reply: reply}, err
 }
 
-// HasPassedGap reports whether an evaluation has stepped over many deleted versions.
-func (q *KeyOperation) HasPassedGap() bool { return q.hasPassedGap }
+// HasPassedDeletedRange reports whether an evaluation has stepped over many deleted versions.
+func (q *KeyOperation) HasPassedDeletedRange() bool { return q.hasPassedDeletedRange }
 
 // CheckAdmission returns the error with which the locally applied state would refuse the operation.
 func (s *Store) CheckAdmission(q *KeyOperation) error {
@@ -85,15 +85,15 @@ func (s *Store) Evaluate(q *KeyOperation, now int64, isCurrent bool) (KeyOutcome
 		run = operation.keyWrite.apply
 	}
 	k := &keyContext{Target: q.Header.Target, slot: q.Header.Slot, now: now, location: q.Location, formatVersion: s.GetFormatVersion()}
-	// Neither the gaps nor the position may be newer than the view.
+	// Neither the deleted ranges nor the position may be newer than the view.
 	abandonmentEpoch := s.GetAbandonmentEpoch()
-	k.gaps = s.readerGaps.get(k.getVersionPrefix(), abandonmentEpoch)
+	k.deletedRanges = s.readerDeletedRanges.get(k.getVersionPrefix(), abandonmentEpoch)
 	position := s.position.Load()
-	q.sourceRecords.gaps, q.sourceRecords.prefetch = k.gaps, prefetch{position: position}
+	q.sourceRecords.deletedRanges, q.sourceRecords.prefetch = k.deletedRanges, prefetch{position: position}
 	var reply []byte
 	err := s.readView(func(view *reader) (err error) {
 		if view.state.AbandonmentEpoch != abandonmentEpoch {
-			k.gaps, q.sourceRecords.gaps = nil, nil
+			k.deletedRanges, q.sourceRecords.deletedRanges = nil, nil
 		}
 		if operation.keyWrite != nil {
 			view.prefetch = &q.sourceRecords.prefetch
@@ -104,17 +104,17 @@ func (s *Store) Evaluate(q *KeyOperation, now int64, isCurrent bool) (KeyOutcome
 		return err
 	})
 	if slot := k.slotState; slot != nil && !q.sourceRecords.isValidFor(slot) {
-		// Gaps reach Apply only as part of valid source records, even if no source was read.
+		// Deleted ranges reach Apply only as part of valid source records, even if no source was read.
 		q.sourceRecords = sourceRecords{
-			epoch: slot.Epoch, sourceCount: len(slot.Sources), gaps: q.sourceRecords.gaps,
+			epoch: slot.Epoch, sourceCount: len(slot.Sources), deletedRanges: q.sourceRecords.deletedRanges,
 			prefetch: q.sourceRecords.prefetch,
 		}
 	}
 	q.sourceRecords.hasPassedBarrier = q.sourceRecords.hasPassedBarrier || isCurrent
-	q.hasPassedGap = q.hasPassedGap || k.hasNewGap
-	if k.hasNewGap && isCurrent {
-		s.readerGaps.put(k.getVersionPrefix(), abandonmentEpoch, k.gaps)
-		q.sourceRecords.gaps = k.gaps
+	q.hasPassedDeletedRange = q.hasPassedDeletedRange || k.hasNewDeletedRange
+	if k.hasNewDeletedRange && isCurrent {
+		s.readerDeletedRanges.put(k.getVersionPrefix(), abandonmentEpoch, k.deletedRanges)
+		q.sourceRecords.deletedRanges = k.deletedRanges
 	}
 	outcome, err := NewKeyOutcome(reply, err)
 	outcome.AttachedBody = k.attachedBody

@@ -38,7 +38,7 @@ func (k *keyContext) mergeRecord(key record.Key, stored record.Value, copies []s
 		}
 		merged.value = value
 	}
-	if !merged.value.IsLive() || key.Kind() == record.KindVersion && k.gaps.contains(key.Sequence()) {
+	if !merged.value.IsLive() || key.Kind() == record.KindVersion && k.deletedRanges.contains(key.Sequence()) {
 		return nil, nil
 	}
 	if !merged.value.HasLocation() {
@@ -88,11 +88,11 @@ func (k *keyContext) scanRecords(lower, upper []byte, expectedCount int, visit f
 }
 
 // countTombstones returns how many of the owner's first records in [lower, upper) are tombstones, up to
-// minGapRecords. Each may hide a source's record, and asking for its successor later would take another round trip.
+// minDeletedRangeRecords. Each may hide a source's record, and asking for its successor later would take another round trip.
 func (k *keyContext) countTombstones(lower, upper []byte) (count int) {
 	iterator := k.reader.openIterator(lower, upper)
 	defer k.reader.closeIterator(iterator)
-	for valid := iterator.SeekPrefixGE(lower); valid && count < minGapRecords; valid = iterator.Next() {
+	for valid := iterator.SeekPrefixGE(lower); valid && count < minDeletedRangeRecords; valid = iterator.Next() {
 		if !k.reader.parseStored(iterator.Key(), iterator.Value()).IsTombstone() {
 			break
 		}
@@ -147,7 +147,7 @@ func (k *keyContext) mergeRange(
 // findNewestVersion returns the newest live version at or after the database key lower, or nil.
 func (k *keyContext) findNewestVersion(lower []byte) (newest *mergedRecord, err error) {
 	prefix := k.getVersionPrefix()
-	for _, g := range k.gaps {
+	for _, g := range k.deletedRanges {
 		newest, err = k.findFirstVersion(lower, record.AppendKeySequence(prefix, g.top))
 		if newest != nil || err != nil {
 			return newest, err
@@ -183,14 +183,14 @@ func (k *keyContext) findFirstVersion(lower, upper []byte) (first *mergedRecord,
 func (k *keyContext) findLatestVersion() (*mergedRecord, error) {
 	k.skippedCount, k.lastDeleted = 0, k.sequence
 	latest, err := k.findNewestVersion(k.getVersionPrefix())
-	passed := gap{top: record.Sequence{Epoch: k.sequence.Epoch, Position: k.sequence.Position - 1}}
+	passed := deletedRange{top: record.Sequence{Epoch: k.sequence.Epoch, Position: k.sequence.Position - 1}}
 	if err != nil {
 		passed.floor = k.lastDeleted
 	} else if latest != nil {
 		passed.floor = latest.key.Sequence()
 	}
-	if !k.hasFixedGaps && k.skippedCount >= minGapRecords && passed.floor.Compare(passed.top) < 0 {
-		k.gaps, k.hasNewGap = k.gaps.addNewest(passed), true
+	if !k.hasFixedDeletedRanges && k.skippedCount >= minDeletedRangeRecords && passed.floor.Compare(passed.top) < 0 {
+		k.deletedRanges, k.hasNewDeletedRange = k.deletedRanges.addNewest(passed), true
 	}
 	return latest, err
 }
@@ -232,8 +232,8 @@ func (k *keyContext) findVersion(selector catalog.Selector) (*mergedRecord, erro
 	switch {
 	case selector.Null:
 		return k.findNullVersion()
-	case selector.ForeignID != "":
-		return k.findForeignVersion(selector.ForeignID)
+	case selector.ExternalID != "":
+		return k.findExternalVersion(selector.ExternalID)
 	case selector.IsLatest():
 		return k.findLatestVersion()
 	case selector.IsNotNull && k.bucket.IsMirror:

@@ -166,10 +166,10 @@ func getCoreOperation(op catalog.Opcode) operation {
 		return operation{command: newJSONCommand(applySkipPositions), minFormat: clustermap.FormatVersion4}
 	case catalog.OpSkipUnconfirmedExtentIDs:
 		return operation{command: newEntryHandler(decodeEmptyPayload, applySkipUnconfirmedExtentIDs), minFormat: clustermap.FormatVersion4}
-	case catalog.OpReleaseKeptExtents:
-		return operation{command: newEntryHandler(decodeEmptyPayload, applyReleaseKeptExtents), minFormat: 2}
-	case catalog.OpReleaseKeptExtentsForKey:
-		return operation{command: newJSONCommand(applyReleaseKeptExtentsForKey), minFormat: clustermap.FormatVersion4}
+	case catalog.OpReleaseRetainedExtents:
+		return operation{command: newEntryHandler(decodeEmptyPayload, applyReleaseRetainedExtents), minFormat: 2}
+	case catalog.OpReleaseRetainedExtentsForKey:
+		return operation{command: newJSONCommand(applyReleaseRetainedExtentsForKey), minFormat: clustermap.FormatVersion4}
 	case catalog.OpCloseExtent:
 		return operation{command: newJSONCommand(applyCloseExtent)}
 	case catalog.OpDropExtents:

@@ -26,8 +26,8 @@ const (
 	reservedOutboxBytes = 1 << 10
 	minLimitedBacklog   = 10_000
 
-	// maxFreshRecords take about 2 MB, and are a third of a second of a busy set's writes.
-	maxFreshRecords = 8192
+	// maxRecentRecords take about 2 MB, and are a third of a second of a busy set's writes.
+	maxRecentRecords = 8192
 )
 
 func getOutboxOperation(op catalog.Opcode) operation {
@@ -52,10 +52,10 @@ type outboxState struct {
 type outboxChanges struct {
 	deltas []queueDelta
 	added  []catalog.OutboxRecord // only while there is a subscriber
-	// fresh outlives the batch. It has, by key, records that this process has written exactly once, over no other value.
+	// recent outlives the batch. It has, by key, records that this process has written exactly once, over no other value.
 	// Their removal needs no read, and Pebble's SingleDelete, which leaves no tombstone to flush and compact. That would
 	// restore an earlier value of a key that was set twice, so every other write or delete of the key removes it here.
-	fresh map[string]record.Value
+	recent map[string]record.Value
 }
 
 type queueDelta struct {
@@ -122,26 +122,26 @@ func (a *applyContext) countOutboxRecord(key record.Key, previous, value record.
 	}
 }
 
-// addFreshRecord follows the first write of an outbox record. It skips an imported one, whose value aliases the log entry.
-func (a *applyContext) addFreshRecord(key record.Key, value record.Value) {
+// addRecentRecord follows the first write of an outbox record. It skips an imported one, whose value aliases the log entry.
+func (a *applyContext) addRecentRecord(key record.Key, value record.Value) {
 	if !value.IsLive() || key.Sequence().Epoch != a.state.Slots.GetState(value.Slot()).Epoch {
 		return
 	}
-	if a.outbox.fresh == nil || len(a.outbox.fresh) == maxFreshRecords {
-		a.outbox.fresh = map[string]record.Value{}
+	if a.outbox.recent == nil || len(a.outbox.recent) == maxRecentRecords {
+		a.outbox.recent = map[string]record.Value{}
 	}
-	a.outbox.fresh[string(key)] = value
+	a.outbox.recent[string(key)] = value
 }
 
-// deleteFreshRecord is deleteRecord for a key in outboxChanges.fresh. It reports whether key is one.
-func (a *applyContext) deleteFreshRecord(key record.Key, slot *catalog.SlotState) bool {
-	value, isFresh := a.outbox.fresh[string(key)]
-	if isFresh = isFresh && key.Sequence().Epoch == slot.Epoch; isFresh {
+// deleteRecentRecord is deleteRecord for a key in outboxChanges.recent. It reports whether key is one.
+func (a *applyContext) deleteRecentRecord(key record.Key, slot *catalog.SlotState) bool {
+	value, isRecent := a.outbox.recent[string(key)]
+	if isRecent = isRecent && key.Sequence().Epoch == slot.Epoch; isRecent {
 		a.recordKeyChange(value.Slot(), key)
 		a.accountRecord(key, value, record.Value{})
 		a.check(a.beginWrite(key).SingleDelete(key, nil))
 	}
-	return isFresh
+	return isRecent
 }
 
 // findDelta returns a pointer that is valid until the next call. It searches from the end, because an import is in key order.
@@ -186,7 +186,7 @@ func applyFinishOutbox(a *applyContext, references []catalog.OutboxReference) (_
 			err = fmt.Errorf("%w: slot %d", catalog.ErrNotOwner, reference.Slot)
 			continue
 		}
-		if a.deleteFreshRecord(reference.Key, slot) {
+		if a.deleteRecentRecord(reference.Key, slot) {
 			continue
 		}
 		switch key, stored := reference.Key, a.getStored(reference.Key); {

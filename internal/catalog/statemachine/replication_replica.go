@@ -81,7 +81,7 @@ func (k *keyContext) findVersionByID(id string) (*mergedRecord, error) {
 			return version, err
 		}
 	}
-	return k.findForeignVersion(id)
+	return k.findExternalVersion(id)
 }
 
 func evaluateMirrorVersions(k *keyContext, message catalog.MirrorVersions) ([]byte, error) {
@@ -166,9 +166,9 @@ func (w *mirrorWrite) mirrorVersion(version *catalog.MirroredVersion, location r
 	}
 	sequence := w.takeSequence()
 	w.writes = append(w.writes, stagedWrite{
-		key: w.encodeKey(record.KindVersion, sequence), value: value.Stamp(w.slot, summary.ModTime, value.IsNull(), location),
+		key: w.encodeKey(record.KindVersion, sequence), value: value.WithOwnerFields(w.slot, summary.ModTime, value.IsNull(), location),
 	})
-	if id := summary.Foreign.ID; id != "" {
+	if id := summary.External.ID; id != "" {
 		w.insert(&record.Record{Identity: w.getAliasIdentity(id, sequence), Immutable: record.Immutable{Marker: true}})
 	}
 	return sequence, nil
@@ -192,7 +192,7 @@ func hasSameImmutable(a, b record.Value) bool {
 			return nil
 		}
 		decoded.RemoveTransform()
-		decoded.Origin, decoded.Foreign.Pass, decoded.Foreign.ID = record.Sequence{}, record.NativePass, ""
+		decoded.Origin, decoded.External.Pass, decoded.External.ID = record.Sequence{}, record.NativePass, ""
 		return (&record.Record{Immutable: decoded.Immutable}).AppendValue(nil)
 	}
 	return bytes.Equal(encode(a), encode(b))

@@ -44,7 +44,7 @@ func (s *replicaStore) applyMessage(op catalog.Opcode, payload []byte, location 
 }
 
 func newMirroredVersion(id string, size int64, mutable record.Mutable) catalog.MirroredVersion {
-	version := record.Record{Immutable: record.Immutable{ModTime: 1, Size: size, Foreign: record.Foreign{Pass: record.NativePass, ID: id}}, Mutable: mutable}
+	version := record.Record{Immutable: record.Immutable{ModTime: 1, Size: size, External: record.External{Pass: record.NativePass, ID: id}}, Mutable: mutable}
 	return catalog.MirroredVersion{Value: version.Encode()}
 }
 

@@ -35,7 +35,7 @@ func applySettingsDelta(a *applyContext, delta *settings.Delta) ([]byte, error) 
 	}
 	next, err := a.state.settings.ApplyDelta(delta)
 	if err == nil && delta.ReplacesAll() { // No change deletes a key, so only another history can lack one.
-		err = a.state.settings.CheckKeysKept(next)
+		err = a.state.settings.CheckKeysPreserved(next)
 	}
 	if err != nil {
 		return nil, err
@@ -51,8 +51,8 @@ func applySettingsDelta(a *applyContext, delta *settings.Delta) ([]byte, error) 
 		}
 	}
 	for range settings.DeletionHolds.ListChanged(next, a.state.settings) { // A restored source may bring deleted versions back.
-		a.gaps.clear()
-		a.store.readerGaps.clear()
+		a.deletedRanges.clear()
+		a.store.readerDeletedRanges.clear()
 	}
 	a.updateState(func(state *setState) { state.settings = next })
 	return nil, nil

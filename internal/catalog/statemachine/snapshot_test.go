@@ -64,11 +64,11 @@ func TestRequestIsResolvedAfterARestoreWithOtherBatches(t *testing.T) {
 	requireApplied(ids[0])
 }
 
-func TestSnapshotCarriesTheReleaseOfKeptExtents(t *testing.T) {
+func TestSnapshotCarriesTheReleaseOfRetainedExtents(t *testing.T) {
 	leader, follower := newOwnerStore(t), newOwnerStore(t)
 	coldStartIndex := follower.GetAppliedIndex()
 	require.NoError(t, leader.applyPayload(catalog.OpRaiseFormat, []byte{byte(clustermap.FormatVersion4)}).err)
-	require.NoError(t, leader.applyPayload(catalog.OpReleaseKeptExtents, nil).err)
+	require.NoError(t, leader.applyPayload(catalog.OpReleaseRetainedExtents, nil).err)
 	snapshot, err := leader.OpenSnapshot()
 	require.NoError(t, err)
 	require.NoError(t, follower.Restore(readSnapshot(t, snapshot)))

@@ -21,10 +21,10 @@ const (
 // unchanged: sources are immutable except for removals, and a record is removed
 // only after the owner holds its equivalent or its tombstone.
 type sourceRecords struct {
-	epoch       clustermap.Epoch
-	sourceCount int // identifies the source list, which only shrinks within an epoch
-	pages       []sourcePage
-	gaps        gapList
+	epoch         clustermap.Epoch
+	sourceCount   int // identifies the source list, which only shrinks within an epoch
+	pages         []sourcePage
+	deletedRanges deletedRangeList
 	// nullSequence is the newest null version on any source, if hasReadNull is set.
 	hasReadNull  bool
 	nullSequence record.Sequence
@@ -81,7 +81,7 @@ func (e *sourceRecords) findPage(key []byte) *sourcePage {
 }
 
 // appendTo encodes e for a proposal, without locations and without the
-// versions in gaps.
+// versions in deleted ranges.
 func (e *sourceRecords) appendTo(dst []byte) []byte {
 	dst = codec.AppendUvarint(e.prefetch.appendTo(dst), e.sourceCount)
 	if e.sourceCount == 0 {
@@ -89,8 +89,8 @@ func (e *sourceRecords) appendTo(dst []byte) []byte {
 	}
 	dst = codec.AppendUvarint(dst, e.epoch)
 	dst = record.AppendSequence(codec.AppendBool(dst, e.hasReadNull), e.nullSequence)
-	dst = codec.AppendUvarint(dst, len(e.gaps))
-	for _, g := range e.gaps {
+	dst = codec.AppendUvarint(dst, len(e.deletedRanges))
+	for _, g := range e.deletedRanges {
 		dst = record.AppendSequence(record.AppendSequence(dst, g.top), g.floor)
 	}
 	dst = codec.AppendUvarint(dst, len(e.pages))
@@ -98,7 +98,7 @@ func (e *sourceRecords) appendTo(dst []byte) []byte {
 		var entries []byte
 		omittedBytes := page.countCommonBytes()
 		for _, entry := range page.entries {
-			if entry.key.Kind() != record.KindVersion || !e.gaps.contains(entry.key.Sequence()) {
+			if entry.key.Kind() != record.KindVersion || !e.deletedRanges.contains(entry.key.Sequence()) {
 				entries = codec.AppendBytes(codec.AppendBytes(entries, entry.key[omittedBytes:]),
 					entry.value.WithoutLocation().Bytes())
 			}
@@ -110,18 +110,18 @@ func (e *sourceRecords) appendTo(dst []byte) []byte {
 
 // omitDeletedVersions returns records without the versions that a tombstone of the owner or of a source hides.
 // An operation has the same result without them, because their sources may remove them at any time.
-// Gaps replace the long runs of the sources' tombstones.
+// Deleted ranges replace the long runs of the sources' tombstones.
 func (s *Store) omitDeletedVersions(records sourceRecords) (sourceRecords, error) {
 	view, err := s.openView()
 	if err != nil {
 		return records, err
 	}
 	records.pages = slices.Clone(records.pages)
-	k, gaps := keyContext{reader: view}, slices.Clone(records.gaps)
+	k, deletedRanges := keyContext{reader: view}, slices.Clone(records.deletedRanges)
 	for index, page := range records.pages {
 		if records.hasPassedBarrier {
-			found, _ := k.findSourceGaps(&page) // The operation reports a record that cannot be merged, if it reads it.
-			gaps = append(gaps, found...)
+			found, _ := k.findSourceDeletedRanges(&page) // The operation reports a record that cannot be merged, if it reads it.
+			deletedRanges = append(deletedRanges, found...)
 		}
 		hasTombstone := map[string]bool{}
 		for _, entry := range page.entries {
@@ -133,7 +133,7 @@ func (s *Store) omitDeletedVersions(records sourceRecords) (sourceRecords, error
 			return hasTombstone[string(entry.key)] && !entry.value.IsTombstone()
 		})
 	}
-	records.gaps = mergeGaps(gaps)
+	records.deletedRanges = mergeDeletedRanges(deletedRanges)
 	return records, view.close()
 }
 
@@ -161,7 +161,7 @@ func readSourceRecords(r *codec.Reader) (e sourceRecords) {
 	}
 	e.epoch, e.hasReadNull, e.nullSequence = clustermap.Epoch(r.Uvarint()), r.Bool(), record.ReadSequence(r)
 	for range r.Count() {
-		e.gaps = append(e.gaps, gap{record.ReadSequence(r), record.ReadSequence(r)})
+		e.deletedRanges = append(e.deletedRanges, deletedRange{record.ReadSequence(r), record.ReadSequence(r)})
 	}
 	for range r.Count() {
 		e.pages = append(e.pages, readCarriedPage(r))

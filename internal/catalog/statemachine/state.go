@@ -8,13 +8,13 @@ import (
 
 // setState is the rarely changing part of a set's state. A published value is immutable.
 type setState struct {
-	Epoch     clustermap.Epoch       `json:"Epoch"`
-	Run       clustermap.RunID       `json:"Run"` // zero while no run is active
-	Slots     catalog.SlotTable      `json:"Slots"`
-	KeptSlots []clustermap.SlotRange `json:"KeptSlots,omitempty"` // as in catalog.EpochCommand
+	Epoch         clustermap.Epoch       `json:"Epoch"`
+	Run           clustermap.RunID       `json:"Run"` // zero while no run is active
+	Slots         catalog.SlotTable      `json:"Slots"`
+	DivertedSlots []clustermap.SlotRange `json:"KeptSlots,omitempty"` // as in catalog.EpochCommand
 
-	KeptExtents  catalog.KeptExtents `json:"KeptExtents,omitzero"`
-	ReleaseIndex uint64              `json:"ReleaseIndex,omitempty"` // of the last release of KeptExtents, from format version 4
+	RetainedExtents catalog.RetainedExtents `json:"KeptExtents,omitzero"`
+	ReleaseIndex    uint64                  `json:"ReleaseIndex,omitempty"` // of the last release of RetainedExtents, from format version 4
 	// QuarantineIndex is that of the last catalog.OpQuarantineExtents.
 	QuarantineIndex uint64 `json:"QuarantineIndex,omitempty"`
 

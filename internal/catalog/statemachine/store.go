@@ -55,11 +55,11 @@ type Store struct {
 	counters      counters
 	outbox        outboxState
 
-	history       atomic.Pointer[removalHistory]
-	reportedIndex atomic.Uint64 // the last result of Flush
-	readerGaps    gapCache
-	results       resultIndex
-	positions     positionHistory
+	history             atomic.Pointer[removalHistory]
+	reportedIndex       atomic.Uint64 // the last result of Flush
+	readerDeletedRanges deletedRangeCache
+	results             resultIndex
+	positions           positionHistory
 
 	scrubRequests     chan struct{}
 	metadataChecksums sync.Map // of fileChecksum by file name
@@ -223,7 +223,7 @@ func (s *Store) load() error {
 	if err := errors.Join(r.err, r.base.Close()); err != nil {
 		return err
 	}
-	s.readerGaps.clear()
+	s.readerDeletedRanges.clear()
 	s.history.Store(s.applier.history)
 	s.positions.resetEntries(loaded)
 	s.positionSkips.Store(&state.PositionSkips)

@@ -116,7 +116,7 @@ func (s *testStore) requireCountersMatchRecords() (recordCount int) {
 	require.NoError(s.t, s.GetLocalReader().ScanRecords(catalog.GetAllSlots(), nil,
 		func(key record.Key, value record.Value) bool {
 			sum := expected[value.Slot()]
-			sum.AddCounters(catalog.SlotCounters{Tally: value.Tally(key.Kind()), Records: 1})
+			sum.AddCounters(catalog.SlotCounters{VersionCounts: value.VersionCounts(key.Kind()), Records: 1})
 			if value.IsTombstone() {
 				sum.Tombstones++
 			}
@@ -283,11 +283,11 @@ func TestLatestVersionSearchSkipsBoundedNumberOfRecords(t *testing.T) {
 		puts = append(puts, s.encodePut("key"))
 	}
 	s.applyAll(puts...)
-	var gaps gapList
+	var deletedRanges deletedRangeList
 	for position := s.position.Load(); position > 10; position-- {
 		s.applyAll(s.encodeDelete("key", position))
 		header := s.newHeader("key", nil)
-		k := keyContext{Target: header.Target, slot: header.Slot, gaps: gaps}
+		k := keyContext{Target: header.Target, slot: header.Slot, deletedRanges: deletedRanges}
 		require.NoError(t, s.readView(func(view *reader) error {
 			require.NoError(t, k.bind(view, header, getOperation(catalog.OpGetVersion), s.position.Load()+1,
 				&sourceRecords{}))
@@ -295,10 +295,10 @@ func TestLatestVersionSearchSkipsBoundedNumberOfRecords(t *testing.T) {
 			require.Equal(t, position-1, latest.key.Sequence().Position)
 			return err
 		}))
-		require.LessOrEqual(t, k.skippedCount, 2*minGapRecords)
-		gaps = k.gaps
+		require.LessOrEqual(t, k.skippedCount, 2*minDeletedRangeRecords)
+		deletedRanges = k.deletedRanges
 	}
-	require.Len(t, gaps, 1)
+	require.Len(t, deletedRanges, 1)
 }
 
 func TestDiskErrorFailsOnlyTheStore(t *testing.T) {
@@ -316,7 +316,7 @@ func FuzzApplyKeyWrite(f *testing.F) {
 	f.Add(byte(1), s.encodeDelete("key", 3)[2:])
 	carried := &sourceRecords{
 		epoch: 2, sourceCount: 1, hasReadNull: true, pages: []sourcePage{{lower: []byte{0}, upper: []byte{64}}},
-		gaps: gapList{{}},
+		deletedRanges: deletedRangeList{{}},
 	}
 	f.Add(byte(1), appendKeyWrite(nil, catalog.OpDeleteVersion, 1,
 		s.newHeader("key", encodeDeletePayload(catalog.Selector{Null: true})), nil, carried)[2:])

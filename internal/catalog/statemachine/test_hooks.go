@@ -62,7 +62,7 @@ func (s TestHooks) FindFirstReadError() (first error) {
 }
 
 // FlipRecordBits damages every record of this replica at offsets, as faulty memory would.
-// It writes past the applier, so the replica must have no record in outboxChanges.fresh.
+// It writes past the applier, so the replica must have no record in outboxChanges.recent.
 func (s TestHooks) FlipRecordBits(offsets ...int) (err error) {
 	scanErr := s.store.GetLocalReader().ScanRecords(catalog.GetAllSlots(), nil,
 		func(key record.Key, value record.Value) bool {
@@ -76,11 +76,11 @@ func (s TestHooks) FlipRecordBits(offsets ...int) (err error) {
 	return errors.Join(err, scanErr)
 }
 
-// CountGapKeys returns the number of keys for which reads and dry runs remember gaps.
-func (s TestHooks) CountGapKeys() int {
-	s.store.readerGaps.mu.RLock()
-	defer s.store.readerGaps.mu.RUnlock()
-	return len(s.store.readerGaps.lists)
+// CountDeletedRangeKeys returns the number of keys for which reads and dry runs remember deleted ranges.
+func (s TestHooks) CountDeletedRangeKeys() int {
+	s.store.readerDeletedRanges.mu.RLock()
+	defer s.store.readerDeletedRanges.mu.RUnlock()
+	return len(s.store.readerDeletedRanges.lists)
 }
 
 // CountSavedCopies returns the number of locally applied keys that belong to a catalog.SavedCopy.

@@ -22,13 +22,13 @@ func (r *reader) isListedAsUncounted(key record.Key, value record.Value) bool {
 	return value.IsLive() && value.Revision().Epoch > key.Sequence().Epoch && r.get(encodeUncountedKey(key)) != nil
 }
 
-// getTally returns what value, which the set stores under key, adds to its counters.
-func (a *applyContext) getTally(key record.Key, value record.Value) clustermap.Tally {
-	tally := value.Tally(key.Kind())
-	if tally.Versions > 0 && a.isUncounted(key, value) {
-		return clustermap.Tally{Bytes: tally.Bytes}
+// getCounts returns what value, which the set stores under key, adds to its counters.
+func (a *applyContext) getCounts(key record.Key, value record.Value) clustermap.VersionCounts {
+	counts := value.VersionCounts(key.Kind())
+	if counts.Versions > 0 && a.isUncounted(key, value) {
+		return clustermap.VersionCounts{Bytes: counts.Bytes}
 	}
-	return tally
+	return counts
 }
 
 // setUncounted adds value, which the set stores under key, to the index or removes it, and corrects the counters.
@@ -45,7 +45,7 @@ func (a *applyContext) setUncounted(key record.Key, value record.Value, isUncoun
 // indexRevision follows a key operation's write of a record.
 func (a *applyContext) indexRevision(k *keyContext, write stagedWrite) {
 	if kind := write.key.Kind(); a.formatVersion >= clustermap.FormatVersion4 && k.mayBeOnSource(write.key.Sequence()) &&
-		write.value.Tally(kind).Versions > 0 && write.previous.Tally(kind).Versions == 0 {
+		write.value.VersionCounts(kind).Versions > 0 && write.previous.VersionCounts(kind).Versions == 0 {
 		a.setUncounted(write.key, write.value, true)
 	}
 }

@@ -28,10 +28,10 @@ func (s *Store) SummarizeState() clustermap.SetSummary {
 	}
 	summary.PositionSkips = *s.positionSkips.Load()
 	for _, slots := range state.Slots {
-		tally := s.counters.sumSlots(slots.Slots).Tally
-		summary.Stored.Add(tally)
+		counts := s.counters.sumSlots(slots.Slots).VersionCounts
+		summary.Stored.Add(counts)
 		if slots.Status == catalog.SlotSealed {
-			summary.Sealed.Add(tally)
+			summary.Sealed.Add(counts)
 		}
 	}
 	return summary

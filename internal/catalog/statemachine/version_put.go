@@ -20,7 +20,7 @@ func decodePut(payload []byte) (put putRequest, err error) {
 	put.conditions = catalog.ReadConditions(r)
 	put.value, err = record.ParseNewValue(r.Rest())
 	if put.value.IsImported() {
-		r.Failf("only an import creates a version with a foreign ID")
+		r.Failf("only an import creates a version with an external ID")
 	}
 	return put, cmp.Or(r.Err(), err)
 }
@@ -63,7 +63,7 @@ func (k *keyContext) insertEncodedVersion(
 		}
 	}
 	k.writes = append(k.writes, stagedWrite{
-		key: k.encodeKey(record.KindVersion, k.sequence), value: value.Stamp(k.slot, k.now, isNull, location),
+		key: k.encodeKey(record.KindVersion, k.sequence), value: value.WithOwnerFields(k.slot, k.now, isNull, location),
 	})
 	return catalog.WriteResult{
 		Sequence: k.sequence, Null: isNull, Marker: value.IsMarker(), ModTime: k.now, Versioning: k.bucket.Versioning,
@@ -92,6 +92,6 @@ func describeRecord(key record.Key, value record.Value, versioning clustermap.Ve
 	summary := value.DecodeSummary()
 	return catalog.WriteResult{
 		Sequence: key.Sequence(), Null: value.IsNull(), Marker: value.IsMarker(), ModTime: summary.ModTime,
-		Versioning: versioning, ForeignID: summary.Foreign.ID,
+		Versioning: versioning, ExternalID: summary.External.ID,
 	}
 }

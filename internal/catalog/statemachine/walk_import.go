@@ -45,18 +45,18 @@ func applyImport(a *applyContext, command importCommand) ([]byte, error) {
 			return nil, err
 		}
 	}
-	var received clustermap.Tally
+	var received clustermap.VersionCounts
 	a.isBulk = true
 	a.joinStored(entries, func(entry *catalog.WalkEntry, stored record.Value) {
 		// The entry is the first operand, so the location that was just verified replaces
 		// that of an earlier attempt. After a conflict, the stored record stays, and its
 		// receipt keeps the source's record from being removed.
 		merged, err := record.Merge(entry.Value, stored)
-		if tally := entry.Value.Tally(entry.Key.Kind()); err == nil && merged.IsLive() &&
-			(!stored.Exists() || a.getTally(entry.Key, stored).Versions < tally.Versions) {
-			received.Add(tally)
+		if counts := entry.Value.VersionCounts(entry.Key.Kind()); err == nil && merged.IsLive() &&
+			(!stored.Exists() || a.getCounts(entry.Key, stored).Versions < counts.Versions) {
+			received.Add(counts)
 		}
-		if err == nil && entry.Value.Tally(entry.Key.Kind()).Versions > 0 && a.isUncounted(entry.Key, stored) {
+		if err == nil && entry.Value.VersionCounts(entry.Key.Kind()).Versions > 0 && a.isUncounted(entry.Key, stored) {
 			a.setUncounted(entry.Key, stored, false)
 		}
 		if err == nil && !bytes.Equal(merged.Bytes(), stored.Bytes()) {

@@ -93,7 +93,7 @@ func applyRemove(a *applyContext, command removeCommand) ([]byte, error) {
 		if command.outcomes[i] == catalog.OutcomeKeep {
 			continue
 		}
-		account.addRecord(a.state, entry, a.getTally(entry.Key, entry.Value), command.outcomes[i])
+		account.addRecord(a.state, entry, a.getCounts(entry.Key, entry.Value), command.outcomes[i])
 		a.accountRecord(entry.Key, entry.Value, record.Value{})
 		if hasOtherRecords {
 			a.delete(entry.Key)
@@ -109,35 +109,35 @@ func applyRemove(a *applyContext, command removeCommand) ([]byte, error) {
 
 // removalAccount is what a removal adds to the account of the run.
 type removalAccount struct {
-	moved, deleted             clustermap.Tally
+	moved, deleted             clustermap.VersionCounts
 	sourceDigest, targetDigest uint64
 }
 
-func (c *removalAccount) addRecord(state *setState, entry catalog.WalkEntry, tally clustermap.Tally, outcome byte) {
+func (c *removalAccount) addRecord(state *setState, entry catalog.WalkEntry, counts clustermap.VersionCounts, outcome byte) {
 	if state.isKept(entry.Value.Slot()) {
-		tally = clustermap.Tally{} // it was never part of the run's total
+		counts = clustermap.VersionCounts{} // it was never part of the run's total
 	}
 	if outcome == catalog.OutcomeMoved {
-		c.moved.Add(tally)
+		c.moved.Add(counts)
 		c.sourceDigest += record.ComputeDigest(entry.Key, entry.Value)
 	} else {
-		c.deleted.Add(tally)
+		c.deleted.Add(counts)
 	}
 }
 
 func (c *removalAccount) appendTo(dst []byte) []byte {
-	for _, tally := range [...]clustermap.Tally{c.moved, c.deleted} {
-		dst = codec.AppendUvarint(codec.AppendUvarint(dst, tally.Versions), tally.Markers)
-		dst = codec.AppendUvarint(codec.AppendUvarint(dst, tally.Tiered), tally.Bytes)
+	for _, counts := range [...]clustermap.VersionCounts{c.moved, c.deleted} {
+		dst = codec.AppendUvarint(codec.AppendUvarint(dst, counts.Versions), counts.Markers)
+		dst = codec.AppendUvarint(codec.AppendUvarint(dst, counts.Tiered), counts.Bytes)
 	}
 	return codec.AppendUint64(codec.AppendUint64(dst, c.sourceDigest), c.targetDigest)
 }
 
 func readRemovalAccount(r *codec.Reader) removalAccount {
-	readTally := func() clustermap.Tally {
-		return clustermap.Tally{Versions: r.Size(), Markers: r.Size(), Tiered: r.Size(), Bytes: r.Size()}
+	readCounts := func() clustermap.VersionCounts {
+		return clustermap.VersionCounts{Versions: r.Size(), Markers: r.Size(), Tiered: r.Size(), Bytes: r.Size()}
 	}
-	return removalAccount{readTally(), readTally(), r.Uint64(), r.Uint64()}
+	return removalAccount{readCounts(), readCounts(), r.Uint64(), r.Uint64()}
 }
 
 // finishRemoval follows the deletion of records in [lower, upper), for receipts up to bound.

@@ -41,18 +41,18 @@ func (a *applyContext) updateWalkReport(update func(*clustermap.WalkReport)) {
 }
 
 func (s *setState) isKept(slot clustermap.Slot) bool {
-	return slices.ContainsFunc(s.KeptSlots, func(slots clustermap.SlotRange) bool { return slots.Contains(slot) })
+	return slices.ContainsFunc(s.DivertedSlots, func(slots clustermap.SlotRange) bool { return slots.Contains(slot) })
 }
 
 // GetWalkedSlotStates is GetSlotStates as the active run sees it: the slots that the set keeps count as owned.
 func (s LocalReader) GetWalkedSlotStates() []catalog.SlotState {
 	state := s.store.state.Load()
-	return state.Slots.MarkKeptSlots(state.KeptSlots)
+	return state.Slots.MarkDivertedSlots(state.DivertedSlots)
 }
 
 // sumSealed counts what a run has to move.
 func (a *applyContext) sumSealed() (sum catalog.SlotCounters, slotCount int) {
-	for _, state := range a.state.Slots.MarkKeptSlots(a.state.KeptSlots) {
+	for _, state := range a.state.Slots.MarkDivertedSlots(a.state.DivertedSlots) {
 		if state.Status == catalog.SlotSealed {
 			sum.AddCounters(a.sumSlots(state.Slots))
 			slotCount += state.Slots.Len()
@@ -66,7 +66,7 @@ func (a *applyContext) beginWalkReport() {
 	a.updateWalkReport(func(report *clustermap.WalkReport) {
 		sealed, _ := a.sumSealed()
 		earlier := report.SumMoveCounts()
-		*report = clustermap.WalkReport{Run: a.state.Run, Sealed: sealed.Tally, Remaining: sealed.Tally}
+		*report = clustermap.WalkReport{Run: a.state.Run, Sealed: sealed.VersionCounts, Remaining: sealed.VersionCounts}
 		if a.formatVersion >= clustermap.FormatVersion4 {
 			report.IsReceivedCounted, report.Earlier = true, earlier
 		}
@@ -88,9 +88,9 @@ func (a *applyContext) changeWalkedSlots(change func(*setState)) {
 	a.invalidateAllScans()
 	a.updateWalkReport(func(report *clustermap.WalkReport) {
 		after, slotCount := a.sumSealed()
-		report.Sealed.Subtract(before.Tally)
-		report.Sealed.Add(after.Tally)
-		report.Remaining = after.Tally
+		report.Sealed.Subtract(before.VersionCounts)
+		report.Sealed.Add(after.VersionCounts)
+		report.Remaining = after.VersionCounts
 		report.Finished = report.Finished && slotCount == slotCountBefore
 	})
 }
@@ -118,7 +118,7 @@ func applyFinishWalk(a *applyContext, command catalog.FinishWalkCommand) (struct
 	}
 	// The remainder comes from the slot counters, so that it checks the running totals.
 	a.updateWalkReport(func(report *clustermap.WalkReport) {
-		report.Remaining, report.FailedVersions, report.Finished = sealed.Tally, sealed.Records, true
+		report.Remaining, report.FailedVersions, report.Finished = sealed.VersionCounts, sealed.Records, true
 	})
 	return struct{}{}, nil
 }

@@ -38,15 +38,15 @@ type totalsBuilder struct {
 	ranges  record.Location
 }
 
-func (b *totalsBuilder) addRecord(key record.Key, value record.Value) (tally clustermap.Tally) {
+func (b *totalsBuilder) addRecord(key record.Key, value record.Value) (counts clustermap.VersionCounts) {
 	slot := &b.slots[value.Slot()%record.PartitionSlots]
 	slot.slot = value.Slot()
 	slot.Records++
 	if value.IsTombstone() {
 		slot.Tombstones++
 	}
-	tally = value.Tally(key.Kind())
-	slot.Add(tally)
+	counts = value.VersionCounts(key.Kind())
+	slot.Add(counts)
 	if value.IsTiered() {
 		b.tiers = addTierChange(b.tiers, value.TierName(), 1)
 	}
@@ -61,9 +61,9 @@ func (b *totalsBuilder) addRecord(key record.Key, value record.Value) (tally clu
 		if count := len(b.buckets); count == 0 || b.buckets[count-1].Bucket != key.Bucket() {
 			b.buckets = append(b.buckets, catalog.BucketUsage{Bucket: key.Bucket()})
 		}
-		addRecordUsage(&b.buckets[len(b.buckets)-1], key.Kind(), value, tally, 1)
+		addRecordUsage(&b.buckets[len(b.buckets)-1], key.Kind(), value, counts, 1)
 	}
-	return tally
+	return counts
 }
 
 func (b *totalsBuilder) buildTotals() recordTotals {
@@ -145,7 +145,7 @@ func (a *applyContext) coversTotals(totals *recordTotals) bool {
 func (a *applyContext) subtractTotals(totals *recordTotals) {
 	for _, total := range totals.slots {
 		slot := a.editSlotCounters(total.slot)
-		slot.Subtract(total.Tally)
+		slot.Subtract(total.VersionCounts)
 		slot.Records, slot.Tombstones = slot.Records-total.Records, slot.Tombstones-total.Tombstones
 	}
 	for _, total := range totals.extents {

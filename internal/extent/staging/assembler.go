@@ -25,8 +25,8 @@ type codingKey struct {
 type coding struct {
 	pieces [][]byte // by index; nil for plain copies
 	count  int      // of the non-nil pieces
-	// holders is a bit set of members that each have a different piece, or each a copy.
-	holders uint64
+	// journals is a bit set of members that each have a different piece, or each a copy.
+	journals uint64
 }
 
 // AddPieces takes the pieces that member holds, and keeps referring to their data.
@@ -54,14 +54,14 @@ func (a *Assembler) AddPieces(member int, pieces []Piece) {
 // addPiece reports whether the coding now has enough pieces.
 func (a *Assembler) addPiece(stored *coding, member int, piece Piece) bool {
 	if piece.DataPieces == 1 {
-		stored.holders |= 1 << member
+		stored.journals |= 1 << member
 		return true
 	}
 	if stored.pieces == nil {
 		stored.pieces = make([][]byte, int(piece.DataPieces)+a.ParityPieces)
 	}
 	if int(piece.Index) < len(stored.pieces) && stored.pieces[piece.Index] == nil {
-		stored.pieces[piece.Index], stored.count, stored.holders = piece.Data, stored.count+1, stored.holders|1<<member
+		stored.pieces[piece.Index], stored.count, stored.journals = piece.Data, stored.count+1, stored.journals|1<<member
 	}
 	return stored.count >= int(piece.DataPieces)
 }
@@ -120,7 +120,7 @@ func (a *Assembler) GetFragments() Fragments { return a.fragments }
 func (a *Assembler) ListUnderprotected() (fragments Fragments) {
 	isProtected := map[int64]bool{}
 	for key, stored := range a.codings {
-		if bits.OnesCount64(stored.holders) >= key.dataPieces+a.ParityPieces {
+		if bits.OnesCount64(stored.journals) >= key.dataPieces+a.ParityPieces {
 			isProtected[key.offset] = true
 		}
 	}

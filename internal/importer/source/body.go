@@ -181,7 +181,7 @@ func (b *Body) Describe() (described record.Record, err error) {
 		}
 	}
 	described.Immutable, described.Mutable = b.digests.describe(b.version), *attributes
-	described.Foreign.IsUnchecked = described.Foreign.IsUnchecked || hasMissingMetadata(b.header)
+	described.External.IsUnchecked = described.External.IsUnchecked || hasMissingMetadata(b.header)
 	described.Headers = listStoredHeaders(b.header)
 	return described, nil
 }

@@ -120,7 +120,7 @@ func (d *bodyDigests) verify(etag string, hasOpaqueETags bool) error {
 			"if the source's ETags are no MD5 digests, use --opaque-etags",
 			ErrUnreadable, ErrDigestMismatch, computed.ETag(), etag)
 	}
-	computed.Foreign.IsUnchecked = true
+	computed.External.IsUnchecked = true
 	return nil
 }
 
@@ -128,7 +128,7 @@ func (d *bodyDigests) verify(etag string, hasOpaqueETags bool) error {
 func (d *bodyDigests) describe(version *Version) record.Immutable {
 	described := d.computed
 	if described.Size = version.Size; described.ETag() != version.ETag {
-		described.Foreign.OpaqueETag = version.ETag
+		described.External.OpaqueETag = version.ETag
 	}
 	// A store reports a CRC64NVME for a body whose client chose no checksum, and so will this one.
 	if described.Checksum.Algorithm == record.ChecksumCRC64NVME && !version.HasChecksum && !d.hasPartCRC64s {

@@ -157,6 +157,6 @@ func TestPartsAndETagsOfOtherStores(t *testing.T) {
 		described, err := opened.Describe()
 		require.NoError(t, err, name)
 		require.Equal(t, []any{body, test.etag, test.expectedParts, test.isUnchecked},
-			[]any{string(content), described.ETag(), described.Parts, described.Foreign.IsUnchecked}, name)
+			[]any{string(content), described.ETag(), described.Parts, described.External.IsUnchecked}, name)
 	}
 }

@@ -58,7 +58,7 @@ const (
 	AwaitVoters Awaited = iota + 1
 	// AwaitElection ends with a leader, or with the grace period.
 	AwaitElection
-	// AwaitStoppedLog ends once a running voter has the log of the stopped voter on Decision.LogHolder.
+	// AwaitStoppedLog ends once a running voter has the log of the stopped voter on Decision.BestLogVoter.
 	AwaitStoppedLog
 	// AwaitWitnesses ends with their answers, or with Evidence.IsResumed.
 	AwaitWitnesses
@@ -74,8 +74,8 @@ type Decision struct {
 	Awaited Awaited
 	Reason  string // for an operator; empty for Serve, AwaitFence and AwaitOverride
 	Floor   Floor
-	// LogHolder goes with AwaitStoppedLog.
-	LogHolder clustermap.NodeID
+	// BestLogVoter goes with AwaitStoppedLog.
+	BestLogVoter clustermap.NodeID
 	// MissingEntry, with Stop, is a local entry that a running group lacks. Its voters must poll again with it.
 	MissingEntry CommittedEntry
 
@@ -159,7 +159,7 @@ func (e Evidence) decideCold() Decision {
 	}
 	if summary.BestID == 0 && len(summary.Stopped) > 0 {
 		decision := newWait(AwaitStoppedLog, summary.describeAwaitedVoters())
-		decision.LogHolder = summary.bestStoppedNode
+		decision.BestLogVoter = summary.bestStoppedNode
 		return decision
 	}
 	confirmed := slices.DeleteFunc(p.GetRecoveredVoters(), func(r Report) bool { return r.IsLogUnconfirmed })

@@ -5,8 +5,8 @@ type Fork struct {
 	Generation       uint64   `json:"generation"`
 	ParentGeneration uint64   `json:"parent_generation"`
 	Last             Position `json:"last"` // of that log
-	// HasKeptQuorum means that a quorum of the voters took part, and was behind no commit mark. Within the fault model it has lost nothing.
-	HasKeptQuorum bool `json:"has_kept_quorum,omitempty"`
+	// HadQuorum means that a quorum of the voters took part, and was behind no commit mark. Within the fault model it has lost nothing.
+	HadQuorum bool `json:"has_kept_quorum,omitempty"`
 }
 
 // Covers reports whether generation has every committed entry of a log of logGeneration that ends at last.

@@ -71,7 +71,7 @@ func (s *Snapshot) DescribeNodes() []NodeStatus {
 		observation := s.Nodes[node.ID]
 		status := NodeStatus{ID: node.ID, Name: node.Name, Pool: s.Map.GetPool(node.Pool).Name,
 			State:   s.GetNodeState(node.ID),
-			Address: node.Address, Endpoint: node.Endpoint, Rack: node.Rack, Epoch: observation.Report.Stamp.MapEpoch,
+			Address: node.Address, Endpoint: node.Endpoint, Rack: node.Rack, Epoch: observation.Report.StateVersion.MapEpoch,
 			ControlVoter: slices.Contains(voters, node.ID), Build: observation.Report.Build, IsRelayed: observation.IsRelayed()}
 		status.IsControlVoteMoving = status.ControlVoter != slices.Contains(s.ControlVoters, node.ID)
 		switch {

@@ -179,7 +179,7 @@ func (s *Snapshot) findSetProblems(set *SetHealth) (findings []finding) {
 		addFinding(findingClass{kind: ProblemSetNearlyFull,
 			title:  "sets of " + set.Pool.Name + " whose catalog is full",
 			remedy: "free space on the filesystem of their catalogs; or " + s.getFullSetRemedy()}, "")
-	} else if s.Map.Run == nil && len(s.Map.ListKeptSlots(set.ID)) > 0 {
+	} else if s.Map.Run == nil && len(s.Map.ListDivertedSlots(set.ID)) > 0 {
 		addFinding(findingClass{kind: ProblemSlotsDiverted, isAdvice: true,
 			title:  "sets of " + set.Pool.Name + " that were full and still leave their new writes to others",
 			remedy: "run `poolstore rebalance start`"}, "")

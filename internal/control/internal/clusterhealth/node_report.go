@@ -12,8 +12,8 @@ import (
 
 // NodeReport is a node's reply to a publication.
 type NodeReport struct {
-	Stamp controlstate.Stamp `json:"Stamp"`
-	// Problem says why the node does not acknowledge Stamp. It is empty if Stamp is durable.
+	StateVersion controlstate.StateVersion `json:"Stamp"`
+	// Problem says why the node does not acknowledge StateVersion. It is empty if StateVersion is durable.
 	Problem string        `json:"Problem,omitempty"`
 	Drives  []DriveReport `json:"Drives"`
 	// Incarnation differs after each restart, in which the node's drives may have lost shards.

@@ -93,7 +93,7 @@ func (o *NodeObservation) RecordReport(startTime, now time.Time, pollNumber uint
 
 // HasAcknowledged reports whether the node has stored the pending map of change.
 func (o *NodeObservation) HasAcknowledged(change *controlstate.MapChange) bool {
-	return o.Report.Stamp.PendingEpoch == change.Map.Epoch && o.Report.Problem == ""
+	return o.Report.StateVersion.PendingEpoch == change.Map.Epoch && o.Report.Problem == ""
 }
 
 // ListPoolReads returns the last report's faults of kind PoolStillRead. A node

@@ -25,9 +25,9 @@ type AbandonmentTargets struct {
 
 // AbandonedVersions is the part of a run's Total that was on abandoned sets, as far as the last reports show it.
 type AbandonedVersions struct {
-	Sets      []clustermap.SetID `json:"Sets"`
-	Moved     clustermap.Tally   `json:"Moved,omitzero"`     // to those sets
-	Remaining clustermap.Tally   `json:"Remaining,omitzero"` // on those sets
+	Sets      []clustermap.SetID       `json:"Sets"`
+	Moved     clustermap.VersionCounts `json:"Moved,omitzero"`     // to those sets
+	Remaining clustermap.VersionCounts `json:"Remaining,omitzero"` // on those sets
 }
 
 // recordAbandonments follows the activation of a map that has abandoned sets. The logged handoffs may depend
@@ -53,7 +53,7 @@ func (r *RunRecord) countAbandonedVersions() {
 	if len(r.Abandoned.Sets) == 0 {
 		return
 	}
-	var remaining, received clustermap.Tally
+	var remaining, received clustermap.VersionCounts
 	for _, set := range r.Abandoned.Sets {
 		remaining.Add(r.Reports[set].Remaining)
 		received.Add(r.Reports[set].Received)
@@ -61,13 +61,13 @@ func (r *RunRecord) countAbandonedVersions() {
 	if r.Total.IsReceivedCounted {
 		received.Add(r.Total.Moved.GetExcess(r.Total.Received))
 	}
-	r.Abandoned.Moved, r.Abandoned.Remaining = getMinimumTally(received, r.Total.Moved), remaining
+	r.Abandoned.Moved, r.Abandoned.Remaining = getMinimumCounts(received, r.Total.Moved), remaining
 }
 
 // subtractAbandoned moves the abandoned versions of run from a.Moved and a.Remaining to a.Abandoned.
 func (a RunAccount) subtractAbandoned(run *RunRecord) RunAccount {
-	moved, remaining := clustermap.Tally(a.Moved), clustermap.Tally(a.Remaining)
-	abandoned := getMinimumTally(run.Abandoned.Moved, moved)
+	moved, remaining := clustermap.VersionCounts(a.Moved), clustermap.VersionCounts(a.Remaining)
+	abandoned := getMinimumCounts(run.Abandoned.Moved, moved)
 	moved.Subtract(abandoned)
 	remaining.Subtract(run.Abandoned.Remaining)
 	abandoned.Add(run.Abandoned.Remaining)

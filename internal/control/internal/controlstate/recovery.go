@@ -15,10 +15,10 @@ const lostMessage = "its outcome was lost with the control group's log; `poolsto
 
 // Restoration replaces the map and the settings of a state that has lost changes.
 type Restoration struct {
-	Stamp    Stamp              `json:"Stamp"`
-	Map      *clustermap.Map    `json:"Map"`
-	Settings *settings.Settings `json:"Settings"` // nil in the log if they are State.IncomingSettings
-	Time     time.Time          `json:"Time"`
+	StateVersion StateVersion       `json:"Stamp"`
+	Map          *clustermap.Map    `json:"Map"`
+	Settings     *settings.Settings `json:"Settings"` // nil in the log if they are State.IncomingSettings
+	Time         time.Time          `json:"Time"`
 }
 
 // RebuiltHandoffs logs the handoffs that were derived from the sets after a Restoration.
@@ -64,9 +64,9 @@ func (s *State) applyRestoration(r *Restoration) {
 		}
 		s.recordOperation(operation)
 	}
-	s.LastBucketID += clustermap.BucketID(r.Stamp.Version - s.Version + maxUnseenChanges) // a change creates at most one bucket
-	s.Version = r.Stamp.Version + maxUnseenChanges
-	s.LastEpoch = max(s.LastEpoch, r.Stamp.MapEpoch, r.Stamp.PendingEpoch) + maxUnseenChanges
+	s.LastBucketID += clustermap.BucketID(r.StateVersion.Version - s.Version + maxUnseenChanges) // a change creates at most one bucket
+	s.Version = r.StateVersion.Version + maxUnseenChanges
+	s.LastEpoch = max(s.LastEpoch, r.StateVersion.MapEpoch, r.StateVersion.PendingEpoch) + maxUnseenChanges
 	s.Map, s.Settings = r.Map.Derive(s.LastEpoch), r.Settings.SkipRevisions(1+maxUnseenChanges)
 	s.Pending, s.Handoffs, s.AreHandoffsLost = nil, nil, true
 

@@ -44,7 +44,7 @@ type RunRecord struct {
 	// RunningSeconds is the duration without pauses and stalls. It is zero before format version 3.
 	RunningSeconds float64 `json:"RunningSeconds,omitempty"`
 	// RolledBackMoved has the highest Total.Moved that an override of a source has lowered.
-	RolledBackMoved clustermap.Tally `json:"RolledBackMoved,omitzero"`
+	RolledBackMoved clustermap.VersionCounts `json:"RolledBackMoved,omitzero"`
 	// PoolMachines are the nodes of a decommission's pool at its start and at `pool remove`, which deletes them from the map.
 	// It is empty before format version 4.
 	PoolMachines []Machine `json:"PoolMachines,omitempty"`

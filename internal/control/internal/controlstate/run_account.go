@@ -9,7 +9,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
-// Counts is a clustermap.Tally as operators see it. Markers and Tiered are included in Versions.
+// Counts is a clustermap.VersionCounts as operators see it. Markers and Tiered are included in Versions.
 type Counts struct {
 	Versions int64 `json:"versions"`
 	Markers  int64 `json:"markers"`
@@ -75,7 +75,7 @@ func (s *State) DescribeRunAccount(run *RunRecord) RunAccount {
 	}
 	if len(s.ListOverriddenSets(run.StartTime, endTime)) > 0 {
 		loss := s.countLosses()[run.ID]
-		if loss.missing != (clustermap.Tally{}) || len(s.ListSetsThatLostAQuorum(run.StartTime, run.EndTime)) > 0 {
+		if loss.missing != (clustermap.VersionCounts{}) || len(s.ListSetsThatLostAQuorum(run.StartTime, run.EndTime)) > 0 {
 			return describeAccountWithLoss(run.Total, loss).subtractAbandoned(run)
 		}
 	}
@@ -89,8 +89,8 @@ func describeAccountWithLoss(total clustermap.WalkReport, loss runLoss) RunAccou
 	return account
 }
 
-// KeptQuorumSuffix ends the Message of the cluster's own entry for an override in which a quorum of the set's voters took part.
-const KeptQuorumSuffix = " with a quorum of its voters"
+// HadQuorumSuffix ends the Message of the cluster's own entry for an override in which a quorum of the set's voters took part.
+const HadQuorumSuffix = " with a quorum of its voters"
 
 // maxOverrideDuration exceeds the time from the start of a generation until the command that caused it is in the history.
 const maxOverrideDuration = 30 * time.Second
@@ -103,13 +103,13 @@ func (s *State) ListOverriddenSets(startTime, endTime time.Time) []string {
 // ListSetsThatLostAQuorum is ListOverriddenSets without the overrides that have kept a quorum.
 // Only the cluster's own entry says that. The operator's counts until such an entry for the same override exists.
 func (s *State) ListSetsThatLostAQuorum(startTime, endTime time.Time) []string {
-	hasKeptQuorum := func(operation Operation) bool { return strings.HasSuffix(operation.Message, KeptQuorumSuffix) }
+	hadQuorum := func(operation Operation) bool { return strings.HasSuffix(operation.Message, HadQuorumSuffix) }
 	return s.listOverrideSubjects(startTime, endTime, func(operation Operation) bool {
 		if operation.Actor == ClusterActor {
-			return !hasKeptQuorum(operation)
+			return !hadQuorum(operation)
 		}
 		return !slices.ContainsFunc(s.Operations, func(other Operation) bool {
-			return hasKeptQuorum(other) && other.Subject == operation.Subject && other.Time.Sub(operation.Time).Abs() < maxOverrideDuration
+			return hadQuorum(other) && other.Subject == operation.Subject && other.Time.Sub(operation.Time).Abs() < maxOverrideDuration
 		})
 	})
 }
@@ -129,7 +129,7 @@ func (s *State) listOverrideSubjects(startTime, endTime time.Time, isSelected fu
 func (s *State) DescribeDrain(last *RunRecord, lastState RunState) *DrainAccount {
 	var drain DrainAccount
 	var total clustermap.WalkReport
-	var changed, missing, unchecked, abandoned clustermap.Tally
+	var changed, missing, unchecked, abandoned clustermap.VersionCounts
 	var abandonedSets []clustermap.SetID
 	var losses map[clustermap.RunID]runLoss
 	isBalanced := true
@@ -148,18 +148,18 @@ func (s *State) DescribeDrain(last *RunRecord, lastState RunState) *DrainAccount
 			changed.Subtract(total.Remaining)
 		}
 		account := s.DescribeRunAccount(&run)
-		if loss := losses[run.ID]; loss.missing != (clustermap.Tally{}) || !account.Balanced {
+		if loss := losses[run.ID]; loss.missing != (clustermap.VersionCounts{}) || !account.Balanced {
 			account = describeAccountWithLoss(run.Total, loss).subtractAbandoned(&run)
 		}
-		total.Moved.Add(clustermap.Tally(account.Moved))
-		missing.Add(clustermap.Tally(account.Missing))
+		total.Moved.Add(clustermap.VersionCounts(account.Moved))
+		missing.Add(clustermap.VersionCounts(account.Missing))
 		if run.ID != last.ID && len(s.ListSetsThatLostAQuorum(run.EndTime, last.EndTime)) > 0 {
 			account.Unchecked = account.Moved // A rebalance may have moved them on, to the set that has lost them.
 		}
-		unchecked.Add(clustermap.Tally(account.Unchecked))
+		unchecked.Add(clustermap.VersionCounts(account.Unchecked))
 		total.Deleted.Add(run.Total.Deleted)
-		total.Remaining = clustermap.Tally(account.Remaining)
-		abandoned.Add(clustermap.Tally(account.Abandoned))
+		total.Remaining = clustermap.VersionCounts(account.Remaining)
+		abandoned.Add(clustermap.VersionCounts(account.Abandoned))
 		abandonedSets = append(abandonedSets, account.AbandonedSets...)
 		total.SourceDigest += run.Total.SourceDigest
 		total.TargetDigest += run.Total.TargetDigest

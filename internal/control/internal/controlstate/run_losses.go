@@ -38,13 +38,13 @@ func (s *State) dropOldestIntervals() {
 	}
 }
 
-func getMinimumTally(a, b clustermap.Tally) clustermap.Tally {
+func getMinimumCounts(a, b clustermap.VersionCounts) clustermap.VersionCounts {
 	a.Subtract(a.GetExcess(b))
 	return a
 }
 
-// countKeptMoves returns the removals and imports of the run that the sets still had at the start of each of laterRuns.
-func (r *RunRecord) countKeptMoves(laterRuns []RunRecord) clustermap.MoveCounts {
+// countSurvivingMoves returns the removals and imports of the run that the sets still had at the start of each of laterRuns.
+func (r *RunRecord) countSurvivingMoves(laterRuns []RunRecord) clustermap.MoveCounts {
 	kept := clustermap.MoveCounts{Moved: r.Total.Moved, Received: r.Total.Received}
 	for set, interval := range r.Intervals {
 		// A target's last report may predate its last imports. Its start of the next run includes them.
@@ -56,43 +56,43 @@ func (r *RunRecord) countKeptMoves(laterRuns []RunRecord) clustermap.MoveCounts 
 		lowest := interval.End
 		for index := range laterRuns {
 			if later, exists := laterRuns[index].Intervals[set]; exists {
-				lowest.Moved = getMinimumTally(lowest.Moved, later.Start.Moved)
-				lowest.Received = getMinimumTally(lowest.Received, later.Start.Received)
+				lowest.Moved = getMinimumCounts(lowest.Moved, later.Start.Moved)
+				lowest.Received = getMinimumCounts(lowest.Received, later.Start.Received)
 			}
 		}
 		start, end := interval.Start, interval.End
-		kept.Moved.Subtract(getMinimumTally(end.Moved.GetExcess(lowest.Moved), end.Moved.GetExcess(start.Moved)))
-		kept.Received.Subtract(getMinimumTally(end.Received.GetExcess(lowest.Received), end.Received.GetExcess(start.Received)))
+		kept.Moved.Subtract(getMinimumCounts(end.Moved.GetExcess(lowest.Moved), end.Moved.GetExcess(start.Moved)))
+		kept.Received.Subtract(getMinimumCounts(end.Received.GetExcess(lowest.Received), end.Received.GetExcess(start.Received)))
 	}
 	return kept
 }
 
 // runLoss bounds what overrides have lost of a run's moved versions: at least missing, and at most unchecked more.
-type runLoss struct{ missing, unchecked clustermap.Tally }
+type runLoss struct{ missing, unchecked clustermap.VersionCounts }
 
 // computeLoss takes the run's kept moves, and an upper bound of the versions that earlier runs had imported and not removed.
-func (r *RunRecord) computeLoss(kept clustermap.MoveCounts, duplicates clustermap.Tally) runLoss {
+func (r *RunRecord) computeLoss(kept clustermap.MoveCounts, duplicates clustermap.VersionCounts) runLoss {
 	// A target does not count a duplicate again, but a client may have deleted it before this run.
 	uncounted := kept.Moved.GetExcess(kept.Received)
-	missing, unchecked := uncounted.GetExcess(duplicates), getMinimumTally(uncounted, duplicates)
+	missing, unchecked := uncounted.GetExcess(duplicates), getMinimumCounts(uncounted, duplicates)
 	if missing.Versions == 0 { // A target does not count the parts that a completion has copied before the walk.
-		missing = clustermap.Tally{}
+		missing = clustermap.VersionCounts{}
 	}
 	// A target may have counted a version that its source has not removed as moved, which hides a lost one.
 	unchecked.Add(r.Total.Deleted)
 	unchecked.Add(r.Total.Remaining)
-	return runLoss{missing, getMinimumTally(unchecked, r.Total.Moved.GetExcess(missing))}
+	return runLoss{missing, getMinimumCounts(unchecked, r.Total.Moved.GetExcess(missing))}
 }
 
 // countLosses returns the losses of the ended runs, as far as the sets' reports on them and on later runs show them.
 func (s *State) countLosses() map[clustermap.RunID]runLoss {
 	runs, losses := s.Runs, map[clustermap.RunID]runLoss{}
-	var duplicates clustermap.Tally // at most these are on both a source and a target
+	var duplicates clustermap.VersionCounts // at most these are on both a source and a target
 	for index, run := range runs {
 		switch {
 		case run.State.IsActive(): // Its reports are from different instants.
 		case run.Total.IsReceivedCounted:
-			kept := run.countKeptMoves(runs[index+1:])
+			kept := run.countSurvivingMoves(runs[index+1:])
 			for _, set := range run.Abandoned.Sets { // Their versions are counted as abandoned, and not again as missing.
 				kept.Received.Subtract(run.Intervals[set].End.Received.GetExcess(run.Intervals[set].Start.Received))
 			}
@@ -104,9 +104,9 @@ func (s *State) countLosses() map[clustermap.RunID]runLoss {
 			duplicates.Add(run.Total.Remaining)
 		}
 		// The owner imports nothing of a version whose body is lost.
-		duplicates.Add(clustermap.Tally{Versions: run.LostBodies.VersionCount, Bytes: run.LostBodies.Bytes})
+		duplicates.Add(clustermap.VersionCounts{Versions: run.LostBodies.VersionCount, Bytes: run.LostBodies.Bytes})
 		if run.State == RunCompleted {
-			duplicates = clustermap.Tally{}
+			duplicates = clustermap.VersionCounts{}
 		}
 	}
 	return losses

@@ -43,7 +43,7 @@ func TestLossOfARunLiesBetweenItsBounds(t *testing.T) {
 // A completion copies the parts of its upload to the owner, which then does not count them as received.
 func TestBytesWithoutAVersionAreNoLoss(t *testing.T) {
 	var run RunRecord
-	run.Total.Moved = clustermap.Tally{Versions: 30, Bytes: 900}
-	kept := clustermap.MoveCounts{Moved: run.Total.Moved, Received: clustermap.Tally{Versions: 30, Bytes: 800}}
-	require.Zero(t, run.computeLoss(kept, clustermap.Tally{}))
+	run.Total.Moved = clustermap.VersionCounts{Versions: 30, Bytes: 900}
+	kept := clustermap.MoveCounts{Moved: run.Total.Moved, Received: clustermap.VersionCounts{Versions: 30, Bytes: 800}}
+	require.Zero(t, run.computeLoss(kept, clustermap.VersionCounts{}))
 }

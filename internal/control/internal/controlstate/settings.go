@@ -30,25 +30,25 @@ func (s *State) UnpackSettings(c *Command) (err error) {
 		c.incomingSettings, err = s.IncomingSettings.ApplyEncoded(c.SettingsPage)
 	}
 	if r := c.Restore; r != nil && r.Settings == nil && err == nil {
-		if held := s.IncomingSettings.GetPosition(); s.IncomingSettings == nil || held != r.Stamp.GetSettingsPosition() {
-			return fmt.Errorf("the restoration needs the settings %+v, and the log has %+v", r.Stamp.GetSettingsPosition(), held)
+		if held := s.IncomingSettings.GetPosition(); s.IncomingSettings == nil || held != r.StateVersion.GetSettingsPosition() {
+			return fmt.Errorf("the restoration needs the settings %+v, and the log has %+v", r.StateVersion.GetSettingsPosition(), held)
 		}
 		r.Settings = s.IncomingSettings
 	}
 	return err
 }
 
-// GetSettingsPosition returns the position of the complete settings that the stamp names.
-func (s Stamp) GetSettingsPosition() settings.Position {
+// GetSettingsPosition returns the position of the complete settings that the state version names.
+func (s StateVersion) GetSettingsPosition() settings.Position {
 	return settings.Position{Version: settings.Version{Revision: s.SettingsRevision, Digest: s.SettingsDigest}}
 }
 
 // KeepSettingsBases returns the part of s that another history cannot repeat with other content: what a delta may follow.
-func (s Stamp) KeepSettingsBases() Stamp {
+func (s StateVersion) KeepSettingsBases() StateVersion {
 	if s.SettingsDigest == 0 {
 		s.SettingsRevision = 0
 	}
-	return Stamp{SettingsRevision: s.SettingsRevision, SettingsDigest: s.SettingsDigest, IncomingSettings: s.IncomingSettings}
+	return StateVersion{SettingsRevision: s.SettingsRevision, SettingsDigest: s.SettingsDigest, IncomingSettings: s.IncomingSettings}
 }
 
 // HasLostSettings reports whether a set has applied settings that this log lacks.

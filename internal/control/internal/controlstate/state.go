@@ -299,9 +299,9 @@ func (s *State) ListRequiredNodes() []clustermap.Node {
 	})
 }
 
-// Stamp identifies what a node holds. Epochs and revisions are never reused, so
+// StateVersion identifies what a node holds. Epochs and revisions are never reused, so
 // equal numbers mean equal content.
-type Stamp struct {
+type StateVersion struct {
 	Version          uint64           `json:"Version"`
 	MapEpoch         clustermap.Epoch `json:"MapEpoch"`
 	PendingEpoch     clustermap.Epoch `json:"PendingEpoch"` // zero if no map is undecided
@@ -313,8 +313,8 @@ type Stamp struct {
 
 // SetStatistics are the measured figures of a set that the control group logs.
 type SetStatistics struct {
-	Stored         clustermap.Tally `json:"Stored"`
-	Sealed         clustermap.Tally `json:"Sealed"`
-	AvailableBytes int64            `json:"AvailableBytes"`
-	Time           time.Time        `json:"Time"` // by the clock of the leader that measured them
+	Stored         clustermap.VersionCounts `json:"Stored"`
+	Sealed         clustermap.VersionCounts `json:"Sealed"`
+	AvailableBytes int64                    `json:"AvailableBytes"`
+	Time           time.Time                `json:"Time"` // by the clock of the leader that measured them
 }

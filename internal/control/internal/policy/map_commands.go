@@ -209,7 +209,7 @@ func (c *mapCommand) replaceNode() error {
 		return c.explainRefusal(err, c.Name)
 	}
 	markFounders(c.Health, c.change.Map)
-	return cmp.Or(c.checkReplacementSizes(), c.checkRedundancyKept(), c.checkVoterChangeSurvives())
+	return cmp.Or(c.checkReplacementSizes(), c.checkRedundancyPreserved(), c.checkVoterChangeSurvives())
 }
 
 // checkReplacementSizes refuses, without Force, a new drive that is smaller than both the old one and its shards.
@@ -230,8 +230,8 @@ func (c *mapCommand) checkReplacementSizes() error {
 	return nil
 }
 
-// checkRedundancyKept refuses, without Force, a change that takes a working drive out of a set that is already degraded.
-func (c *mapCommand) checkRedundancyKept() error {
+// checkRedundancyPreserved refuses, without Force, a change that takes a working drive out of a set that is already degraded.
+func (c *mapCommand) checkRedundancyPreserved() error {
 	for _, set := range c.Health.AssessSets() {
 		isReplaced := func(member clusterhealth.MemberHealth) bool { return c.change.Map.GetDrive(member.Drive) == nil }
 		incompleteNodes := c.Health.ListMemberNames(set, func(member clusterhealth.MemberHealth) bool {
@@ -296,7 +296,7 @@ func (c *mapCommand) replaceDrive() error {
 		return err
 	}
 	markFounders(c.Health, m)
-	return cmp.Or(c.checkReplacementSizes(), c.checkRedundancyKept())
+	return cmp.Or(c.checkReplacementSizes(), c.checkRedundancyPreserved())
 }
 
 // checkDriveReplaceable requires that set can rebuild the drive. Force gives up the shards of one that has failed.

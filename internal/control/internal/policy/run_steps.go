@@ -46,7 +46,7 @@ func isWalkFinished(s *clusterhealth.Snapshot) bool {
 // computeRunOutcome returns the outcome of a run whose walk is finished.
 func computeRunOutcome(run *controlstate.RunRecord) controlstate.RunEnd {
 	switch total := run.Total; {
-	case total.FailedVersions > 0 || total.Remaining != (clustermap.Tally{}):
+	case total.FailedVersions > 0 || total.Remaining != (clustermap.VersionCounts{}):
 		total.FailedVersions = max(total.FailedVersions, total.Remaining.Versions)
 		return controlstate.RunEnd{State: controlstate.RunFailed, Message: controlstate.DescribeFailures(total) +
 			"; they stay on their source, `poolstore migration failures` names them, and starting again retries them"}
@@ -67,7 +67,7 @@ func SelectChangedReports(s *clusterhealth.Snapshot, isDue bool) map[clustermap.
 	for _, set := range s.Map.ListLiveSets() {
 		// Between a diversion's seal and its epoch, a set counts the slots that it keeps as part of the run.
 		summary := s.Sets[set].Summary
-		isDiverting := summary.Epoch < s.Map.Epoch && len(s.Map.ListKeptSlots(set)) > 0
+		isDiverting := summary.Epoch < s.Map.Epoch && len(s.Map.ListDivertedSlots(set)) > 0
 		report, logged := summary.Walk, run.Reports[set]
 		isLast := report.Finished && !report.HasSameSourceAccount(logged)
 		if report.Run == run.ID && report != logged && !isDiverting && (isDue || isLast || logged.Run == 0) {

@@ -57,10 +57,10 @@ func BuildEpochCommand(s *controlstate.State, set clustermap.SetID) catalog.Epoc
 	if s.Map.Run == nil {
 		return command
 	}
-	command.Run, command.KeptSlots = s.Map.Run.ID, s.Map.ListKeptSlots(set)
+	command.Run, command.DivertedSlots = s.Map.Run.ID, s.Map.ListDivertedSlots(set)
 	for _, h := range s.Handoffs {
 		if h.ID.Target == set {
-			command.KeptSlots = append(command.KeptSlots, h.Slots...)
+			command.DivertedSlots = append(command.DivertedSlots, h.Slots...)
 		}
 	}
 	return command

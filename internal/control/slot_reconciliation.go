@@ -31,8 +31,8 @@ const divergenceReportLifetime = 30 * time.Second
 // slotTables has the slot table of each live set.
 type slotTables map[clustermap.SetID]catalog.SlotTable
 
-// alignOverriddenSets runs on the maintenance loop alone. It does nothing in a cluster that has had no override of a set.
-func (c *mapChanger) alignOverriddenSets() error {
+// reconcileOverriddenSets runs on the maintenance loop alone. It does nothing in a cluster that has had no override of a set.
+func (c *mapChanger) reconcileOverriddenSets() error {
 	generations := map[clustermap.SetID]uint64{}
 	for _, set := range c.getState().Map.ListLiveSets() {
 		observation := c.monitor.getSetObservation(set)
@@ -49,7 +49,7 @@ func (c *mapChanger) alignOverriddenSets() error {
 			generations[set] = observation.Summary.Generation
 		}
 	}
-	if aligned := c.alignedGenerations.Load(); aligned == nil && len(generations) == 0 || aligned != nil && maps.Equal(generations, *aligned) {
+	if reconciled := c.reconciledGenerations.Load(); reconciled == nil && len(generations) == 0 || reconciled != nil && maps.Equal(generations, *reconciled) {
 		return nil
 	}
 	c.mapLock.lock() // No handoff begins meanwhile.
@@ -61,7 +61,7 @@ func (c *mapChanger) alignOverriddenSets() error {
 	ctx, cancel := context.WithTimeout(c.ctx, clusterhealth.SetCallTimeout)
 	defer cancel()
 	sets := s.Map.ListLiveSets()
-	tables, holders, err := c.fetchSlotHolders(ctx, sets)
+	tables, lastOwners, err := c.fetchLastOwners(ctx, sets)
 	if err != nil {
 		return err
 	}
@@ -70,37 +70,37 @@ func (c *mapChanger) alignOverriddenSets() error {
 			return fmt.Errorf("set %d has slots of an epoch above the map's %d", set, s.Map.Epoch)
 		}
 	}
-	if c.reportDivergedSets(s, tables, holders, generations) {
+	if c.reportDivergedSets(s, tables, lastOwners, generations) {
 		return nil
 	}
 	// The ownership does not wait for a reset that fails.
-	steps := c.planAlignment(tables, holders, generations)
+	steps := c.planReconciliation(tables, lastOwners, generations)
 	_, errs := mapConcurrently(steps, func(step func(context.Context) error) (struct{}, error) { return struct{}{}, step(ctx) })
-	if tables.needsNewHandoffs(s, holders) {
+	if tables.needsNewHandoffs(s, lastOwners) {
 		c.logger.Warn("handing slots off again after an override")
-		return c.commitRebuiltHandoffs(holders)
+		return c.commitRebuiltHandoffs(lastOwners)
 	}
 	if len(steps) == 0 && len(s.Handoffs) == 0 {
-		c.alignedGenerations.Store(&generations)
+		c.reconciledGenerations.Store(&generations)
 	}
 	return cmp.Or(errs...)
 }
 
-// needsAlignment reports whether set has had an override that this leader has not aligned.
-func (c *mapChanger) needsAlignment(set clustermap.SetID) bool {
-	generation, aligned := c.monitor.getSetObservation(set).Summary.Generation, c.alignedGenerations.Load()
-	return generation > 1 && (aligned == nil || (*aligned)[set] != generation)
+// needsReconciliation reports whether set has had an override that this leader has not aligned.
+func (c *mapChanger) needsReconciliation(set clustermap.SetID) bool {
+	generation, reconciled := c.monitor.getSetObservation(set).Summary.Generation, c.reconciledGenerations.Load()
+	return generation > 1 && (reconciled == nil || (*reconciled)[set] != generation)
 }
 
-// checkAlignable refuses a map whose handoffs would wait for an alignment that cannot run. Their
+// checkReconcilable refuses a map whose handoffs would wait for an alignment that cannot run. Their
 // slots would have no owner meanwhile. The caller holds mapLock.
-func (c *mapChanger) checkAlignable(next *clustermap.Map) error {
+func (c *mapChanger) checkReconcilable(next *clustermap.Map) error {
 	current := c.getState().Map
-	if err := c.checkCountedOverridesAligned(current, next); err != nil {
+	if err := c.checkCountedOverridesReconciled(current, next); err != nil {
 		return err
 	}
 	for _, source := range current.ListLiveSets() {
-		if !c.needsAlignment(source) || len(current.ListLostSlots(next)[source]) == 0 {
+		if !c.needsReconciliation(source) || len(current.ListLostSlots(next)[source]) == 0 {
 			continue
 		}
 		unavailable := slices.DeleteFunc(current.ListLiveSets(), func(set clustermap.SetID) bool {
@@ -114,8 +114,8 @@ func (c *mapChanger) checkAlignable(next *clustermap.Map) error {
 	return nil
 }
 
-// fetchSlotHolders returns the slot tables of sets, and the holder of each slot.
-func (c *mapChanger) fetchSlotHolders(ctx context.Context, sets []clustermap.SetID) (slotTables, []slotHolder, error) {
+// fetchLastOwners returns the slot tables of sets, and the holder of each slot.
+func (c *mapChanger) fetchLastOwners(ctx context.Context, sets []clustermap.SetID) (slotTables, []lastOwner, error) {
 	states, err := c.fetchSlotTables(ctx, sets)
 	if err != nil {
 		return nil, nil, err
@@ -124,36 +124,36 @@ func (c *mapChanger) fetchSlotHolders(ctx context.Context, sets []clustermap.Set
 	for index, set := range sets {
 		tables[set] = states[index]
 	}
-	return tables, findSlotHolders(sets, states), nil
+	return tables, findLastOwners(sets, states), nil
 }
 
-// planAlignment returns the calls that make the holders' source lists and the overridden sets' tables agree.
+// planReconciliation returns the calls that make the holders' source lists and the overridden sets' tables agree.
 // Each is conditional on the state that was read, so it may arrive late.
-func (c *mapChanger) planAlignment(
-	tables slotTables, holders []slotHolder, generations map[clustermap.SetID]uint64,
+func (c *mapChanger) planReconciliation(
+	tables slotTables, lastOwners []lastOwner, generations map[clustermap.SetID]uint64,
 ) (steps []func(context.Context) error) {
-	for slots, holder := range splitByHolder(catalog.GetAllSlots(), holders) {
+	for slots, owner := range splitByLastOwner(catalog.GetAllSlots(), lastOwners) {
 		for _, set := range slices.Sorted(maps.Keys(generations)) {
-			for _, command := range tables.listResets(set, holder, slots) {
+			for _, command := range tables.listResets(set, owner, slots) {
 				steps = append(steps, func(ctx context.Context) error { return c.catalogs.ResetSlots(ctx, set, command) })
 			}
 		}
-		for _, fence := range tables.listReleasedSources(holder, slots) {
+		for _, fence := range tables.listReleasedSources(owner, slots) {
 			steps = append(steps, func(ctx context.Context) error { return c.catalogs.DropReleasedSource(ctx, fence) })
 		}
 	}
 	return steps
 }
 
-// splitByHolder yields the ranges within slots that have one holder each. It skips slots without a holder.
-func splitByHolder(slots clustermap.SlotRange, holders []slotHolder) iter.Seq2[clustermap.SlotRange, slotHolder] {
-	return func(yield func(clustermap.SlotRange, slotHolder) bool) {
+// splitByLastOwner yields the ranges within slots that have one holder each. It skips slots without a holder.
+func splitByLastOwner(slots clustermap.SlotRange, lastOwners []lastOwner) iter.Seq2[clustermap.SlotRange, lastOwner] {
+	return func(yield func(clustermap.SlotRange, lastOwner) bool) {
 		for first, end := int(slots.First), 0; first <= int(slots.Last); first = end {
-			holder := holders[first]
-			for end = first; end <= int(slots.Last) && holders[end] == holder; {
+			owner := lastOwners[first]
+			for end = first; end <= int(slots.Last) && lastOwners[end] == owner; {
 				end++
 			}
-			if holder.state != nil && !yield(clustermap.SlotRange{First: clustermap.Slot(first), Last: clustermap.Slot(end - 1)}, holder) {
+			if owner.state != nil && !yield(clustermap.SlotRange{First: clustermap.Slot(first), Last: clustermap.Slot(end - 1)}, owner) {
 				return
 			}
 		}
@@ -161,11 +161,11 @@ func splitByHolder(slots clustermap.SlotRange, holders []slotHolder) iter.Seq2[c
 }
 
 // listResets returns the commands that bring an overridden set up to date with the holder of slots.
-func (t slotTables) listResets(set clustermap.SetID, holder slotHolder, slots clustermap.SlotRange) (resets []catalog.ResetSlotsCommand) {
-	if set == holder.set || t[set] == nil {
+func (t slotTables) listResets(set clustermap.SetID, owner lastOwner, slots clustermap.SlotRange) (resets []catalog.ResetSlotsCommand) {
+	if set == owner.set || t[set] == nil {
 		return nil
 	}
-	sources := holder.state.Sources
+	sources := owner.state.Sources
 	index := slices.IndexFunc(sources, func(source clustermap.Source) bool { return source.Set == set })
 	for _, state := range t[set].GetStates(slots) {
 		if index < 0 && state.Status != catalog.SlotAbsent {
@@ -179,18 +179,18 @@ func (t slotTables) listResets(set clustermap.SetID, holder slotHolder, slots cl
 }
 
 // listReleasedSources returns the sources of an owner that have released slots, or whose pool is retired.
-func (t slotTables) listReleasedSources(holder slotHolder, slots clustermap.SlotRange) (fences []catalog.Fence) {
-	if holder.state.Status != catalog.SlotOwned {
+func (t slotTables) listReleasedSources(owner lastOwner, slots clustermap.SlotRange) (fences []catalog.Fence) {
+	if owner.state.Status != catalog.SlotOwned {
 		return nil
 	}
-	for _, source := range holder.state.Sources {
+	for _, source := range owner.state.Sources {
 		states := []catalog.SlotState{{Slots: slots, Epoch: source.SealEpoch}}
 		if table := t[source.Set]; table != nil {
 			states = table.GetStates(slots)
 		}
 		for _, state := range states {
 			if state.Status == catalog.SlotAbsent && state.Epoch >= source.SealEpoch {
-				fences = append(fences, catalog.Fence{Source: source, Target: holder.set, Slots: state.Slots})
+				fences = append(fences, catalog.Fence{Source: source, Target: owner.set, Slots: state.Slots})
 			}
 		}
 	}
@@ -198,11 +198,11 @@ func (t slotTables) listReleasedSources(holder slotHolder, slots clustermap.Slot
 }
 
 // hasOutdatedOwnership reports whether the source of handoff, an overridden set, owns slots of it that are due for a reset.
-func (t slotTables) hasOutdatedOwnership(handoff controlstate.Handoff, holders []slotHolder) bool {
+func (t slotTables) hasOutdatedOwnership(handoff controlstate.Handoff, lastOwners []lastOwner) bool {
 	isOwned := func(reset catalog.ResetSlotsCommand) bool { return reset.Stale.Status == catalog.SlotOwned }
 	for _, handoffSlots := range handoff.Slots {
-		for slots, holder := range splitByHolder(handoffSlots, holders) {
-			if slices.ContainsFunc(t.listResets(handoff.ID.Source, holder, slots), isOwned) {
+		for slots, owner := range splitByLastOwner(handoffSlots, lastOwners) {
+			if slices.ContainsFunc(t.listResets(handoff.ID.Source, owner, slots), isOwned) {
 				return true
 			}
 		}
@@ -222,22 +222,22 @@ func (t slotTables) isUnsealable(handoff controlstate.Handoff) bool {
 
 // isSuperseded reports whether the target of handoff holds slots of it as their owner since an earlier epoch, and so
 // refuses them. The acquisition of a handoff that commitRebuiltHandoffs has replaced can arrive that late.
-func isSuperseded(handoff controlstate.Handoff, holders []slotHolder) bool {
+func isSuperseded(handoff controlstate.Handoff, lastOwners []lastOwner) bool {
 	return slices.ContainsFunc(handoff.Slots, func(slots clustermap.SlotRange) bool {
-		return slices.ContainsFunc(holders[slots.First:int(slots.Last)+1], func(holder slotHolder) bool {
-			return holder.set == handoff.ID.Target && holder.state.Status == catalog.SlotOwned && holder.state.Epoch < handoff.ID.Epoch
+		return slices.ContainsFunc(lastOwners[slots.First:int(slots.Last)+1], func(owner lastOwner) bool {
+			return owner.set == handoff.ID.Target && owner.state.Status == catalog.SlotOwned && owner.state.Epoch < handoff.ID.Epoch
 		})
 	})
 }
 
 // needsNewHandoffs reports whether a logged handoff cannot complete or, with none left, a set lacks slots of the map.
-func (t slotTables) needsNewHandoffs(s *controlstate.State, holders []slotHolder) bool {
-	if slices.ContainsFunc(s.Handoffs, func(h controlstate.Handoff) bool { return t.isUnsealable(h) || isSuperseded(h, holders) }) {
+func (t slotTables) needsNewHandoffs(s *controlstate.State, lastOwners []lastOwner) bool {
+	if slices.ContainsFunc(s.Handoffs, func(h controlstate.Handoff) bool { return t.isUnsealable(h) || isSuperseded(h, lastOwners) }) {
 		return true
 	}
 	return len(s.Handoffs) == 0 && slices.ContainsFunc(s.Map.Assignments, func(assignment clustermap.Assignment) bool {
-		return slices.ContainsFunc(holders[assignment.Slots.First:int(assignment.Slots.Last)+1], func(holder slotHolder) bool {
-			return holder.set != assignment.Owner || holder.state.Status != catalog.SlotOwned || holder.state.Epoch != assignment.Epoch
+		return slices.ContainsFunc(lastOwners[assignment.Slots.First:int(assignment.Slots.Last)+1], func(owner lastOwner) bool {
+			return owner.set != assignment.Owner || owner.state.Status != catalog.SlotOwned || owner.state.Epoch != assignment.Epoch
 		})
 	})
 }

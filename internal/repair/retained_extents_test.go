@@ -18,10 +18,10 @@ import (
 	"github.com/poolstore/poolstore/internal/settings"
 )
 
-func (f *fixture) releaseKeptExtents() {
+func (f *fixture) releaseRetainedExtents() {
 	const accessKey = "operator"
 	f.UpdateSettings(func(change *settings.Change) { change.PutKey(clustermap.AccessKey{ID: accessKey}) })
-	require.NoError(f.t, f.operator.ReleaseKeptExtentsForKey(f.t.Context(), testSet, accessKey))
+	require.NoError(f.t, f.operator.ReleaseRetainedExtentsForKey(f.t.Context(), testSet, accessKey))
 }
 
 func TestOverrideKeepsTheExtentsOfLostEntries(t *testing.T) {
@@ -64,7 +64,7 @@ func TestOverrideKeepsTheExtentsOfLostEntries(t *testing.T) {
 		require.ElementsMatch(t, shards, listShards())
 
 		f.deleteObjects("early", 1)
-		f.releaseKeptExtents()
+		f.releaseRetainedExtents()
 		time.Sleep(settleTime)
 		require.Empty(t, listShards())
 	})
@@ -119,14 +119,14 @@ func TestOverrideKeepsTheStagedBodiesOfLostEntries(t *testing.T) {
 		}
 		require.GreaterOrEqual(t, countStagedBytes(), int64(2*(len(early)+len(lost))))
 
-		f.releaseKeptExtents()
+		f.releaseRetainedExtents()
 		time.Sleep(settleTime)
 		require.Zero(t, countStagedBytes())
 	})
 }
 
-// stageKeptBody stages a body whose extent an override then loses. It leaves repair stopped.
-func (f *fixture) stageKeptBody(lost []byte) record.Location {
+// stageRetainedBody stages a body whose extent an override then loses. It leaves repair stopped.
+func (f *fixture) stageRetainedBody(lost []byte) record.Location {
 	nodes := []clustermap.NodeID{1, 2, 3}
 	time.Sleep(time.Second)
 	f.stopRepair()
@@ -151,7 +151,7 @@ func TestKeptPiecesAreProtectedAgainAfterTheLossOfAJournal(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		nodes := []clustermap.NodeID{1, 2, 3}
 		lost := f.generateData(2000)
-		location := f.stageKeptBody(lost)
+		location := f.stageRetainedBody(lost)
 		for _, node := range nodes {
 			f.stopRepair()
 			f.CrashNode(node)
@@ -169,7 +169,7 @@ func TestKeptPiecesAreProtectedAgainAfterTheLossOfAJournal(t *testing.T) {
 
 func TestSlowProtectionOfKeptPiecesDelaysNoRepair(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.stageKeptBody(f.generateData(2000))
+		f.stageRetainedBody(f.generateData(2000))
 		f.putObjects("key", 1, 1<<20)
 		released := make(chan struct{})
 		defer close(released)

@@ -9,18 +9,18 @@ import (
 	"github.com/poolstore/poolstore/internal/replica"
 )
 
-// DeleteKeptReplicas makes every node that answers delete the replicas of a group that it has kept since an override.
+// DeleteRetainedReplicas makes every node that answers delete the replicas of a group that it has kept since an override.
 // Set zero is the control group. Any other node reports its own when it returns.
-func (a *Agent) DeleteKeptReplicas(ctx context.Context, set clustermap.SetID) error {
+func (a *Agent) DeleteRetainedReplicas(ctx context.Context, set clustermap.SetID) error {
 	nodes := a.GetMap().ListGatewayNodes()
 	_, errs := mapConcurrently(nodes, func(node clustermap.Node) (struct{}, error) {
 		if a.pingNode(ctx, node.ID) != nil {
 			return struct{}{}, nil
 		}
-		ctx, cancel := context.WithTimeout(ctx, keptDeletionTimeout)
+		ctx, cancel := context.WithTimeout(ctx, retainedDeletionTimeout)
 		defer cancel()
 		// A node of the previous release fails the call, and has kept nothing.
-		if problem, _ := callNode[string](ctx, a.config.Transport, a.addresses.resolveAddress(&node), methodDeleteKeptReplicas, set); problem != "" {
+		if problem, _ := callNode[string](ctx, a.config.Transport, a.addresses.resolveAddress(&node), methodDeleteRetainedReplicas, set); problem != "" {
 			return struct{}{}, fmt.Errorf("%s cannot delete its kept replica: %s", node.Name, problem)
 		}
 		return struct{}{}, nil
@@ -28,18 +28,18 @@ func (a *Agent) DeleteKeptReplicas(ctx context.Context, set clustermap.SetID) er
 	return errors.Join(errs...)
 }
 
-// handleDeleteKeptReplicas returns the text of its error, so that the caller can tell that from a failed call.
-func (h *voterHost) handleDeleteKeptReplicas(_ context.Context, set clustermap.SetID) (problem string, err error) {
+// handleDeleteRetainedReplicas returns the text of its error, so that the caller can tell that from a failed call.
+func (h *voterHost) handleDeleteRetainedReplicas(_ context.Context, set clustermap.SetID) (problem string, err error) {
 	if !h.agent.hasJoined() {
 		return "", ErrNotJoined
 	}
 	if set != 0 {
-		err = h.agent.services.DeleteKeptCatalogs(set)
+		err = h.agent.services.DeleteRetainedCatalogs(set)
 	} else {
 		for _, local := range h.agent.listWorkingDrives() {
-			err = errors.Join(err, getVoterFiles(local).DeleteKept())
+			err = errors.Join(err, getVoterFiles(local).DeleteRetainedReplicas())
 		}
-		h.reportKeptVoters()
+		h.reportRetainedVoters()
 	}
 	if err != nil {
 		return err.Error(), nil
@@ -59,11 +59,11 @@ func (h *voterHost) keepVoter(local LocalDrive) error {
 	return storage.Keep()
 }
 
-func (h *voterHost) reportKeptVoters() {
+func (h *voterHost) reportRetainedVoters() {
 	mapConcurrently(h.agent.listWorkingDrives(), func(local LocalDrive) ([]string, error) {
-		kept, err := callDrive(&h.agent.driveCalls, "list kept "+local.UUID, getVoterFiles(local).ListKept)
+		kept, err := callDrive(&h.agent.driveCalls, "list kept "+local.UUID, getVoterFiles(local).ListRetainedReplicas)
 		if err == nil {
-			h.config.Faults.UpdateKeptReplicas(0, local.Path+"/"+voterDirectory, kept)
+			h.config.Faults.UpdateRetainedReplicas(0, local.Path+"/"+voterDirectory, kept)
 		}
 		return kept, err
 	})

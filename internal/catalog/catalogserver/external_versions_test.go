@@ -11,7 +11,7 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 )
 
-const foreignModTime = 1234567890
+const externalModTime = 1234567890
 
 func (f *fixture) setImport(state clustermap.ImportState, pass uint32) *clustermap.Bucket {
 	bucket := clustermap.Bucket{
@@ -23,21 +23,21 @@ func (f *fixture) setImport(state clustermap.ImportState, pass uint32) *clusterm
 	return &bucket
 }
 
-// newForeignAppend returns a request for a version whose body is its ID. An empty ID is the null version.
-func newForeignAppend(pass uint32, id string, latest record.Sequence) *catalog.ForeignAppend {
+// newExternalAppend returns a request for a version whose body is its ID. An empty ID is the null version.
+func newExternalAppend(pass uint32, id string, latest record.Sequence) *catalog.ExternalAppend {
 	immutable := record.Immutable{
-		ModTime: foreignModTime, Size: int64(len(id)), Null: id == "", Foreign: record.Foreign{Pass: pass, ID: id},
+		ModTime: externalModTime, Size: int64(len(id)), Null: id == "", External: record.External{Pass: pass, ID: id},
 	}
-	return &catalog.ForeignAppend{
+	return &catalog.ExternalAppend{
 		Target: newTarget("key"), Latest: latest,
-		Versions: []catalog.ForeignVersion{{Record: record.Record{Immutable: immutable}}},
+		Versions: []catalog.ExternalVersion{{Record: record.Record{Immutable: immutable}}},
 		Body:     catalog.Body{Data: []byte(id)},
 	}
 }
 
-func (f *fixture) appendForeign(request *catalog.ForeignAppend) record.Sequence {
+func (f *fixture) appendExternal(request *catalog.ExternalAppend) record.Sequence {
 	f.t.Helper()
-	result, err := f.client.AppendForeign(f.t.Context(), request)
+	result, err := f.client.AppendExternal(f.t.Context(), request)
 	require.NoError(f.t, err)
 	return result.Sequence
 }
@@ -50,7 +50,7 @@ func (f *fixture) listVersionIDs(after catalog.Selector) (ids []string) {
 	page, err := f.client.List(f.t.Context(), &request)
 	require.NoError(f.t, err)
 	for _, entry := range page.Entries {
-		ids = append(ids, record.FormatVersionID(entry.Sequence, entry.Null, entry.Foreign.ID))
+		ids = append(ids, record.FormatVersionID(entry.Sequence, entry.Null, entry.External.ID))
 	}
 	return ids
 }
@@ -58,10 +58,10 @@ func (f *fixture) listVersionIDs(after catalog.Selector) (ids []string) {
 func TestImportIsFenced(t *testing.T) {
 	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
 		f.setImport(clustermap.ImportActive, 1)
-		first := f.appendForeign(newForeignAppend(1, "a", record.Sequence{}))
+		first := f.appendExternal(newExternalAppend(1, "a", record.Sequence{}))
 		_, err := f.client.PutVersion(t.Context(), newPutRequest("key", "client"))
 		require.ErrorIs(t, err, catalog.ErrBucketImporting)
-		_, err = f.client.AppendForeign(t.Context(), newForeignAppend(1, "a", record.Sequence{}))
+		_, err = f.client.AppendExternal(t.Context(), newExternalAppend(1, "a", record.Sequence{}))
 		require.ErrorIs(t, err, catalog.ErrPreconditionFailed, "a late worker must not append the version again")
 
 		for _, state := range []clustermap.ImportState{clustermap.ImportActive, clustermap.ImportStopped,
@@ -71,9 +71,9 @@ func TestImportIsFenced(t *testing.T) {
 			if state == clustermap.ImportActive {
 				pass = 1
 			}
-			_, err = f.client.AppendForeign(t.Context(), newForeignAppend(pass, "b", first))
+			_, err = f.client.AppendExternal(t.Context(), newExternalAppend(pass, "b", first))
 			require.ErrorIs(t, err, catalog.ErrImportFenced)
-			err = f.client.ChangeForeign(t.Context(), &catalog.ForeignChange{
+			err = f.client.ChangeExternal(t.Context(), &catalog.ExternalChange{
 				Target: newTarget("key"), Pass: pass, Version: first,
 			})
 			require.ErrorIs(t, err, catalog.ErrImportFenced)
@@ -82,30 +82,30 @@ func TestImportIsFenced(t *testing.T) {
 	})
 }
 
-func TestForeignIDFollowsItsVersion(t *testing.T) {
+func TestExternalIDFollowsItsVersion(t *testing.T) {
 	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
 		f.setImport(clustermap.ImportActive, 1)
-		held := newForeignAppend(1, "a", record.Sequence{})
+		held := newExternalAppend(1, "a", record.Sequence{})
 		held.Versions[0].LegalHold = true
-		oldCopy := f.appendForeign(held)
-		latest := f.appendForeign(newForeignAppend(1, "", oldCopy))
-		latest = f.appendForeign(newForeignAppend(1, "b", latest))
+		oldCopy := f.appendExternal(held)
+		latest := f.appendExternal(newExternalAppend(1, "", oldCopy))
+		latest = f.appendExternal(newExternalAppend(1, "b", latest))
 
 		// The copies on the source are replaced in spite of their locks.
 		f.HandOff(catalogtest.GetAllSlots(), 2)
-		again := newForeignAppend(1, "a", latest)
+		again := newExternalAppend(1, "a", latest)
 		again.Versions[0].Replaced = oldCopy
-		again.Versions = append(again.Versions, newForeignAppend(1, "", latest).Versions...)
-		f.appendForeign(again)
+		again.Versions = append(again.Versions, newExternalAppend(1, "", latest).Versions...)
+		f.appendExternal(again)
 		require.Equal(t, []string{"null", "a", "b"}, f.listVersionIDs(catalog.Selector{}))
-		require.Equal(t, []string{"b"}, f.listVersionIDs(catalog.Selector{ForeignID: "a"}))
+		require.Equal(t, []string{"b"}, f.listVersionIDs(catalog.Selector{ExternalID: "a"}))
 
 		f.setImport(clustermap.ImportFinished, 1)
 		for _, id := range []string{"a", "b"} {
-			selector := catalog.Selector{ForeignID: id}
+			selector := catalog.Selector{ExternalID: id}
 			version := f.requireBody("key", selector, id)
 			require.Equal(t, id, version.VersionID())
-			require.EqualValues(t, foreignModTime, version.ModTime)
+			require.EqualValues(t, externalModTime, version.ModTime)
 			require.Zero(t, version.RetentionMode, "the bucket's default retention does not apply")
 			require.Equal(t, id, f.deleteVersion("key", selector).VersionID())
 			_, err := f.getVersion("key", selector)
@@ -120,7 +120,7 @@ func TestForeignIDFollowsItsVersion(t *testing.T) {
 	})
 }
 
-func TestNativeIDsOfAnotherClusterAreForeign(t *testing.T) {
+func TestNativeIDsOfAnotherClusterAreExternal(t *testing.T) {
 	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
 		bucket := f.setImport(clustermap.ImportFinished, 1)
 		native := f.putVersion("key", "body")
@@ -133,27 +133,27 @@ func TestNativeIDsOfAnotherClusterAreForeign(t *testing.T) {
 		}
 		selector, ok = catalog.ParseBucketSelector(bucket, other.FormatID())
 		require.True(t, ok)
-		require.Equal(t, catalog.Selector{ForeignID: other.FormatID()}, selector)
+		require.Equal(t, catalog.Selector{ExternalID: other.FormatID()}, selector)
 		_, ok = catalog.ParseBucketSelector(&clustermap.Bucket{}, "not-an-id")
 		require.False(t, ok)
 	})
 }
 
-func TestBatchOfForeignVersionsUsesEachSequenceOnce(t *testing.T) {
+func TestBatchOfExternalVersionsUsesEachSequenceOnce(t *testing.T) {
 	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
 		f.setImport(clustermap.ImportActive, 1)
-		batch := newForeignAppend(1, "a", record.Sequence{})
+		batch := newExternalAppend(1, "a", record.Sequence{})
 		for _, id := range []string{"bb", "ccc", "dddd"} {
-			batch.Versions = append(batch.Versions, newForeignAppend(1, id, record.Sequence{}).Versions...)
+			batch.Versions = append(batch.Versions, newExternalAppend(1, id, record.Sequence{}).Versions...)
 			batch.Body.Data = append(batch.Body.Data, id...)
 		}
-		latest := f.appendForeign(batch)
+		latest := f.appendExternal(batch)
 		latest.Position += 3
-		f.appendForeign(newForeignAppend(1, "e", latest))
+		f.appendExternal(newExternalAppend(1, "e", latest))
 		ids := f.listVersionIDs(catalog.Selector{})
 		require.Equal(t, []string{"e", "dddd", "ccc", "bb", "a"}, ids)
 		for _, id := range ids {
-			f.requireBody("key", catalog.Selector{ForeignID: id}, id)
+			f.requireBody("key", catalog.Selector{ExternalID: id}, id)
 		}
 	})
 }

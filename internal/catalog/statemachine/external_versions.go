@@ -10,7 +10,7 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 )
 
-// An imported version has an ordinary sequence. If it also has a foreign ID, an alias record leads
+// An imported version has an ordinary sequence. If it also has an external ID, an alias record leads
 // from the hash of that ID to the sequence. The alias is under the version's key and has the
 // version's sequence, so it moves, and needs a tombstone, exactly when the version does. One entry
 // creates both, and one entry deletes both.
@@ -18,30 +18,30 @@ import (
 func getImportOperation(op catalog.Opcode) operation {
 	found := operation{isImport: true, minFormat: 2}
 	switch op {
-	case catalog.OpAppendForeign:
-		found.keyWrite = newEntryHandler(decodeForeignAppend, evaluateForeignAppend)
-	case catalog.OpChangeForeign:
-		found.keyWrite = newEntryHandler(catalog.DecodeForeignChange, evaluateForeignChange)
+	case catalog.OpAppendExternal:
+		found.keyWrite = newEntryHandler(decodeExternalAppend, evaluateExternalAppend)
+	case catalog.OpChangeExternal:
+		found.keyWrite = newEntryHandler(catalog.DecodeExternalChange, evaluateExternalChange)
 	}
 	return found
 }
 
-type foreignAppend struct {
+type externalAppend struct {
 	latest   record.Sequence
-	versions []foreignVersion
+	versions []externalVersion
 }
 
-type foreignVersion struct {
+type externalVersion struct {
 	replaced record.Sequence
 	value    record.Value
 	summary  record.Summary
 }
 
-func decodeForeignAppend(payload []byte) (request foreignAppend, err error) {
+func decodeExternalAppend(payload []byte) (request externalAppend, err error) {
 	r := codec.NewReader(payload)
 	request.latest = record.ReadSequence(r)
 	for nullCount := 0; r.Len() > 0; {
-		version := foreignVersion{replaced: record.ReadSequence(r)}
+		version := externalVersion{replaced: record.ReadSequence(r)}
 		version.value, err = record.ParseNewValue(r.Bytes())
 		if err != nil {
 			return request, cmp.Or(r.Err(), err)
@@ -49,22 +49,22 @@ func decodeForeignAppend(payload []byte) (request foreignAppend, err error) {
 		if version.summary = version.value.DecodeSummary(); version.value.IsNull() {
 			nullCount++
 		}
-		foreign := &version.summary.Foreign
-		if foreign.Pass == 0 || version.value.IsNull() != (foreign.ID == "") || nullCount > 1 {
+		external := &version.summary.External
+		if external.Pass == 0 || version.value.IsNull() != (external.ID == "") || nullCount > 1 {
 			r.Failf("an imported version needs a pass, and either an ID or its key's only null flag")
 		}
 		request.versions = append(request.versions, version)
 	}
-	if count := len(request.versions); count == 0 || count > catalog.MaxForeignVersions {
-		r.Failf("%d imported versions; expected 1 to %d", count, catalog.MaxForeignVersions)
+	if count := len(request.versions); count == 0 || count > catalog.MaxExternalVersions {
+		r.Failf("%d imported versions; expected 1 to %d", count, catalog.MaxExternalVersions)
 	}
 	return request, r.Err()
 }
 
-func evaluateForeignAppend(k *keyContext, request foreignAppend) ([]byte, error) {
+func evaluateExternalAppend(k *keyContext, request externalAppend) ([]byte, error) {
 	var bodyBytes int64
 	for index := range request.versions {
-		if err := k.checkImportPass(request.versions[index].summary.Foreign.Pass); err != nil {
+		if err := k.checkImportPass(request.versions[index].summary.External.Pass); err != nil {
 			return nil, err
 		}
 		bodyBytes += request.versions[index].value.StoredSize()
@@ -87,9 +87,9 @@ func evaluateForeignAppend(k *keyContext, request foreignAppend) ([]byte, error)
 	sequence, offset := k.sequence, int64(0)
 	for index := range request.versions {
 		value, summary := request.versions[index].value, &request.versions[index].summary
-		value = value.Stamp(k.slot, summary.ModTime, value.IsNull(), k.location.Slice(offset, value.StoredSize()))
+		value = value.WithOwnerFields(k.slot, summary.ModTime, value.IsNull(), k.location.Slice(offset, value.StoredSize()))
 		k.writes = append(k.writes, stagedWrite{key: k.encodeKey(record.KindVersion, sequence), value: value})
-		if id := summary.Foreign.ID; id != "" { // an alias's key says everything, and a marker is the shortest value
+		if id := summary.External.ID; id != "" { // an alias's key says everything, and a marker is the shortest value
 			k.insert(&record.Record{Identity: k.getAliasIdentity(id, sequence), Immutable: record.Immutable{Marker: true}})
 		}
 		sequence.Position, offset = sequence.Position+1, offset+value.StoredSize()
@@ -99,7 +99,7 @@ func evaluateForeignAppend(k *keyContext, request foreignAppend) ([]byte, error)
 }
 
 // removeReplaced deletes the older copies of versions, once each. No version is tiered during its import.
-func (k *keyContext) removeReplaced(versions []foreignVersion) error {
+func (k *keyContext) removeReplaced(versions []externalVersion) error {
 	var removed []record.Sequence
 	for index := range versions {
 		selector := catalog.Selector{Sequence: versions[index].replaced}
@@ -121,7 +121,7 @@ func (k *keyContext) removeReplaced(versions []foreignVersion) error {
 	return nil
 }
 
-func evaluateForeignChange(k *keyContext, change catalog.ForeignChange) ([]byte, error) {
+func evaluateExternalChange(k *keyContext, change catalog.ExternalChange) ([]byte, error) {
 	if err := k.checkImportPass(change.Pass); err != nil {
 		return nil, err
 	}
@@ -146,20 +146,20 @@ func (k *keyContext) checkImportPass(pass uint32) error {
 	return nil
 }
 
-func (k *keyContext) getAliasIdentity(foreignID string, sequence record.Sequence) record.Identity {
+func (k *keyContext) getAliasIdentity(externalID string, sequence record.Sequence) record.Identity {
 	identity := k.getIdentity(record.KindAlias, sequence)
-	identity.AliasHash = record.HashForeignID(foreignID)
+	identity.AliasHash = record.HashExternalID(externalID)
 	return identity
 }
 
 // removeAlias deletes the alias of an imported version that is being removed. It needs
 // no source: the tombstone covers the alias wherever it is.
 func (k *keyContext) removeAlias(version *mergedRecord) {
-	foreignID := version.value.DecodeSummary().Foreign.ID
-	if foreignID == "" {
+	externalID := version.value.DecodeSummary().External.ID
+	if externalID == "" {
 		return
 	}
-	identity := k.getAliasIdentity(foreignID, version.key.Sequence())
+	identity := k.getAliasIdentity(externalID, version.key.Sequence())
 	alias := mergedRecord{key: identity.AppendKey(nil)}
 	alias.stored = k.reader.getStored(alias.key)
 	if alias.stored.Exists() || k.mayBeOnSource(identity.Sequence) {
@@ -167,9 +167,9 @@ func (k *keyContext) removeAlias(version *mergedRecord) {
 	}
 }
 
-// findForeignVersion returns the live version with a foreign ID, or nil.
-func (k *keyContext) findForeignVersion(foreignID string) (*mergedRecord, error) {
-	identity := k.getAliasIdentity(foreignID, record.Sequence{})
+// findExternalVersion returns the live version with an external ID, or nil.
+func (k *keyContext) findExternalVersion(externalID string) (*mergedRecord, error) {
+	identity := k.getAliasIdentity(externalID, record.Sequence{})
 	prefix := identity.AppendKeyPrefix(nil)
 	var sequences []record.Sequence
 	err := k.scanRecords(prefix, record.GetPrefixEnd(prefix), 2, func(alias *mergedRecord) bool {
@@ -183,7 +183,7 @@ func (k *keyContext) findForeignVersion(foreignID string) (*mergedRecord, error)
 		version, err := k.getRecord(k.encodeKey(record.KindVersion, sequence))
 		// A corrupt version may have lost its ID. It must give its error, not "not found".
 		if err != nil || version != nil && (version.value.IsPlaceholder() || !version.value.IsIntact() ||
-			version.value.DecodeSummary().Foreign.ID == foreignID) {
+			version.value.DecodeSummary().External.ID == externalID) {
 			return version, err
 		}
 	}

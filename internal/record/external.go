@@ -8,11 +8,11 @@ import (
 	"github.com/poolstore/poolstore/internal/codec"
 )
 
-// MaxForeignIDBytes is S3's limit for a version ID.
-const MaxForeignIDBytes = 1024
+// MaxExternalIDBytes is S3's limit for a version ID.
+const MaxExternalIDBytes = 1024
 
-// Foreign holds what an imported version brings from its source. It is zero, and takes no space, for any other.
-type Foreign struct {
+// External holds what an imported version brings from its source. It is zero, and takes no space, for any other.
+type External struct {
 	Pass uint32 // the import pass that copied the version; at least 1
 	// ID replaces the version ID of the sequence. It is empty for a null version.
 	ID string
@@ -25,32 +25,32 @@ type Foreign struct {
 // NativePass is the Pass of a replica's copy of a version that the other site has not imported.
 const NativePass = math.MaxUint32
 
-// HasForeignTime reports whether the version's time is that of another store, whose listings had milliseconds.
-func (f *Foreign) HasForeignTime() bool { return f.Pass != 0 && f.Pass != NativePass }
+// HasExternalTime reports whether the version's time is that of another store, whose listings had milliseconds.
+func (f *External) HasExternalTime() bool { return f.Pass != 0 && f.Pass != NativePass }
 
-// IsImported reports whether v has a Foreign.
+// IsImported reports whether v has an External.
 func (v Value) IsImported() bool { return v.hasFlag(flagImported) }
 
 // AppendTo appends the encoding of f.
-func (f *Foreign) AppendTo(dst []byte) []byte {
+func (f *External) AppendTo(dst []byte) []byte {
 	dst = codec.AppendString(codec.AppendUvarint(dst, f.Pass), f.ID)
 	return codec.AppendBool(codec.AppendString(dst, f.OpaqueETag), f.IsUnchecked)
 }
 
-// ReadForeign reads what Foreign.AppendTo wrote.
-func ReadForeign(reader *codec.Reader) Foreign {
-	return Foreign{uint32(reader.Uvarint()), reader.String(), reader.String(), reader.Bool()}
+// ReadExternal reads what External.AppendTo wrote.
+func ReadExternal(reader *codec.Reader) External {
+	return External{uint32(reader.Uvarint()), reader.String(), reader.String(), reader.Bool()}
 }
 
-// HashForeignID returns the Identity.AliasHash of a foreign version ID. Hashes may
+// HashExternalID returns the Identity.AliasHash of an external version ID. Hashes may
 // collide, so a reader compares the ID of the version that an alias leads to.
-func HashForeignID(id string) uint64 { return xxh3.HashString(id) }
+func HashExternalID(id string) uint64 { return xxh3.HashString(id) }
 
 // FormatVersionID returns the S3 version ID of the record with this value, which may be corrupt.
 func (v Value) FormatVersionID(sequence Sequence) string {
-	var foreignID string
+	var externalID string
 	if v.IsImported() && v.IsLive() {
-		foreignID = v.DecodeSummary().Foreign.ID
+		externalID = v.DecodeSummary().External.ID
 	}
-	return FormatVersionID(sequence, v.IsNull(), foreignID)
+	return FormatVersionID(sequence, v.IsNull(), externalID)
 }

@@ -17,8 +17,8 @@ import (
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
 
-// listKeptDirectories returns the kept replicas directly below parent.
-func listKeptDirectories(t *testing.T, filesystem *drivetest.FS, parent string) []string {
+// listRetainedDirectories returns the kept replicas directly below parent.
+func listRetainedDirectories(t *testing.T, filesystem *drivetest.FS, parent string) []string {
 	names, err := filesystem.List(parent)
 	require.NoError(t, err)
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.Contains(name, ".kept-") })
@@ -29,7 +29,7 @@ func listReportedKeepers(c *nodetest.Cluster, remedy string) (names []string) {
 	c.WaitUntilHealthy()
 	time.Sleep(15 * time.Second)
 	for _, problem := range c.GetStatus().ProblemDetails {
-		if problem.Kind == fault.ReplicaKept && strings.Contains(problem.Remedy, remedy) {
+		if problem.Kind == fault.ReplicaRetained && strings.Contains(problem.Remedy, remedy) {
 			names = append(names, problem.Nodes...)
 		}
 	}
@@ -76,7 +76,7 @@ func TestCatalogsOfAFencedMajorityThatStillRunsAreKept(t *testing.T) {
 			directory, _, _ = strings.Cut(directory, ".")
 			require.NoError(t, s.SSD.Rename(directory, "saved"))
 			if slices.Contains(majority, s) {
-				require.NoError(t, s.SSD.Rename(listKeptDirectories(t, s.SSD, ".")[0], directory))
+				require.NoError(t, s.SSD.Rename(listRetainedDirectories(t, s.SSD, ".")[0], directory))
 			}
 			s.SSD.SyncAll()
 		}
@@ -88,16 +88,16 @@ func TestCatalogsOfAFencedMajorityThatStillRunsAreKept(t *testing.T) {
 	})
 }
 
-func TestReleaseDeletesTheKeptCatalogsOfTheNodesThatAreUp(t *testing.T) {
+func TestReleaseDeletesTheRetainedCatalogsOfTheNodesThatAreUp(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
 		majority := overrideBesideARunningMajority(c, 1)
 		require.Len(t, listReportedKeepers(c, "release-extents 1"), 2)
 		releaseExtents(c, "control")
-		require.Len(t, listKeptDirectories(t, majority[0].Drives[0], "."), 1)
+		require.Len(t, listRetainedDirectories(t, majority[0].Drives[0], "."), 1)
 		c.CrashServers(majority[1])
 		time.Sleep(10 * time.Second)
 		releaseExtents(c, "1")
-		require.Empty(t, listKeptDirectories(t, majority[0].Drives[0], "."))
+		require.Empty(t, listRetainedDirectories(t, majority[0].Drives[0], "."))
 		c.StartServers(majority[1])
 		require.Equal(t, []string{majority[1].Name}, listReportedKeepers(c, "release-extents 1"))
 		releaseExtents(c, "1")
@@ -109,11 +109,11 @@ func TestControlReplicasOfAFencedMajorityThatStillRunsAreKept(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
 		majority := overrideBesideARunningMajority(c, 0)
 		require.ElementsMatch(t, []string{"node-2", "node-3"}, listReportedKeepers(c, "release-extents control"))
-		kept := listKeptDirectories(t, majority[0].Drives[0], "control")
+		kept := listRetainedDirectories(t, majority[0].Drives[0], "control")
 		require.NotEmpty(t, majority[0].Drives[0].ListFiles(path.Join("control", kept[0], "log")))
 		releaseExtents(c, "control")
 		require.Empty(t, listReportedKeepers(c, "release-extents control"))
-		require.Empty(t, listKeptDirectories(t, majority[0].Drives[0], "control"))
+		require.Empty(t, listRetainedDirectories(t, majority[0].Drives[0], "control"))
 	})
 }
 
@@ -130,7 +130,7 @@ func TestReplicasThatEndBeforeTheForkAreNotKept(t *testing.T) {
 		c.StartServers(voters[2:]...)
 		require.Empty(t, listReportedKeepers(c, "release-extents"))
 		for _, s := range c.Servers {
-			require.Empty(t, listKeptDirectories(t, s.SSD, "."))
+			require.Empty(t, listRetainedDirectories(t, s.SSD, "."))
 		}
 		c.RequireObjectsReadable()
 	})

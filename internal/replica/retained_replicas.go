@@ -20,8 +20,8 @@ import (
 // The replica that starts a generation knows the fork, and every poll spreads it. It is not stored: a node
 // that returns after all others have restarted keeps its replica, which costs only space.
 
-// keptInfix follows the directory name of a kept replica.
-const keptInfix = ".kept-"
+// retainedInfix follows the directory name of a kept replica.
+const retainedInfix = ".kept-"
 
 // ErrSuperseded stops a replica that may hold entries which its group has given up. Its owner
 // must call Storage.Keep, and then start an empty replica.
@@ -43,14 +43,14 @@ func (h *Host) recordFork(group GroupID, fork recovery.Fork) {
 }
 
 // recordOwnFork must precede the start of generation, which continues this replica's log from last.
-func (l *raftLoop) recordOwnFork(generation uint64, last position, hasKeptQuorum bool) {
+func (l *raftLoop) recordOwnFork(generation uint64, last position, hadQuorum bool) {
 	l.group.host.recordFork(l.group.config.ID,
-		recovery.Fork{Generation: generation, ParentGeneration: l.state.membership.Generation, Last: last, HasKeptQuorum: hasKeptQuorum})
+		recovery.Fork{Generation: generation, ParentGeneration: l.state.membership.Generation, Last: last, HadQuorum: hadQuorum})
 }
 
 // GetIntactParent returns the generation that generation continues with a quorum, or zero if it does not or that is unknown.
 func (g *Group) GetIntactParent(generation uint64) uint64 {
-	if fork := g.host.getFork(g.config.ID); fork.Generation == generation && fork.HasKeptQuorum {
+	if fork := g.host.getFork(g.config.ID); fork.Generation == generation && fork.HadQuorum {
 		return fork.ParentGeneration
 	}
 	return 0
@@ -92,33 +92,33 @@ func (s Storage) mustKeep(generation uint64) (bool, error) {
 	}
 }
 
-// Keep vacates Directory, whose replica must not be running. Only DeleteKept deletes its files.
+// Keep vacates Directory, whose replica must not be running. Only DeleteRetainedReplicas deletes its files.
 func (s Storage) Keep() error {
-	if err := s.FS.Rename(s.Directory, s.Directory+keptInfix+rand.Text()[:8]); err != nil {
+	if err := s.FS.Rename(s.Directory, s.Directory+retainedInfix+rand.Text()[:8]); err != nil {
 		return err
 	}
 	s.Host.ClearMark(s.Group)
 	return s.FS.SyncDirectory(path.Dir(s.Directory))
 }
 
-// ListKept returns the directories that Keep has made of Directory. It uses only FS and Directory.
-func (s Storage) ListKept() (directories []string, err error) {
+// ListRetainedReplicas returns the directories that Keep has made of Directory. It uses only FS and Directory.
+func (s Storage) ListRetainedReplicas() (directories []string, err error) {
 	parent := path.Dir(s.Directory)
 	names, err := s.FS.List(parent)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	for _, name := range names {
-		if strings.HasPrefix(name, path.Base(s.Directory)+keptInfix) {
+		if strings.HasPrefix(name, path.Base(s.Directory)+retainedInfix) {
 			directories = append(directories, path.Join(parent, name))
 		}
 	}
 	return directories, err
 }
 
-// DeleteKept deletes the directories of ListKept. Only an operator's command may call it.
-func (s Storage) DeleteKept() error {
-	directories, err := s.ListKept()
+// DeleteRetainedReplicas deletes the directories of ListRetainedReplicas. Only an operator's command may call it.
+func (s Storage) DeleteRetainedReplicas() error {
+	directories, err := s.ListRetainedReplicas()
 	for _, directory := range directories {
 		err = errors.Join(err, s.FS.RemoveAll(directory), s.FS.SyncDirectory(path.Dir(directory)))
 	}

@@ -9,8 +9,8 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 )
 
-// keptTailWindowBytes bounds the pieces that one member returns at once.
-const keptTailWindowBytes = 4 << 20
+// retainedTailWindowBytes bounds the pieces that one member returns at once.
+const retainedTailWindowBytes = 4 << 20
 
 // ProtectTail stages the pieces of an extent without a writer again, as far as members hold
 // too few of them. It needs no descriptor, so it serves the extents that a catalog has lost.
@@ -30,8 +30,8 @@ func (m *Maintainer) ProtectTail(ctx context.Context, members []uint8, id record
 	extent, offset := &extentHandle{set: m.set, id: id}, int64(0)
 	for _, tailStart := range tailStarts {
 		offset = max(offset, tailStart)
-		for hasPieces := true; hasPieces; offset += keptTailWindowBytes {
-			stored := newWindow(extent, windowSpan{start: offset, end: offset + keptTailWindowBytes})
+		for hasPieces := true; hasPieces; offset += retainedTailWindowBytes {
+			stored := newWindow(extent, windowSpan{start: offset, end: offset + retainedTailWindowBytes})
 			err := stored.load(ctx, members, func() bool { return false })
 			if err == nil {
 				err = stored.restageFragments(ctx)

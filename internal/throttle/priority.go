@@ -12,16 +12,16 @@ import (
 // A run ends with its slowest set, and the logs of equal sets admit rates that differ by a factor of two. So a set with
 // more work left than the others gets a part of their share of the clients' latency. See journal/steady-moves.md.
 const (
-	// maxUrgency and its inverse bound the factor on a log's background work.
-	maxUrgency = 2
-	// urgencyExponent reaches those bounds when a set has a fifth more work, or a sixth less, than the mean.
-	urgencyExponent = 4
-	// urgencyInterval costs the coordinator of 125 sets 250 calls a second.
-	urgencyInterval = 500 * time.Millisecond
+	// maxPriority and its inverse bound the factor on a log's background work.
+	maxPriority = 2
+	// priorityExponent reaches those bounds when a set has a fifth more work, or a sixth less, than the mean.
+	priorityExponent = 4
+	// priorityInterval costs the coordinator of 125 sets 250 calls a second.
+	priorityInterval = 500 * time.Millisecond
 )
 
-// FollowUrgency passes the urgency of set to apply, until ctx ends. It is 1 outside a run, and without a coordinator.
-func (s *Service) FollowUrgency(ctx context.Context, set clustermap.SetID, apply func(urgency float64)) {
+// FollowPriority passes the priority of set to apply, until ctx ends. It is 1 outside a run, and without a coordinator.
+func (s *Service) FollowPriority(ctx context.Context, set clustermap.SetID, apply func(priority float64)) {
 	defer apply(1)
 	client := coordinatorClient{config: &s.config}
 	for ctx.Err() == nil {
@@ -34,17 +34,17 @@ func (s *Service) FollowUrgency(ctx context.Context, set clustermap.SetID, apply
 			}
 			continue
 		}
-		urgency, err := callCoordinator[float64](ctx, &client, methodGetUrgency, set)
+		priority, err := callCoordinator[float64](ctx, &client, methodGetPriority, set)
 		if err != nil {
-			urgency = 1
+			priority = 1
 		}
-		apply(urgency)
-		_ = wait.Sleep(ctx, urgencyInterval) // The loop's condition sees the end of ctx.
+		apply(priority)
+		_ = wait.Sleep(ctx, priorityInterval) // The loop's condition sees the end of ctx.
 	}
 }
 
-// handleGetUrgency compares a source with the other sources, and a target with the other targets.
-func (c *coordinator) handleGetUrgency(_ context.Context, _ clustermap.NodeID, set clustermap.SetID) (float64, error) {
+// handleGetPriority compares a source with the other sources, and a target with the other targets.
+func (c *coordinator) handleGetPriority(_ context.Context, _ clustermap.NodeID, set clustermap.SetID) (float64, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.removeInactiveSources()
@@ -59,7 +59,7 @@ func (c *coordinator) handleGetUrgency(_ context.Context, _ clustermap.NodeID, s
 	if ratio == 0 {
 		return 1, nil
 	}
-	return min(max(math.Pow(ratio, urgencyExponent), 1.0/maxUrgency), maxUrgency), nil
+	return min(max(math.Pow(ratio, priorityExponent), 1.0/maxPriority), maxPriority), nil
 }
 
 // compareWithMean divides the weight of set by the mean. Each set counts by

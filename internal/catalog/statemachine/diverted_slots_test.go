@@ -23,7 +23,7 @@ func TestAccountBalancesWhileASlotIsKeptAndThenWalked(t *testing.T) {
 	}
 	s.sealSlotZero()
 	requireAccount(2, 0)
-	keep := catalog.EpochCommand{Epoch: 3, Run: 1, KeptSlots: []clustermap.SlotRange{{}}}
+	keep := catalog.EpochCommand{Epoch: 3, Run: 1, DivertedSlots: []clustermap.SlotRange{{}}}
 	require.NoError(t, s.applyJSON(catalog.OpApplyEpoch, keep).err)
 	requireAccount(0, 0)
 	require.NoError(t, s.applyPayload(catalog.OpRemove, encodeRemove(removeFence, "", a)).err)

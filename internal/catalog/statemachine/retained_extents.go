@@ -41,13 +41,15 @@ func applyQuarantineExtents(a *applyContext, command catalog.QuarantineCommand) 
 	}
 	a.nextExtent += unconfirmedExtentIDs
 	a.updateState(func(state *setState) {
-		state.KeptExtents.Deferred, state.QuarantineIndex = state.KeptExtents.Deferred.Push(deletion), a.entryIndex
+		state.RetainedExtents.Deferred, state.QuarantineIndex = state.RetainedExtents.Deferred.Push(deletion), a.entryIndex
 	})
 	return struct{}{}, nil
 }
 
 func applyEndDeferrals(a *applyContext, dueTime int64) (struct{}, error) {
-	a.updateState(func(state *setState) { _, state.KeptExtents.Deferred = state.KeptExtents.Deferred.SplitAt(dueTime) })
+	a.updateState(func(state *setState) {
+		_, state.RetainedExtents.Deferred = state.RetainedExtents.Deferred.SplitAt(dueTime)
+	})
 	return struct{}{}, nil
 }
 
@@ -61,10 +63,10 @@ func applyKeepExtents(a *applyContext, command catalog.KeepExtentsCommand) (stru
 	}
 	unknown := catalog.ExtentIDRange{First: a.nextExtent, Last: max(a.nextExtent, command.HighestStoredID) + skippedExtentIDs}
 	a.nextExtent = unknown.Last + 1
-	unfinished := slices.Concat(a.state.KeptExtents.Unfinished, a.listOpenExtents())
+	unfinished := slices.Concat(a.state.RetainedExtents.Unfinished, a.listOpenExtents())
 	slices.Sort(unfinished)
 	a.updateState(func(state *setState) {
-		kept := &state.KeptExtents
+		kept := &state.RetainedExtents
 		kept.KeepsAllBodies = kept.KeepsAllBodies || command.KeepsAllBodies
 		kept.RestoreTime = cmp.Or(command.RestoreTime, kept.RestoreTime)
 		kept.Unknown, kept.Unfinished = append(slices.Clip(kept.Unknown), unknown), slices.Compact(unfinished)
@@ -100,9 +102,9 @@ func (s *Store) HasReleasedExtentsAfter(index uint64) bool {
 	return s.state.Load().ReleaseIndex > index
 }
 
-func applyReleaseKeptExtents(a *applyContext, _ struct{}) ([]byte, error) {
+func applyReleaseRetainedExtents(a *applyContext, _ struct{}) ([]byte, error) {
 	a.updateState(func(state *setState) {
-		state.KeptExtents = catalog.KeptExtents{}
+		state.RetainedExtents = catalog.RetainedExtents{}
 		if a.formatVersion >= clustermap.FormatVersion4 {
 			state.ReleaseIndex = a.entryIndex
 		}
@@ -110,16 +112,18 @@ func applyReleaseKeptExtents(a *applyContext, _ struct{}) ([]byte, error) {
 	return nil, nil
 }
 
-func applyReleaseKeptExtentsForKey(a *applyContext, accessKey string) (struct{}, error) {
+func applyReleaseRetainedExtentsForKey(a *applyContext, accessKey string) (struct{}, error) {
 	if !a.state.settings.HasKey(accessKey) {
 		return struct{}{}, catalog.ErrAccessKeyRevoked
 	}
-	_, err := applyReleaseKeptExtents(a, struct{}{})
+	_, err := applyReleaseRetainedExtents(a, struct{}{})
 	return struct{}{}, err
 }
 
-// GetKeptExtents returns the locally applied value, which the caller must not change.
-func (s LocalReader) GetKeptExtents() catalog.KeptExtents { return s.store.state.Load().KeptExtents }
+// GetRetainedExtents returns the locally applied value, which the caller must not change.
+func (s LocalReader) GetRetainedExtents() catalog.RetainedExtents {
+	return s.store.state.Load().RetainedExtents
+}
 
 // HasAccessKey reports whether the locally applied settings have the access key with the given ID.
 func (s LocalReader) HasAccessKey(id string) bool {

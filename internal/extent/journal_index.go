@@ -7,20 +7,20 @@ import (
 	"sync"
 )
 
-// holderRun names the members whose journals each have all bytes from the end of the previous run to end.
-type holderRun struct {
-	end     int64
-	holders MemberSet
+// journalSpan names the members whose journals each have all bytes from the end of the previous run to end.
+type journalSpan struct {
+	end      int64
+	journals MemberSet
 }
 
-// holderIndex is a Packer's knowledge of which journals have an extent's tail, parity aside. It saves
+// journalIndex is a Packer's knowledge of which journals have an extent's tail, parity aside. It saves
 // requests and never affects safety: a reader that these members cannot serve asks all others.
-type holderIndex struct {
-	// isCoded means that the holders have data pieces, not plain copies.
+type journalIndex struct {
+	// isCoded means that the journals have data pieces, not plain copies.
 	isCoded bool
 
 	mutex sync.RWMutex
-	runs  []holderRun // in offset order
+	runs  []journalSpan // in offset order
 }
 
 // stagedSource names the journals to ask first for a span. The zero value names none.
@@ -36,11 +36,11 @@ type sourcePart struct {
 	stagedSource
 }
 
-func (x *holderIndex) appendRuns(runs ...holderRun) {
+func (x *journalIndex) appendRuns(runs ...journalSpan) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	for _, run := range runs {
-		if last := len(x.runs) - 1; last >= 0 && x.runs[last].holders == run.holders {
+		if last := len(x.runs) - 1; last >= 0 && x.runs[last].journals == run.journals {
 			x.runs[last].end = run.end
 		} else {
 			x.runs = append(x.runs, run)
@@ -49,18 +49,18 @@ func (x *holderIndex) appendRuns(runs ...holderRun) {
 }
 
 // countRunsBelow returns how many runs end at or below offset. The caller holds mutex.
-func (x *holderIndex) countRunsBelow(offset int64) int {
+func (x *journalIndex) countRunsBelow(offset int64) int {
 	return sort.Search(len(x.runs), func(index int) bool { return x.runs[index].end > offset })
 }
 
-func (x *holderIndex) discardBelow(end int64) {
+func (x *journalIndex) discardBelow(end int64) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	x.runs = append([]holderRun(nil), x.runs[x.countRunsBelow(end):]...)
+	x.runs = append([]journalSpan(nil), x.runs[x.countRunsBelow(end):]...)
 }
 
 // listRuns returns the runs that overlap a span.
-func (x *holderIndex) listRuns(start, end int64) []holderRun {
+func (x *journalIndex) listRuns(start, end int64) []journalSpan {
 	if start >= end {
 		return nil
 	}
@@ -71,9 +71,9 @@ func (x *holderIndex) listRuns(start, end int64) []holderRun {
 
 // planSources divides a span into few parts, so that no byte is fetched twice. A part of plain copies has one
 // member: local if it can, and otherwise one that is not among avoided.
-func (x *holderIndex) planSources(start, end int64, local, avoided MemberSet) (parts []sourcePart) {
+func (x *journalIndex) planSources(start, end int64, local, avoided MemberSet) (parts []sourcePart) {
 	for _, run := range x.listRuns(start, end) {
-		candidates, last := run.holders, len(parts)-1
+		candidates, last := run.journals, len(parts)-1
 		if !x.isCoded {
 			candidates = cmp.Or(candidates&local, candidates&^avoided, candidates)
 		}
@@ -95,7 +95,7 @@ func (x *holderIndex) planSources(start, end int64, local, avoided MemberSet) (p
 }
 
 // selectSource returns the members of all parts of planSources.
-func (x *holderIndex) selectSource(start, end int64, local, avoided MemberSet) stagedSource {
+func (x *journalIndex) selectSource(start, end int64, local, avoided MemberSet) stagedSource {
 	source := stagedSource{hasCopies: !x.isCoded}
 	for _, part := range x.planSources(start, end, local, avoided) {
 		source.members |= part.members

@@ -15,7 +15,7 @@ import (
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
 
-func TestPiecesOfKeptExtentsLeaveTheWritersCapacityFree(t *testing.T) {
+func TestPiecesOfRetainedExtentsLeaveTheWritersCapacityFree(t *testing.T) {
 	const ssdBytes, bodyBytes = 256 << 20, 1 << 20
 	nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
 		c.CrashServers(c.Servers...)

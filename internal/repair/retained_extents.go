@@ -21,8 +21,8 @@ type releaseRequest struct {
 	AccessKey string           `json:"AccessKey"`
 }
 
-// ReleaseKeptExtentsForKey lets any set delete the files that it has kept since it lost log entries, unless accessKey is revoked.
-func (s *Service) ReleaseKeptExtentsForKey(ctx context.Context, set clustermap.SetID, accessKey string) error {
+// ReleaseRetainedExtentsForKey lets any set delete the files that it has kept since it lost log entries, unless accessKey is revoked.
+func (s *Service) ReleaseRetainedExtentsForKey(ctx context.Context, set clustermap.SetID, accessKey string) error {
 	_, err := s.sendToLeader(ctx, set, methodReleaseForKey, releaseRequest{set, accessKey})
 	return err
 }
@@ -34,45 +34,45 @@ func (s *Service) handleReleaseForKey(ctx context.Context, _ clustermap.NodeID, 
 	}
 	worker := found.(*setWorker)
 	defer worker.needsFullListing.Store(true)
-	err := worker.set.ReleaseKeptExtentsForKey(ctx, request.AccessKey)
+	err := worker.set.ReleaseRetainedExtentsForKey(ctx, request.AccessKey)
 	if err != nil && !errors.Is(err, catalog.ErrAccessKeyRevoked) {
 		err = fmt.Errorf("%w: %w", errNotLeader, err)
 	}
 	return Status{}, err
 }
 
-// keptTail names the pieces of a kept extent in one incarnation of a drive.
-type keptTail struct {
+// retainedTail names the pieces of a kept extent in one incarnation of a drive.
+type retainedTail struct {
 	member      int
 	incarnation uint64
 	id          record.ExtentID
 }
 
-// isTailKept reports whether an extent's pieces remain only for the records that the catalog may have lost.
-func (w *setWorker) isTailKept(id record.ExtentID) bool {
-	if !w.set.GetKeptExtents().Contains(id) {
+// isTailRetained reports whether an extent's pieces remain only for the records that the catalog may have lost.
+func (w *setWorker) isTailRetained(id record.ExtentID) bool {
+	if !w.set.GetRetainedExtents().Contains(id) {
 		return false
 	}
-	_, isRepaired := w.repairedKeptIDs.Load(id)
+	_, isRepaired := w.repairedRetainedIDs.Load(id)
 	_, exists, err := findExtent(w.set, id)
 	return isRepaired || err == nil && !exists
 }
 
-// retainKeptTails keeps the pieces of kept extents, which nothing drains, from filling the
+// retainTails keeps the pieces of kept extents, which nothing drains, from filling the
 // writers' part of the journals. It adds to retained, and leaves a failed request to the next poll.
-func (w *setWorker) retainKeptTails(ctx context.Context, statuses []extent.DriveStatus, retained map[keptTail]bool) {
+func (w *setWorker) retainTails(ctx context.Context, statuses []extent.DriveStatus, retained map[retainedTail]bool) {
 	ctx, cancel := context.WithTimeout(ctx, pollInterval)
 	defer cancel()
 	for member, status := range statuses {
 		for _, id := range status.Unfinished {
-			if tail := (keptTail{member, status.Incarnation, id}); !retained[tail] && w.isTailKept(id) && ctx.Err() == nil {
+			if tail := (retainedTail{member, status.Incarnation, id}); !retained[tail] && w.isTailRetained(id) && ctx.Err() == nil {
 				retained[tail] = w.drives.RetainTail(ctx, member, id) == nil
 			}
 		}
 	}
 }
 
-// tailProtectionTimeout bounds an attempt of protectKeptTail, and is the delay before the next after a failure.
+// tailProtectionTimeout bounds an attempt of protectRetainedTail, and is the delay before the next after a failure.
 const tailProtectionTimeout = time.Minute
 
 // tailProtection is the last attempt to protect the pieces of a kept extent.
@@ -81,10 +81,10 @@ type tailProtection struct {
 	retryTime    time.Time // zero after a success
 }
 
-// protectKeptTail restores the redundancy of one kept extent's pieces, if a drive has stopped or restarted
+// protectRetainedTail restores the redundancy of one kept extent's pieces, if a drive has stopped or restarted
 // since its entry in protections. No repair writes those pieces as stripes.
-func (w *setWorker) protectKeptTail(ctx context.Context, statuses []extent.DriveStatus, protections map[record.ExtentID]tailProtection) error {
-	if len(w.set.GetKeptExtents().Unknown) == 0 {
+func (w *setWorker) protectRetainedTail(ctx context.Context, statuses []extent.DriveStatus, protections map[record.ExtentID]tailProtection) error {
+	if len(w.set.GetRetainedExtents().Unknown) == 0 {
 		return nil
 	}
 	var attempt tailProtection
@@ -99,7 +99,7 @@ func (w *setWorker) protectKeptTail(ctx context.Context, statuses []extent.Drive
 	index := slices.IndexFunc(ids, func(id record.ExtentID) bool {
 		last := protections[id]
 		isRetryDue := !last.retryTime.IsZero() && time.Now().After(last.retryTime)
-		return (isRetryDue || !slices.Equal(last.incarnations, attempt.incarnations)) && w.isTailKept(id)
+		return (isRetryDue || !slices.Equal(last.incarnations, attempt.incarnations)) && w.isTailRetained(id)
 	})
 	if index < 0 {
 		return nil
@@ -116,19 +116,19 @@ func (w *setWorker) protectKeptTail(ctx context.Context, statuses []extent.Drive
 
 func (w *setWorker) getFaultSubject() string { return fmt.Sprint("set ", w.set.ID()) }
 
-func (w *setWorker) reportKeptExtents() {
+func (w *setWorker) reportRetainedExtents() {
 	faults := w.service.config.Faults
-	if len(w.set.GetKeptExtents().Unknown) == 0 {
-		faults.ClearReport(fault.ExtentsKept, w.getFaultSubject())
+	if len(w.set.GetRetainedExtents().Unknown) == 0 {
+		faults.ClearReport(fault.ExtentsRetained, w.getFaultSubject())
 		return
 	}
 	report := fault.Report{
-		Kind: fault.ExtentsKept, Subject: w.getFaultSubject(), Set: uint32(w.set.ID()), IsAdvice: true,
+		Kind: fault.ExtentsRetained, Subject: w.getFaultSubject(), Set: uint32(w.set.ID()), IsAdvice: true,
 		Cause: "the catalog may have lost its last writes in an override or a rollback, so the drives keep their bodies",
 		Remedy: fmt.Sprintf("Check the writes from before that recovery. Once you no longer need a newer copy of the catalog, "+
 			"`poolstore cluster release-extents %d` frees the space.", w.set.ID()),
 	}
-	if kept := w.set.GetKeptExtents(); kept.KeepsAllBodies {
+	if kept := w.set.GetRetainedExtents(); kept.KeepsAllBodies {
 		report.Cause = "the set has started on drives that are older than the ones it last ran on, so it keeps the bodies that were staged and does not compact or drop extents"
 		report.Remedy = fmt.Sprintf("Keep both the present drives and %s: each group may hold bodies that the other lacks. "+
 			"If those that ran last are the original drives, or versions are unreadable now, stop the clients and put them back. "+

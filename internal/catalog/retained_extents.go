@@ -12,9 +12,9 @@ type ExtentIDRange struct {
 	Last  record.ExtentID `json:"Last"`
 }
 
-// KeptExtents names the shard files that may hold the bodies of log entries which a set has
+// RetainedExtents names the shard files that may hold the bodies of log entries which a set has
 // lost. They are neither deleted nor truncated until an operator releases them, or those in Deferred until their time.
-type KeptExtents struct {
+type RetainedExtents struct {
 	// Unknown has the IDs that the lost entries may have assigned.
 	Unknown []ExtentIDRange `json:"Unknown"`
 	// Unfinished has the extents that were open, to which the lost entries may have added bodies. It is sorted.
@@ -28,32 +28,32 @@ type KeptExtents struct {
 }
 
 // IsEmpty reports whether a release would change nothing.
-func (k KeptExtents) IsEmpty() bool { return len(k.Unknown) == 0 && len(k.Deferred) == 0 }
+func (k RetainedExtents) IsEmpty() bool { return len(k.Unknown) == 0 && len(k.Deferred) == 0 }
 
 // IsUnknown reports whether id is in Unknown.
-func (k KeptExtents) IsUnknown(id record.ExtentID) bool { return containsExtent(k.Unknown, id) }
+func (k RetainedExtents) IsUnknown(id record.ExtentID) bool { return containsExtent(k.Unknown, id) }
 
 func containsExtent(ranges []ExtentIDRange, id record.ExtentID) bool {
 	return slices.ContainsFunc(ranges, func(ids ExtentIDRange) bool { return ids.First <= id && id <= ids.Last })
 }
 
 // IsUnfinished reports whether id is in Unfinished.
-func (k KeptExtents) IsUnfinished(id record.ExtentID) bool {
+func (k RetainedExtents) IsUnfinished(id record.ExtentID) bool {
 	_, isFound := slices.BinarySearch(k.Unfinished, id)
 	return isFound
 }
 
 // Contains reports whether the files of id are kept.
-func (k KeptExtents) Contains(id record.ExtentID) bool {
+func (k RetainedExtents) Contains(id record.ExtentID) bool {
 	return k.IsUnknown(id) || k.IsUnfinished(id) || k.Deferred.Contains(id)
 }
 
-// KeepExtentsCommand adds to a set's KeptExtents, if it is for an override or the set has not assigned HighestStoredID.
+// KeepExtentsCommand adds to a set's RetainedExtents, if it is for an override or the set has not assigned HighestStoredID.
 type KeepExtentsCommand struct {
 	// HighestStoredID is the highest ID under which a drive holds a shard or a piece.
 	HighestStoredID record.ExtentID `json:"HighestStoredID"`
 	IsOverride      bool            `json:"IsOverride"`
-	// KeepsAllBodies and RestoreTime set those fields of KeptExtents.
+	// KeepsAllBodies and RestoreTime set those fields of RetainedExtents.
 	KeepsAllBodies bool  `json:"AreDrivesRestored,omitempty"`
 	RestoreTime    int64 `json:"RestoreTime,omitempty"`
 }

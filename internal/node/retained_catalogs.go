@@ -17,9 +17,9 @@ func (d *localDrive) keepReplica(set clustermap.SetID, location catalogLocation)
 	return nil
 }
 
-// reportKeptCatalogs updates the fault about the kept catalogs of location, and frees their reserves.
-func (n *Node) reportKeptCatalogs(set clustermap.SetID, location catalogLocation) (hasKept bool) {
-	kept, err := n.getReplicaStorage(set, location).ListKept()
+// reportRetainedCatalogs updates the fault about the kept catalogs of location, and frees their reserves.
+func (n *Node) reportRetainedCatalogs(set clustermap.SetID, location catalogLocation) (hasRetainedReplicas bool) {
+	kept, err := n.getReplicaStorage(set, location).ListRetainedReplicas()
 	if err != nil {
 		return false // The replicas report a device error.
 	}
@@ -27,12 +27,12 @@ func (n *Node) reportKeptCatalogs(set clustermap.SetID, location catalogLocation
 		_ = location.filesystem.RemoveAll(catalogserver.GetReserveDirectory(directory)) // It holds no data.
 	}
 	_, root := location.filesystem.GetPebbleFS(".")
-	n.faults.UpdateKeptReplicas(uint32(set), path.Join(root, location.directory), kept)
+	n.faults.UpdateRetainedReplicas(uint32(set), path.Join(root, location.directory), kept)
 	return len(kept) > 0
 }
 
-// deleteKeptCatalogs implements control.Services.DeleteKeptCatalogs.
-func (n *Node) deleteKeptCatalogs(set clustermap.SetID) (err error) {
+// deleteRetainedCatalogs implements control.Services.DeleteRetainedCatalogs.
+func (n *Node) deleteRetainedCatalogs(set clustermap.SetID) (err error) {
 	var locations []catalogLocation
 	for _, local := range n.drives {
 		if assigned, opened := local.getAssignment(), local.getWorkingDrive(); assigned != nil && opened != nil && assigned.Set == set {
@@ -45,8 +45,8 @@ func (n *Node) deleteKeptCatalogs(set clustermap.SetID) (err error) {
 		}
 	}
 	for _, location := range locations {
-		err = errors.Join(err, n.getReplicaStorage(set, location).DeleteKept())
-		n.reportKeptCatalogs(set, location)
+		err = errors.Join(err, n.getReplicaStorage(set, location).DeleteRetainedReplicas())
+		n.reportRetainedCatalogs(set, location)
 	}
 	return err
 }

@@ -15,35 +15,35 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 )
 
-// segmentConcurrency is the number of requests for segments that one stretch has in flight.
+// segmentConcurrency is the number of requests for segments that one read range has in flight.
 const segmentConcurrency = 8
 
-// stretchCutter divides a range of large bodies into stretches: consecutive bytes of the source's extents,
-// whichever records they belong to. One worker reads a stretch in order. It moves the records whose bodies lie
+// readRangeSplitter divides a range of large bodies into read ranges: consecutive bytes of the source's extents,
+// whichever records they belong to. One worker reads a read range in order. It moves the records whose bodies lie
 // within it, and saves the parts of the other bodies as segments.
-type stretchCutter struct {
+type readRangeSplitter struct {
 	*walk
 	slotRange  *slotRange
 	uncutBytes int64
 
-	// pending is the next stretch. limit is valid while it is not empty.
+	// pending is the next read range. limit is valid while it is not empty.
 	pending []reference
 	size    batchSize
 	limit   batchLimit
-	// splitBodies has, by key, the bodies of which only some parts are in the stretches so far.
+	// splitBodies has, by key, the bodies of which only some parts are in the read ranges so far.
 	splitBodies map[string]*splitBody
 }
 
-// splitBody is a body whose parts are in several stretches. Those only save its copies: when the last
+// splitBody is a body whose parts are in several read ranges. Those only save its copies: when the last
 // has ended, moveRecord goes by the target's list of segments, and copies whatever is missing.
 type splitBody struct {
 	*largeBody
 	uncutBytes int64
-	stretches  sync.WaitGroup
+	readRanges sync.WaitGroup
 }
 
-// stretchPart is what one stretch has of a split body.
-type stretchPart struct {
+// readRangePart is what one read range has of a split body.
+type readRangePart struct {
 	body  *splitBody
 	spans []byteSpan // in order
 }
@@ -53,7 +53,7 @@ func (w *walk) dispatchByPosition(r *slotRange) error {
 	var bodiless sync.WaitGroup
 	defer bodiless.Wait()
 	w.runInGroup(&bodiless, func() error { return w.dispatchBodiless(r) })
-	c := &stretchCutter{walk: w, slotRange: r, uncutBytes: w.set.CountBytes(r.Slots), splitBodies: map[string]*splitBody{}}
+	c := &readRangeSplitter{walk: w, slotRange: r, uncutBytes: w.set.CountBytes(r.Slots), splitBodies: map[string]*splitBody{}}
 	finder := &referenceFinder{walk: w, slotRange: r, limitBytes: w.getScanBytes(1), appendReferences: w.appendBodyReferences}
 	err := finder.visitReferences(func(references []reference) error {
 		for _, next := range references {
@@ -64,7 +64,7 @@ func (w *walk) dispatchByPosition(r *slotRange) error {
 		return nil
 	})
 	if err == nil {
-		err = c.startStretch()
+		err = c.startReadRange()
 	}
 	if err != nil {
 		w.cancel(err)
@@ -118,7 +118,7 @@ func (w *walk) appendBodyReferences(dst []reference, value record.Value, locatio
 	return dst
 }
 
-func (c *stretchCutter) addReference(next reference) error {
+func (c *readRangeSplitter) addReference(next reference) error {
 	if len(c.pending) == 0 {
 		c.chooseLimit()
 	}
@@ -131,8 +131,8 @@ func (c *stretchCutter) addReference(next reference) error {
 		return err
 	}
 	size := recordSize{int64(next.encodedBytes), next.Length}
-	if len(c.pending) > 0 && (next.group != c.pending[0].group || !c.limit.hasSpaceInStretch(c.size, size)) {
-		if err := c.startStretch(); err != nil {
+	if len(c.pending) > 0 && (next.group != c.pending[0].group || !c.limit.hasSpaceInReadRange(c.size, size)) {
+		if err := c.startReadRange(); err != nil {
 			return err
 		}
 		c.chooseLimit()
@@ -142,11 +142,11 @@ func (c *stretchCutter) addReference(next reference) error {
 	return nil
 }
 
-func (c *stretchCutter) chooseLimit() {
+func (c *readRangeSplitter) chooseLimit() {
 	c.limit = c.chooseBatchLimit(c.slotRange.target, true).spreadEvenly(c.uncutBytes)
 }
 
-func (c *stretchCutter) readBatch(keys []record.Key) (*batch, error) {
+func (c *readRangeSplitter) readBatch(keys []record.Key) (*batch, error) {
 	b, err := readScatteredBatch(c.set, c.slotRange.Fence, keys)
 	if b != nil {
 		b.groupSlots = c.groupSlots
@@ -154,8 +154,8 @@ func (c *stretchCutter) readBatch(keys []record.Key) (*batch, error) {
 	return b, err
 }
 
-// startStretch returns when the pending references are in flight.
-func (c *stretchCutter) startStretch() error {
+// startReadRange returns when the pending references are in flight.
+func (c *readRangeSplitter) startReadRange() error {
 	wholeKeys, parts, err := c.dividePending()
 	if c.pending, c.size = c.pending[:0], (batchSize{}); err != nil {
 		return err
@@ -175,8 +175,8 @@ func (c *stretchCutter) startStretch() error {
 	return nil
 }
 
-// dividePending returns the sorted keys of the bodies that lie within the pending stretch, and its parts of the others.
-func (c *stretchCutter) dividePending() (wholeKeys []record.Key, parts []stretchPart, err error) {
+// dividePending returns the sorted keys of the bodies that lie within the pending read range, and its parts of the others.
+func (c *readRangeSplitter) dividePending() (wholeKeys []record.Key, parts []readRangePart, err error) {
 	slices.SortStableFunc(c.pending, func(a, b reference) int { return bytes.Compare(a.key, b.key) })
 	for remaining := c.pending; len(remaining) > 0; {
 		key, count := remaining[0].key, 1
@@ -207,7 +207,7 @@ func (c *stretchCutter) dividePending() (wholeKeys []record.Key, parts []stretch
 			c.splitBodies[string(key)] = body
 		}
 		body.uncutBytes, body.dispatchedBytes = body.uncutBytes-spanBytes, body.dispatchedBytes+spanBytes
-		parts = append(parts, stretchPart{body, spans})
+		parts = append(parts, readRangePart{body, spans})
 	}
 	return wholeKeys, parts, nil
 }
@@ -231,11 +231,11 @@ func findSpans(b *batch, references []reference) (spans []byteSpan, err error) {
 	return spans, nil
 }
 
-func (c *stretchCutter) finishSplitBody(key string) {
+func (c *readRangeSplitter) finishSplitBody(key string) {
 	body := c.splitBodies[key]
 	delete(c.splitBodies, key)
 	c.runInGroup(&c.slotRange.batches, func() (err error) {
-		body.stretches.Wait()
+		body.readRanges.Wait()
 		if body.batch, err = body.batch.readRemainder(c.set); body.batch == nil {
 			body.setSavedBytes(0)
 			return err
@@ -247,7 +247,7 @@ func (c *stretchCutter) finishSplitBody(key string) {
 // listMissingSegments returns the segments of parts that the target lacks, at the present location of
 // their bodies, and the body of each. An earlier attempt or leader may have saved the others.
 func (w *walk) listMissingSegments(
-	ctx context.Context, r *slotRange, parts []stretchPart,
+	ctx context.Context, r *slotRange, parts []readRangePart,
 ) (segments []segmentSource, bodies []*splitBody, err error) {
 	byPart := make([][]segmentSource, len(parts))
 	group, ctx := errgroup.WithContext(ctx)
@@ -265,7 +265,7 @@ func (w *walk) listMissingSegments(
 	return segments, bodies, err
 }
 
-func (w *walk) listMissingSegmentsOfPart(ctx context.Context, r *slotRange, part stretchPart) (missing []segmentSource, err error) {
+func (w *walk) listMissingSegmentsOfPart(ctx context.Context, r *slotRange, part readRangePart) (missing []segmentSource, err error) {
 	b, err := readScatteredBatch(w.set, r.Fence, []record.Key{part.body.key})
 	if b == nil || part.body.failure.Load() != nil {
 		return nil, err
