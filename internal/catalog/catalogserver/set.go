@@ -191,6 +191,7 @@ func (s *Set) openStore(config SetConfig, directory string) (err error) {
 	})
 	resources.MaxOpenFiles -= obsoleteFileCount
 	resources.RemoveTable = func(name string) error { return s.reclaimer.Remove(path.Join(directory, name)) }
+	resources.GetSpace = s.reserve.GetSpace
 	fs, pebbleDirectory := config.FS.GetPebbleFS(directory)
 	if s.store, err = statemachine.Open(config.ID, fs, pebbleDirectory, resources, s.logger); err != nil {
 		s.reclaimer.Close()

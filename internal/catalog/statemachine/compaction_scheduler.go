@@ -6,12 +6,15 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/poolstore/poolstore/internal/reserve"
 )
 
 // Pebble compacts each flushed table that is dense with deletions, although no level is too large. With the clients' writes
 // in it, that rewrites the whole base level, and a source flushes such a table every few seconds. The deletions can wait for
 // a compaction that is due anyway. So these optional compactions wait for a delay after the walk's last removal, which each replica
-// draws from this range so that they do not all start together. See journal/small-version-costs.md.
+// draws from this range so that they do not all start together. They wait only at reserve.LevelNormal,
+// because they free the space of the deleted records. See journal/small-version-costs.md.
 const (
 	minOptionalCompactionDelay = time.Minute
 	maxOptionalCompactionDelay = 5 * time.Minute
@@ -23,7 +26,8 @@ const (
 type compactionScheduler struct {
 	pebble.CompactionScheduler
 	pebble.DBForCompaction
-	store *Store
+	store    *Store
+	getSpace func() reserve.Space // may be nil
 
 	delay         time.Duration
 	deferralEnd   atomic.Pointer[time.Time]
@@ -32,9 +36,9 @@ type compactionScheduler struct {
 
 // newCompactionScheduler wraps the only scheduler that Pebble exports. It grants
 // whenever a compaction ends, without the default's additional 100 ms ticker.
-func newCompactionScheduler(s *Store) *compactionScheduler {
+func newCompactionScheduler(s *Store, getSpace func() reserve.Space) *compactionScheduler {
 	return &compactionScheduler{
-		CompactionScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest(), store: s,
+		CompactionScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest(), store: s, getSpace: getSpace,
 		delay: minOptionalCompactionDelay + rand.N(maxOptionalCompactionDelay-minOptionalCompactionDelay),
 	}
 }
@@ -45,7 +49,8 @@ func (s *compactionScheduler) deferOptionalCompactions() {
 
 func (s *compactionScheduler) isDeferring() bool {
 	end := s.deferralEnd.Load()
-	return end != nil && time.Now().Before(*end) && !s.store.isReclaiming.Load()
+	isSpaceNormal := s.getSpace == nil || s.getSpace().Level == reserve.LevelNormal
+	return end != nil && time.Now().Before(*end) && isSpaceNormal && !s.store.isReclaiming.Load()
 }
 
 func (s *compactionScheduler) Register(goroutinesPerCompaction int, db pebble.DBForCompaction) {

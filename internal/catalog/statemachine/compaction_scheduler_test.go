@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/reserve"
 )
 
 // runAfterRemoval runs test on a source that has flushed the deletions of a removal, for which no compaction has run.
@@ -36,6 +37,18 @@ func TestDeletionsOfAWalkAreCompactedAfterADelay(t *testing.T) {
 		require.Positive(t, s.db.Metrics().Compact.TombstoneDensityCount)
 		require.Zero(t, s.db.Metrics().Levels[0].TablesCount)
 	})
+}
+
+func TestCompactionIsDeferredOnlyAtTheNormalSpaceLevel(t *testing.T) {
+	for level := reserve.LevelNormal; level <= reserve.LevelExhausted; level++ {
+		t.Run(fmt.Sprint(level), func(t *testing.T) {
+			runAfterRemoval(t, func(t *testing.T, s *testStore) {
+				s.spaceLevel.Store(uint32(level))
+				time.Sleep(2 * grantInterval)
+				require.Equal(t, level == reserve.LevelNormal, s.db.Metrics().Compact.TombstoneDensityCount == 0)
+			})
+		})
+	}
 }
 
 func TestDeferredCompactionDelaysNoOther(t *testing.T) {

@@ -108,6 +108,8 @@ type Resources struct {
 	// RemoveTable, if set, removes the obsolete table with this name from the store's directory.
 	// Once the name is gone, it may truncate the file.
 	RemoveTable func(name string) error
+	// GetSpace, if set, returns the space of the store's filesystem. It must not block.
+	GetSpace func() reserve.Space
 }
 
 // Open opens or creates the database of set in directory.
@@ -128,7 +130,7 @@ func Open(set clustermap.SetID, fs vfs.FS, directory string, resources Resources
 	if _, isSimulated := vfs.Root(fs).(interface{ MarkSimulated() }); isSimulated {
 		s.options.Experimental.EnableColumnarBlocks = func() bool { return true }
 	}
-	s.scheduler = newCompactionScheduler(s)
+	s.scheduler = newCompactionScheduler(s, resources.GetSpace)
 	s.options.Experimental.CompactionScheduler = s.scheduler
 	// The replica has acknowledged nothing for a snapshot that it has not ingested.
 	if err := fs.RemoveAll(s.getRestoreDirectory()); err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/replica"
+	"github.com/poolstore/poolstore/internal/reserve"
 	"github.com/poolstore/poolstore/internal/settings"
 )
 
@@ -27,8 +29,9 @@ const testCacheBytes = 192 << 20
 // testStore drives a state machine without Raft.
 type testStore struct {
 	*Store
-	t  testing.TB
-	fs *drivetest.FS
+	t          testing.TB
+	fs         *drivetest.FS
+	spaceLevel *atomic.Uint32 // a reserve.Level
 }
 
 func openTestStore(t testing.TB, fs *drivetest.FS) *testStore {
@@ -36,14 +39,16 @@ func openTestStore(t testing.TB, fs *drivetest.FS) *testStore {
 	pebbleFS, directory := fs.GetPebbleFS("db")
 	cache := pebble.NewCache(testCacheBytes)
 	defer cache.Unref()
-	opened, err := Open(1, pebbleFS, directory, Resources{Cache: cache}, slog.New(slog.DiscardHandler))
+	spaceLevel := &atomic.Uint32{}
+	getSpace := func() reserve.Space { return reserve.Space{Level: reserve.Level(spaceLevel.Load())} }
+	opened, err := Open(1, pebbleFS, directory, Resources{Cache: cache, GetSpace: getSpace}, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		if err := opened.Close(); opened.health.Err() == nil {
 			require.NoError(t, err)
 		}
 	})
-	return &testStore{opened, t, fs}
+	return &testStore{opened, t, fs, spaceLevel}
 }
 
 // newOwnerStore returns a store that owns every slot and has the versioned bucket 1.
