@@ -82,6 +82,7 @@ func NewClient(config ClientConfig) *Client {
 		closing:           make(chan struct{}),
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
+	config.Transport.HandleMessage(protocol.MethodReportSlowMember, c.handleReportSlowMember)
 	return c
 }
 

@@ -67,7 +67,8 @@ func (h *memberHealth) suspendStaging() {
 }
 
 // markDown steers traffic away from a member that is unresponsive, or slow if penalty is positive.
-func (s *setClient) markDown(member uint8, cause error, penalty time.Duration) {
+// It reports whether the member was up.
+func (s *setClient) markDown(member uint8, cause error, penalty time.Duration) (wasUp bool) {
 	health := &s.health[member]
 	health.mutex.Lock()
 	defer health.mutex.Unlock()
@@ -79,9 +80,10 @@ func (s *setClient) markDown(member uint8, cause error, penalty time.Duration) {
 		health.journalFill.Store(int32(protocol.JournalHasSpace))
 		health.isJournalFilling.Store(false)
 	}
-	if !health.isDown.Swap(true) {
+	if wasUp = !health.isDown.Swap(true); wasUp {
 		s.client.config.Logger.Info("avoiding a drive", "set", s.id, "member", member, "cause", cause)
 	}
+	return wasUp
 }
 
 // isDown reports whether member is to be avoided, and keeps probing it while it is.

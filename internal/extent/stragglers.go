@@ -3,7 +3,13 @@ package extent
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
+	"github.com/poolstore/poolstore/internal/rpc"
 )
 
 const (
@@ -98,8 +104,8 @@ func (s *setClient) checkStragglers(
 			failure = fmt.Errorf("member %d of set %d has not finished a write in %v", member, s.id, writeAge)
 			if policy.isJournalWrite {
 				health.suspendStaging()
-			} else {
-				s.markDown(member, failure, health.chooseSlowPenalty())
+			} else if s.markDown(member, failure, health.chooseSlowPenalty()) && policy == shortWritePolicy {
+				s.reportSlowMember(member)
 			}
 		} else if health.isDown.Load() && s.getUnresponsiveTime(member) >= policy.maxIdleTime &&
 			s.countDownMembers() <= s.parityShards {
@@ -107,6 +113,48 @@ func (s *setClient) checkStragglers(
 		}
 	}
 	return failure
+}
+
+// reportSlowMember makes the set's nodes avoid member too. Each would otherwise stall a client's write to
+// learn that, and one that packs only forwarded bodies might do so seconds later. With SSDs, no packed body waits for a stripe.
+func (s *setClient) reportSlowMember(member uint8) {
+	config := &s.client.config
+	if config.SSD != nil || config.View.GetMap().GetFormatVersion() < clustermap.FormatVersion5 {
+		return
+	}
+	message := protocol.EncodeIntegers(int64(s.id), int64(member))
+	for _, recipient := range s.listMembers() {
+		if node := s.getNode(recipient); node != 0 && node != config.Transport.GetNodeID() {
+			config.Transport.Send(node, rpc.ClassInteractive, protocol.MethodReportSlowMember, message)
+		}
+	}
+}
+
+// handleReportSlowMember allows for a reporter that is itself the faulty one. Reports cost at most one member, and
+// never prolong a penalty, so a probe ends it after minSlowPenalty. The reporter's next try comes ever later.
+func (c *Client) handleReportSlowMember(reporter clustermap.NodeID, message []byte) {
+	reader := codec.NewReader(message)
+	id, member := clustermap.SetID(reader.Uvarint()), reader.Size()
+	if reader.Finish() != nil {
+		return
+	}
+	set, err := c.findSet(id)
+	if err != nil || member >= int64(len(set.health)) {
+		return
+	}
+	health := &set.health[member]
+	isOtherDown := func(other uint8) bool { return int64(other) != member && set.health[other].isDown.Load() }
+	if health.isPenalized() || slices.ContainsFunc(set.listMembers(), isOtherDown) {
+		return
+	}
+	health.chooseSlowPenalty() // If this node's own next write stalls, that counts as a repetition.
+	set.markDown(uint8(member), fmt.Errorf("node %d has reported a stalled write", reporter), minSlowPenalty)
+}
+
+func (h *memberHealth) isPenalized() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return time.Now().Before(h.penaltyEnd)
 }
 
 func (h *memberHealth) chooseSlowPenalty() time.Duration {

@@ -47,6 +47,9 @@ const (
 	MethodGrantAppend
 )
 
+// MethodReportSlowMember is a message to the Clients on a set's nodes, from format version 5.
+const MethodReportSlowMember = rpc.MethodBaseExtent + 192
+
 // Further methods of a drive.
 const (
 	MethodWriteCells = rpc.MethodBaseExtent + 160 + iota
