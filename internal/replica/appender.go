@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/poolstore/poolstore/internal/replica/raftlog"
 	"github.com/poolstore/poolstore/internal/reserve"
 )
 
@@ -15,46 +16,43 @@ const maxQueuedResponses = 4096
 // logWrite collects what the Raft loop produces while the previous write is in flight.
 type logWrite struct {
 	hasFrame  bool
-	frame     frame
+	frame     raftlog.Frame
 	responses []*raftpb.Message // delivered after the write
 	callbacks []func()          // run on the Raft loop after the write
 
 	released   []uint64 // segments that are no longer needed
 	spareLimit int
 
-	locations []entryLocation // set by the appender
-	segment   uint64          // set by the appender
+	receipt raftlog.Receipt // set by the appender
 }
 
 // appender performs one log write at a time on a goroutine of its own.
 type appender struct {
 	group    *Group
-	writer   logWriter
+	writer   *raftlog.Writer
 	closeErr error
 	requests chan *logWrite
 	results  chan *logWrite
 
 	// The Raft loop owns these fields.
-	pending *logWrite
-	busy    bool
+	pending      *logWrite
+	busy         bool
+	durableState raftlog.State // of the last frame that was written
 }
 
-func newAppender(g *Group, storage *logStorage) *appender {
-	a := &appender{
-		group:    g,
-		writer:   logWriter{directory: storage.directory},
-		requests: make(chan *logWrite, 1),
-		results:  make(chan *logWrite, 1),
-		pending:  &logWrite{},
+func newAppender(g *Group, storage *raftlog.Log) *appender {
+	return &appender{
+		group:        g,
+		writer:       storage.NewWriter(),
+		requests:     make(chan *logWrite, 1),
+		results:      make(chan *logWrite, 1),
+		pending:      &logWrite{},
+		durableState: storage.State,
 	}
-	if count := len(storage.segments); count > 0 {
-		a.writer.segment = storage.segments[count-1]
-	}
-	return a
 }
 
 func (a *appender) run() {
-	defer func() { a.closeErr = a.writer.close() }()
+	defer func() { a.closeErr = a.writer.Close() }()
 	for {
 		select {
 		case write := <-a.requests:
@@ -72,18 +70,19 @@ func (a *appender) run() {
 func (a *appender) performWrite(write *logWrite) (err error) {
 	if write.hasFrame {
 		start := time.Now()
-		a.writer.segmentBytes = a.group.getSegmentBytes()
-		a.writer.isSpaceCritical = a.group.getLocalSpace().Level >= reserve.LevelCritical
-		if write.locations, err = a.writer.writeFrame(&write.frame); err != nil {
+		limits := raftlog.Limits{
+			SegmentBytes:    a.group.getSegmentBytes(),
+			IsSpaceCritical: a.group.getLocalSpace().Level >= reserve.LevelCritical,
+		}
+		if write.receipt, err = a.writer.WriteFrame(&write.frame, limits); err != nil {
 			return err
 		}
-		write.segment = a.writer.segment
 		a.group.host.metrics.writeSeconds.Observe(time.Since(start).Seconds())
 		logSyncWaits.ObserveSince(start)
 		a.group.logIfSlow("log write", start)
 	}
 	if len(write.released) > 0 {
-		return a.writer.releaseSegments(write.released, write.spareLimit)
+		return a.writer.ReleaseSegments(write.released, write.spareLimit)
 	}
 	return nil
 }
@@ -92,17 +91,17 @@ func (a *appender) performWrite(write *logWrite) (err error) {
 func (l *raftLoop) appendToLog(previous position, entries []*raftpb.Entry) {
 	write := l.appender.pending
 	f := &write.frame
-	if write.hasFrame && previous.Index >= f.previous.Index && l.storage.contains(previous) {
-		f.entries = f.entries[:previous.Index-f.previous.Index]
+	if write.hasFrame && previous.Index >= f.Previous.Index && l.storage.Contains(previous) {
+		f.Entries = f.Entries[:previous.Index-f.Previous.Index]
 	} else {
-		write.hasFrame, f.previous, f.entries = true, previous, nil
+		write.hasFrame, f.Previous, f.Entries = true, previous, nil
 	}
-	f.entries = append(f.entries, entries...)
-	l.storage.appendEntries(previous, entries)
+	f.Entries = append(f.Entries, entries...)
+	l.storage.Append(previous, entries)
 }
 
 // saveState includes the durable state in the pending write.
-func (l *raftLoop) saveState() { l.appendToLog(l.storage.getLast(), nil) }
+func (l *raftLoop) saveState() { l.appendToLog(l.storage.GetLast(), nil) }
 
 // runWhenDurable calls callback once everything queued so far is written.
 func (l *raftLoop) runWhenDurable(callback func()) {

@@ -92,9 +92,12 @@ func (a *applier) runTask(task applyTask) error {
 	for len(task.entries) > 0 && task.entries[0].GetIndex() <= a.applied.Index {
 		task.entries = task.entries[1:]
 	}
-	if len(task.entries) == 0 {
+	if len(task.entries) == 0 && len(task.batches) == 0 {
 		a.group.events.push(task.onApplied)
 		return nil
+	}
+	if err := task.checkBatches(); err != nil {
+		return err
 	}
 	if first := task.entries[0].GetIndex(); first > max(a.applied.Index, bootstrapIndex)+1 {
 		return fmt.Errorf("entry %d does not continue the state machine at index %d", first, a.applied.Index)

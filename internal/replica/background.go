@@ -63,7 +63,7 @@ func (g *Group) ProposeBackground(ctx context.Context, command BackgroundCommand
 
 // popBackgroundBatches returns those of the next round. There are none while those of two rounds are not yet applied.
 func (l *raftLoop) popBackgroundBatches() []*proposalBatch {
-	if l.storage.appliedIndex < l.leadership.backgroundIndexes[0] {
+	if l.storage.AppliedIndex < l.leadership.backgroundIndexes[0] {
 		return nil
 	}
 	if l.group.gate.HasClients() {

@@ -75,14 +75,14 @@ func (g *Group) serveChoice(ctx context.Context, request choiceRequest) ([]byte,
 		return nil, err
 	}
 	generation, err := queryLoop(ctx, g, func(l *raftLoop, reply func(uint64)) {
-		if l.state.id != request.ReplicaID || l.restoring {
+		if l.state.ID != request.ReplicaID || l.restoring {
 			reply(0)
 			return
 		}
-		g.logger.Warn("operator override: this replica is chosen, and becomes the only voter", "lastIndex", l.storage.getLast().Index)
+		g.logger.Warn("operator override: this replica is chosen, and becomes the only voter", "lastIndex", l.storage.GetLast().Index)
 		l.raiseTerm(request.Term)
 		l.becomeOnlyVoter(request.MarkedGeneration, false)
-		reply(l.state.membership.Generation)
+		reply(l.state.Membership.Generation)
 	})
 	// A replica that has stopped meanwhile may not have stored the generation.
 	if err = cmp.Or(err, context.Cause(g.ctx)); err != nil {

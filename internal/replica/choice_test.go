@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/replica/snapshot"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
 
@@ -43,7 +44,7 @@ func TestLeaderSendsNoSnapshotThatItsOwnerRefuses(t *testing.T) {
 	runCluster(t, 3, 3, func(t *testing.T, c *testCluster) {
 		refusal, leader := errors.New("diverged"), c.getReplica(c.findLeader())
 		leader.config.CheckSnapshotSource = func() error { return refusal }
-		_, err := leader.serveOpenSnapshot(t.Context(), openSnapshotRequest{})
+		_, err := leader.serveOpenSnapshot(t.Context(), snapshot.OpenRequest{})
 		require.ErrorIs(t, err, refusal)
 	})
 }

@@ -21,8 +21,8 @@ func (g *Group) GetCommitMark(ctx context.Context) (clustermap.CommitMark, error
 // might belong to the log of an earlier generation.
 func (l *raftLoop) updateCommitMark() {
 	state := l.state
-	if mark := (clustermap.CommitMark{Generation: state.membership.Generation, Index: state.commit}); mark != l.commitMark &&
-		l.isRecovered() && !l.restoring && state.commit > bootstrapIndex && l.storage.getPosition(state.commit).Term == state.term {
+	if mark := (clustermap.CommitMark{Generation: state.Membership.Generation, Index: state.Commit}); mark != l.commitMark &&
+		l.isRecovered() && !l.restoring && state.Commit > bootstrapIndex && l.storage.GetPosition(state.Commit).Term == state.Term {
 		l.commitMark = mark
 	}
 }

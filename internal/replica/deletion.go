@@ -12,6 +12,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/replica/raftlog"
 )
 
 // LogDirectoryName is the name of GroupConfig.Directory within Storage.Directory.
@@ -49,13 +50,13 @@ type Storage struct {
 
 // ReadOwner returns the node whose replica wrote the log in directory, or zero if there is no log.
 func ReadOwner(filesystem drive.FS, directory string) (clustermap.NodeID, error) {
-	storage, err := readLogStorage(logDirectory{filesystem, directory})
+	storage, err := raftlog.OpenReadOnly(filesystem, directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return 0, nil
 	} else if err != nil {
 		return 0, err
 	}
-	return getNode(storage.state.id), nil
+	return getNode(storage.State.ID), nil
 }
 
 // Delete vacates Directory, whose replica must not be running, once the group has removed its vote.

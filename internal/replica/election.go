@@ -11,8 +11,8 @@ import (
 
 // getVoterRank returns the replica's distance from the last leader among the voters.
 func (l *raftLoop) getVoterRank() int {
-	voters := l.state.membership.Voters
-	return (slices.Index(voters, l.state.id) - slices.Index(voters, l.leaderID) - 1 + 2*len(voters)) % max(1,
+	voters := l.state.Membership.Voters
+	return (slices.Index(voters, l.state.ID) - slices.Index(voters, l.leaderID) - 1 + 2*len(voters)) % max(1,
 		len(voters))
 }
 
@@ -21,11 +21,11 @@ func (l *raftLoop) resetElectionTimer(timeout time.Duration) {
 }
 
 func (l *raftLoop) mayCampaign() bool {
-	return l.state.membership.IsVoter(l.state.id) && l.isRecovered() && !l.restoring && !l.detectStall()
+	return l.state.Membership.IsVoter(l.state.ID) && l.isRecovered() && !l.restoring && !l.detectStall()
 }
 
 func (l *raftLoop) advanceElection() time.Time {
-	if l.leadership != nil || l.recovery.polling || l.leaderID == 0 && !l.state.membership.IsVoter(l.state.id) {
+	if l.leadership != nil || l.recovery.polling || l.leaderID == 0 && !l.state.Membership.IsVoter(l.state.ID) {
 		return time.Time{}
 	}
 	if l.timer.checkExpired(l.now, l.getVoterRank(), l.leaderID != 0, l.raftState == raft.StateCandidate) {
@@ -45,9 +45,9 @@ func (l *raftLoop) stepLocal(kind raftpb.MessageType, term uint64) {
 func (l *raftLoop) receiveVoteRequest(m *raftpb.Message) {
 	if m.GetTerm() <= l.recovery.floor.Term ||
 		(position{Term: m.GetLogTerm(), Index: m.GetIndex()}).IsBehind(l.recovery.floor.Last) {
-		if m.GetTerm() <= l.state.term { // a rejection lets the candidate learn the term
+		if m.GetTerm() <= l.state.Term { // a rejection lets the candidate learn the term
 			l.transmit(&raftpb.Message{
-				Type: new(raftpb.MsgPreVoteResp), To: m.From, From: m.To, Term: new(l.state.term), Reject: new(true),
+				Type: new(raftpb.MsgPreVoteResp), To: m.From, From: m.To, Term: new(l.state.Term), Reject: new(true),
 			})
 		}
 		return
@@ -55,7 +55,7 @@ func (l *raftLoop) receiveVoteRequest(m *raftpb.Message) {
 	if l.timer.isLeaderUnresponsive(l.now) {
 		l.stepLocal(raftpb.MsgForgetLeader, 0)
 	}
-	if m.GetType() == raftpb.MsgVote && m.GetTerm() == l.state.term && l.raftState == raft.StateCandidate {
+	if m.GetType() == raftpb.MsgVote && m.GetTerm() == l.state.Term && l.raftState == raft.StateCandidate {
 		l.avoidSecondSplitVote(m)
 	}
 	l.step(m)
@@ -63,21 +63,21 @@ func (l *raftLoop) receiveVoteRequest(m *raftpb.Message) {
 
 // avoidSecondSplitVote lets the better of two candidates in one term retry first.
 func (l *raftLoop) avoidSecondSplitVote(request *raftpb.Message) {
-	own, other := l.storage.getLast(), position{Term: request.GetLogTerm(), Index: request.GetIndex()}
-	if own.IsBehind(other) || own == other && l.state.id < request.GetFrom() {
+	own, other := l.storage.GetLast(), position{Term: request.GetLogTerm(), Index: request.GetIndex()}
+	if own.IsBehind(other) || own == other && l.state.ID < request.GetFrom() {
 		l.resetElectionTimer(2 * l.timer.getRetryTimeout())
 	}
 }
 
 func (l *raftLoop) receiveVote(m *raftpb.Message) {
-	if m.GetReject() || m.GetTerm() != l.state.term {
+	if m.GetReject() || m.GetTerm() != l.state.Term {
 		l.step(m)
 		return
 	}
-	if l.raftState != raft.StateCandidate || !l.state.membership.IsVoter(m.GetFrom()) {
+	if l.raftState != raft.StateCandidate || !l.state.Membership.IsVoter(m.GetFrom()) {
 		return
 	}
-	for _, request := range l.election.addVote(m, l.state.membership.GetQuorum()) {
+	for _, request := range l.election.addVote(m, l.state.Membership.GetQuorum()) {
 		l.transmit(request)
 	}
 }

@@ -12,7 +12,7 @@ import (
 )
 
 func (c *testCluster) getMembership(node nodeID) membership {
-	members, err := queryLoop(c.test.Context(), c.getReplica(node).Group, func(l *raftLoop, reply func(membership)) { reply(l.state.membership) })
+	members, err := queryLoop(c.test.Context(), c.getReplica(node).Group, func(l *raftLoop, reply func(membership)) { reply(l.state.Membership) })
 	require.NoError(c.test, err)
 	return members
 }

@@ -6,11 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/zeebo/xxh3"
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/poolstore/poolstore/internal/codec"
-	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/replica/raftlog"
 	"github.com/poolstore/poolstore/internal/replica/recovery"
 	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/wait"
@@ -65,66 +62,26 @@ func (g *Group) ReadEntries(ctx context.Context, generation uint64, after Positi
 	if err := g.waitUntilApplied(ctx, generation, max(lastIndex, after.Index)); err != nil {
 		return nil, err
 	}
-	type slotRange struct {
-		slots []entrySlot
-		err   error
-	}
-	found, err := queryLoop(ctx, g, func(l *raftLoop, reply func(slotRange)) {
-		slots, err := l.copySlots(generation, after, lastIndex, maxBytes)
-		reply(slotRange{slots, err})
+	var found raftlog.Range
+	copyErr, err := queryLoop(ctx, g, func(l *raftLoop, reply func(error)) {
+		switch {
+		case l.state.Membership.Generation != generation || l.restoring || l.state.Commit < lastIndex:
+			reply(fmt.Errorf("replica no longer has index %d of generation %d", lastIndex, generation))
+		case !l.storage.Contains(after):
+			reply(fmt.Errorf("%w: term %d, index %d", ErrEntriesUnavailable, after.Term, after.Index))
+		default:
+			found = l.storage.CopyRange(after.Index, lastIndex, maxBytes)
+			reply(nil)
+		}
 	})
-	if err := errors.Join(err, found.err); err != nil {
+	if err := errors.Join(err, copyErr); err != nil {
 		return nil, err
 	}
-	entries := make([]Entry, len(found.slots))
-	var window readWindow
-	for offset, slot := range found.slots {
-		entry := &entries[offset]
-		entry.Position = Position{Term: slot.term, Index: after.Index + 1 + uint64(offset)}
-		if slot.kind != raftpb.EntryNormal || slot.length == 0 {
-			continue
-		} else if slot.cached != nil {
-			entry.Data = slot.cached.Data
-		} else if entry.Data, err = window.readSlot(logDirectory{g.config.FS, g.config.Directory}, slot); err != nil {
-			return nil, fmt.Errorf("%w: entry %d: %w", ErrEntriesUnavailable, entry.Index, err)
-		}
+	var entries []Entry
+	if err := found.Read(func(p Position, data []byte) { entries = append(entries, Entry{p, data}) }); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrEntriesUnavailable, err)
 	}
 	return entries, nil
-}
-
-func (l *raftLoop) copySlots(generation uint64, after Position, lastIndex uint64, maxBytes int) (slots []entrySlot, err error) {
-	const entryHeaderBytes = 16
-	switch {
-	case l.state.membership.Generation != generation || l.restoring || l.state.commit < lastIndex:
-		return nil, fmt.Errorf("replica no longer has index %d of generation %d", lastIndex, generation)
-	case !l.storage.contains(after):
-		return nil, fmt.Errorf("%w: term %d, index %d", ErrEntriesUnavailable, after.Term, after.Index)
-	}
-	for index := after.Index + 1; index <= lastIndex; index++ {
-		slot := *l.storage.getSlot(index)
-		if maxBytes -= slot.length + entryHeaderBytes; maxBytes < 0 && len(slots) > 0 {
-			break
-		}
-		slots = append(slots, slot)
-	}
-	return slots, nil
-}
-
-// readSlot returns the data of a written entry, and moves the window if necessary.
-// It runs outside the Raft loop, so the segment may have been recycled, which the checksum shows.
-func (w *readWindow) readSlot(directory logDirectory, slot entrySlot) ([]byte, error) {
-	location := slot.location
-	if w.segment != location.segment || location.offset < w.offset || int(location.offset-w.offset)+slot.length > len(w.data) {
-		*w = readWindow{segment: location.segment, offset: drive.AlignDown(location.offset), length: readWindowBytes + slot.length}
-		if err := w.load(directory); err != nil {
-			return nil, err
-		}
-	}
-	data := w.data[min(len(w.data), int(location.offset-w.offset)):]
-	if len(data) < slot.length || xxh3.Hash(data[:slot.length]) != location.checksum {
-		return nil, fmt.Errorf("%s fails its checksum", directory.getPath(location.segment))
-	}
-	return data[:slot.length], nil
 }
 
 // ReadSnapshot passes a snapshot at minIndex or later to read, with its position. The context of read ends when the replica stops.

@@ -87,9 +87,9 @@ func TestTransferWaitsUntilTheSuccessorHasAppliedAMembershipChange(t *testing.T)
 		c.getApplyDuration.Store(new(func([]Command) time.Duration { return 20 * time.Millisecond }))
 		leader := c.getReplica(1)
 		_, err := queryLoop(t.Context(), leader.Group, func(l *raftLoop, reply func(bool)) {
-			next := l.state.membership
+			next := l.state.Membership
 			next.Version++
-			reply(l.proposeMembership(raftpb.ConfChangeUpdateNode, l.state.id, next))
+			reply(l.proposeMembership(raftpb.ConfChangeUpdateNode, l.state.ID, next))
 		})
 		require.NoError(t, err)
 		time.Sleep(15 * time.Millisecond)

@@ -32,5 +32,5 @@ func (f *followerLag) recordProgress(term, commitIndex, lastIndex uint64, now ti
 
 // isCatchingUp reports whether a voter is too far behind to help a commit, although it may not have restarted.
 func (l *raftLoop) isCatchingUp() bool {
-	return l.state.membership.IsVoter(l.state.id) && (l.restoring || l.lag.isExcessive && l.lag.term == l.state.term)
+	return l.state.Membership.IsVoter(l.state.ID) && (l.restoring || l.lag.isExcessive && l.lag.term == l.state.Term)
 }

@@ -6,6 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/poolstore/poolstore/internal/replica/raftlog"
+	"github.com/poolstore/poolstore/internal/replica/snapshot"
 	"github.com/poolstore/poolstore/internal/reserve"
 )
 
@@ -14,7 +16,7 @@ const responsiveAge = 2 * heartbeatInterval
 
 // followerTracker is what a leader has learned from its followers' responses in one term. It performs no I/O.
 type followerTracker struct {
-	state     *durableState // the leader's ID, membership and commit index
+	state     *raftlog.State // the leader's ID, membership and commit index
 	byID      map[uint64]*follower
 	tickCount int // the heartbeat intervals of the term
 }
@@ -75,29 +77,29 @@ func (t *followerTracker) recordResponse(m *raftpb.Message, now time.Time) {
 }
 
 func (t *followerTracker) hasCaughtUp(f *follower) bool {
-	return f.matchIndex+maxApplyLag/4 >= t.state.commit
+	return f.matchIndex+maxApplyLag/4 >= t.state.Commit
 }
 
 func (t *followerTracker) dropFormerMembers() {
-	maps.DeleteFunc(t.byID, func(id uint64, _ *follower) bool { return !t.state.membership.Contains(id) })
+	maps.DeleteFunc(t.byID, func(id uint64, _ *follower) bool { return !t.state.Membership.Contains(id) })
 }
 
 // hasActiveQuorum reports whether a quorum has answered within maxUnansweredHeartbeats.
 func (t *followerTracker) hasActiveQuorum() bool {
 	activeCount := 0
-	for _, id := range t.state.membership.Voters {
-		if id == t.state.id || t.tickCount-t.getFollower(id).contactTick <= maxUnansweredHeartbeats {
+	for _, id := range t.state.Membership.Voters {
+		if id == t.state.ID || t.tickCount-t.getFollower(id).contactTick <= maxUnansweredHeartbeats {
 			activeCount++
 		}
 	}
-	return activeCount >= t.state.membership.GetQuorum()
+	return activeCount >= t.state.Membership.GetQuorum()
 }
 
 // listResponsiveMembers returns the leader, and then the members that answer it and store minimumIndex.
 func (t *followerTracker) listResponsiveMembers(minimumIndex uint64, now time.Time) []uint64 {
-	ids := []uint64{t.state.id}
+	ids := []uint64{t.state.ID}
 	for id, f := range t.byID {
-		if t.state.membership.Contains(id) && now.Sub(f.contactTime) < responsiveAge && f.matchIndex >= minimumIndex {
+		if t.state.Membership.Contains(id) && now.Sub(f.contactTime) < responsiveAge && f.matchIndex >= minimumIndex {
 			ids = append(ids, id)
 		}
 	}
@@ -107,7 +109,7 @@ func (t *followerTracker) listResponsiveMembers(minimumIndex uint64, now time.Ti
 // getTransferCandidate returns the state of a voter that could take over now, or nil.
 func (t *followerTracker) getTransferCandidate(id uint64, now time.Time) *follower {
 	f := t.byID[id]
-	if f == nil || !t.state.membership.IsVoter(id) || !f.isFitToLead || now.Sub(f.contactTime) > responsiveAge ||
+	if f == nil || !t.state.Membership.IsVoter(id) || !f.isFitToLead || now.Sub(f.contactTime) > responsiveAge ||
 		!t.hasCaughtUp(f) {
 		return nil
 	}
@@ -117,7 +119,7 @@ func (t *followerTracker) getTransferCandidate(id uint64, now time.Time) *follow
 // findBestVoter returns the best of the voters that could take over now, or zero.
 func (t *followerTracker) findBestVoter(now time.Time) (bestID uint64) {
 	var best *follower
-	for _, id := range t.state.membership.Voters {
+	for _, id := range t.state.Membership.Voters {
 		if f := t.getTransferCandidate(id, now); f != nil && (best == nil || f.isBetterSuccessor(best)) {
 			best, bestID = f, id
 		}
@@ -127,10 +129,10 @@ func (t *followerTracker) findBestVoter(now time.Time) (bestID uint64) {
 
 // getReplicatedIndex returns the highest index of log that is applied, and stored by every
 // follower that has answered after contactTime and can still catch up from log.
-func (t *followerTracker) getReplicatedIndex(log *logStorage, contactTime time.Time) uint64 {
-	index := log.appliedIndex
+func (t *followerTracker) getReplicatedIndex(log *raftlog.Log, contactTime time.Time) uint64 {
+	index := log.AppliedIndex
 	for _, f := range t.byID {
-		if f.matchIndex < index && f.matchIndex >= log.base.Index && f.contactTime.After(contactTime) {
+		if f.matchIndex < index && f.matchIndex >= log.GetBase().Index && f.contactTime.After(contactTime) {
 			index = f.matchIndex
 		}
 	}
@@ -140,7 +142,7 @@ func (t *followerTracker) getReplicatedIndex(log *logStorage, contactTime time.T
 // isNeededAfterSnapshot reports whether a follower that catches up from a snapshot still needs the entry at index.
 func (t *followerTracker) isNeededAfterSnapshot(index uint64, now time.Time) bool {
 	for _, f := range t.byID {
-		if f.snapshotIndex != 0 && index > max(f.snapshotIndex, f.matchIndex) && now.Sub(f.contactTime) < snapshotTimeout {
+		if f.snapshotIndex != 0 && index > max(f.snapshotIndex, f.matchIndex) && now.Sub(f.contactTime) < snapshot.ChunkTimeout {
 			return true
 		}
 	}
@@ -150,10 +152,10 @@ func (t *followerTracker) isNeededAfterSnapshot(index uint64, now time.Time) boo
 // combineSpace returns the space of the leader and the voters that answer, as reserve.CombineVoters judges it.
 func (t *followerTracker) combineSpace(local reserve.Space, now time.Time) reserve.Space {
 	spaces := []reserve.Space{local}
-	for _, id := range t.state.membership.Voters {
+	for _, id := range t.state.Membership.Voters {
 		if f := t.byID[id]; f != nil && f.hasSpace && now.Sub(f.contactTime) < checkQuorumInterval {
 			spaces = append(spaces, f.space)
 		}
 	}
-	return reserve.CombineVoters(spaces, t.state.membership.GetQuorum())
+	return reserve.CombineVoters(spaces, t.state.Membership.GetQuorum())
 }

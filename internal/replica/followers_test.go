@@ -6,12 +6,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/poolstore/poolstore/internal/replica/raftlog"
+	"github.com/poolstore/poolstore/internal/replica/snapshot"
 )
 
 // newTestTracker returns the tracker of leader 1, with the voters 2 and 3 and the learner 4.
 func newTestTracker() *followerTracker {
 	members := membership{Voters: []uint64{1, 2, 3}, Learners: []uint64{4}}
-	return &followerTracker{state: &durableState{id: 1, commit: 1000, membership: members}}
+	return &followerTracker{state: &raftlog.State{ID: 1, Commit: 1000, Membership: members}}
 }
 
 func TestOnlyDialledResponsesCountTowardsTheActiveQuorum(t *testing.T) {
@@ -42,14 +45,14 @@ func TestSuccessorIsACurrentVoterThatIsFitAndAnswers(t *testing.T) {
 		}
 		test.change(tracker.getFollower(3))
 		require.Equal(t, test.expectedID, tracker.findBestVoter(testTime), name)
-		tracker.state.commit += maxApplyLag
+		tracker.state.Commit += maxApplyLag
 		require.Zero(t, tracker.findBestVoter(testTime), "%s: every voter lags", name)
 	}
 }
 
 func TestLogIsRetainedOnlyForFollowersThatCanCatchUpFromIt(t *testing.T) {
-	tracker, log := newTestTracker(), &logStorage{appliedIndex: 1000}
-	log.base.Index = 100
+	tracker, log := newTestTracker(), &raftlog.Log{AppliedIndex: 1000}
+	log.Append(position{Term: 1, Index: 100}, nil)
 	*tracker.getFollower(2) = follower{matchIndex: 900, contactTime: testTime}
 	*tracker.getFollower(3) = follower{matchIndex: 500, contactTime: testTime.Add(-time.Minute)}
 	*tracker.getFollower(4) = follower{matchIndex: 50, snapshotIndex: 300, contactTime: testTime}
@@ -57,5 +60,5 @@ func TestLogIsRetainedOnlyForFollowersThatCanCatchUpFromIt(t *testing.T) {
 	require.EqualValues(t, 500, tracker.getReplicatedIndex(log, testTime.Add(-time.Hour)))
 	require.False(t, tracker.isNeededAfterSnapshot(300, testTime))
 	require.True(t, tracker.isNeededAfterSnapshot(301, testTime))
-	require.False(t, tracker.isNeededAfterSnapshot(301, testTime.Add(snapshotTimeout)))
+	require.False(t, tracker.isNeededAfterSnapshot(301, testTime.Add(snapshot.ChunkTimeout)))
 }

@@ -27,8 +27,8 @@ func IsCountedOverride(generation uint64) bool {
 // getNextGeneration returns the generation of an override. It is above markedGeneration too, so
 // that the commit marks of lost entries no longer apply, and above those in the log, which an absent voter may have applied.
 func (l *raftLoop) getNextGeneration(markedGeneration uint64) uint64 {
-	highest := max(l.state.membership.Generation, markedGeneration)
-	for _, logged := range l.storage.listMemberships(l.dispatchedIndex) {
+	highest := max(l.state.Membership.Generation, markedGeneration)
+	for _, logged := range l.storage.ListMemberships(l.dispatchedIndex) {
 		highest = max(highest, logged.Generation)
 	}
 	return GetGenerationAfter(highest, l.now)
@@ -36,10 +36,10 @@ func (l *raftLoop) getNextGeneration(markedGeneration uint64) uint64 {
 
 // startGeneration installs a membership without consensus. It may be called only within restartRaft.
 func (l *raftLoop) startGeneration(generation uint64, voters []uint64) {
-	if l.storage.getLast().Index == 0 {
+	if l.storage.GetLast().Index == 0 {
 		l.resetLog(position{Term: bootstrapIndex, Index: bootstrapIndex})
 	}
-	l.state.membership = membership{Generation: generation, Version: 1, Voters: voters}
+	l.state.Membership = membership{Generation: generation, Version: 1, Voters: voters}
 	l.recovery = recoveryState{isIdentitySaved: true}
 }
 
@@ -60,9 +60,9 @@ func (l *raftLoop) becomeOnlyVoter(markedGeneration uint64, isStateShared bool) 
 		l.replaceIdentity("it starts a generation")
 		generation := l.getNextGeneration(markedGeneration)
 		if isStateShared {
-			l.recordOwnFork(generation, l.storage.getLast(), false)
+			l.recordOwnFork(generation, l.storage.GetLast(), false)
 		}
-		l.startGeneration(generation, []uint64{l.state.id})
+		l.startGeneration(generation, []uint64{l.state.ID})
 	})
 	l.timer.deadline = l.now
 }
@@ -70,7 +70,7 @@ func (l *raftLoop) becomeOnlyVoter(markedGeneration uint64, isStateShared bool) 
 // isGenerationDue reports whether the replica has accepted an override that has started no generation yet.
 // As a leader it then proposes no command.
 func (l *raftLoop) isGenerationDue() bool {
-	return l.recovery.overriddenGeneration != 0 && l.recovery.overriddenGeneration == l.state.membership.Generation
+	return l.recovery.overriddenGeneration != 0 && l.recovery.overriddenGeneration == l.state.Membership.Generation
 }
 
 // advanceGeneration starts the generation of an override that has kept a quorum. That
@@ -80,14 +80,14 @@ func (l *raftLoop) advanceGeneration() time.Time {
 	case !l.isGenerationDue():
 	case s == nil:
 		if l.leaderID != 0 && l.now.After(l.recovery.overrideDeadline) &&
-			l.storage.getPosition(l.state.commit).Term == l.state.term {
+			l.storage.GetPosition(l.state.Commit).Term == l.state.Term {
 			l.recovery.overriddenGeneration = 0 // The leader has taken no part in the override.
 		}
-	case l.storage.appliedIndex >= max(s.firstIndex, s.membershipIndex):
-		next := l.state.membership
+	case l.storage.AppliedIndex >= max(s.firstIndex, s.membershipIndex):
+		next := l.state.Membership
 		next.Generation = l.getNextGeneration(0)
 		next.Version++
-		if l.proposeMembership(raftpb.ConfChangeUpdateNode, l.state.id, next) {
+		if l.proposeMembership(raftpb.ConfChangeUpdateNode, l.state.ID, next) {
 			l.recordOwnFork(next.Generation, l.recovery.overriddenLast, true)
 			l.group.logger.Info("starting a generation with the same voters", "generation", next.Generation)
 		}
@@ -100,10 +100,10 @@ func (l *raftLoop) advanceGeneration() time.Time {
 // An unapplied entry may start a higher one. If it never committed, adopting it would make a live group discard its
 // logs. If it did, its voters need this log. So the replica stays silent until p shows that they have no quorum left.
 func (l *raftLoop) observeGeneration(generation uint64, p poll) (isReached bool) {
-	if generation <= l.state.membership.Generation {
+	if generation <= l.state.Membership.Generation {
 		return true
 	}
-	for _, logged := range l.storage.listMemberships(l.dispatchedIndex) {
+	for _, logged := range l.storage.ListMemberships(l.dispatchedIndex) {
 		if logged.Generation == generation { // from advanceGeneration, so it repeats committed voters
 			l.restartRaft(func() { l.adoptMembership(logged) })
 			return true
@@ -121,10 +121,10 @@ func (l *raftLoop) observeGeneration(generation uint64, p poll) (isReached bool)
 		l.stopAsSuperseded(generation, fmt.Sprintf("an override has started generation %d", generation))
 		return false
 	}
-	if l.storage.getLast().Index > 0 || len(l.state.membership.Voters) > 0 { // a restore adopts voters before it has a log
+	if l.storage.GetLast().Index > 0 || len(l.state.Membership.Voters) > 0 { // a restore adopts voters before it has a log
 		l.rejoin("an override has replaced the membership", false)
 	}
-	l.state.membership.Generation = generation
+	l.state.Membership.Generation = generation
 	l.saveState()
 	return true
 }

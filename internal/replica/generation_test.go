@@ -80,9 +80,9 @@ func TestVoterThatHasNotAppliedTheNewGenerationKeepsItsLog(t *testing.T) {
 func (c *testCluster) logGeneration(leader nodeID) (generation uint64) {
 	generation = uint64(time.Now().Add(time.Hour).UnixMilli())
 	isProposed, err := queryLoop(c.test.Context(), c.getReplica(leader).Group, func(l *raftLoop, reply func(bool)) {
-		next := l.state.membership
+		next := l.state.Membership
 		next.Generation, next.Version = generation, next.Version+1
-		reply(l.proposeMembership(raftpb.ConfChangeUpdateNode, l.state.id, next))
+		reply(l.proposeMembership(raftpb.ConfChangeUpdateNode, l.state.ID, next))
 	})
 	require.NoError(c.test, err)
 	require.True(c.test, isProposed)
@@ -174,7 +174,7 @@ func TestFencedMajorityCannotChangeTheNewGenerationAfterAPartition(t *testing.T)
 					for _, node := range []nodeID{2, 3} {
 						_ = c.proposeAt(node) // only the leader accepts it
 						_, err := queryLoop(t.Context(), c.getReplica(node).Group, func(l *raftLoop, reply func(bool)) {
-							l.raiseTerm(l.state.term + 1)
+							l.raiseTerm(l.state.Term + 1)
 							reply(true)
 						})
 						require.NoError(t, err)

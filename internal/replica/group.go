@@ -13,6 +13,8 @@ import (
 
 	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/replica/raftlog"
+	"github.com/poolstore/poolstore/internal/replica/snapshot"
 )
 
 const (
@@ -50,7 +52,7 @@ type Group struct {
 	readers            readerQueue
 	callbacks          callbackMonitor
 	applier            *applier
-	snapshots          sync.Map // the latest *snapshotSession of each follower, by replica ID
+	snapshots          snapshot.Server
 
 	published         atomic.Pointer[publishedStatus]
 	heartbeatSender   atomic.Uint64                     // the last one while the replica was polling
@@ -72,7 +74,7 @@ type publishedStatus struct {
 
 func newGroup(host *Host, config GroupConfig) (*Group, error) {
 	config.LogBytes = cmp.Or(config.LogBytes, DefaultLogBytes)
-	storage, err := openLogStorage(logDirectory{config.FS, config.Directory})
+	storage, err := raftlog.Open(config.FS, config.Directory)
 	if err != nil {
 		return nil, err
 	}
@@ -85,8 +87,8 @@ func newGroup(host *Host, config GroupConfig) (*Group, error) {
 	g.applier = &applier{
 		group:      g,
 		tasks:      newQueue[applyTask](),
-		applied:    storage.getPosition(storage.appliedIndex),
-		membership: storage.state.membership,
+		applied:    storage.GetPosition(storage.AppliedIndex),
+		membership: storage.State.Membership,
 	}
 	g.loop.publishStatus()
 	return g, nil

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/replica/snapshot"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
 
@@ -137,7 +138,7 @@ func TestLeadershipLeavesOnResignAndReturnsToThePreferredNode(t *testing.T) {
 
 func TestLogIsTruncatedAndALaggingFollowerRestoresASnapshot(t *testing.T) {
 	runCluster(t, 5, 5, func(t *testing.T, c *testCluster) {
-		c.snapshotPaddingBytes = 2*snapshotChunkBytes + 5
+		c.snapshotPaddingBytes = 2*snapshot.ChunkBytes + 5
 		c.crash(5)
 		c.commitCommands(100)
 		c.start(5)

@@ -50,15 +50,15 @@ func (l *raftLoop) updateLeader(state *raft.SoftState) {
 	}
 	if state.RaftState == raft.StateLeader {
 		l.leadership = &leadership{
-			firstIndex:   l.storage.getLast().Index + 1,
+			firstIndex:   l.storage.GetLast().Index + 1,
 			nextTickTime: l.now,
 			appends:      newAppendDelayQueue(l.transmitAppend),
 			references:   payloadReferences{},
 		}
-		l.group.proposals.setTerm(l.state.term)
+		l.group.proposals.setTerm(l.state.Term)
 		l.countLeadership(1)
 		l.group.host.metrics.elections.Inc()
-		l.group.logger.Info("replica became leader", "term", l.state.term)
+		l.group.logger.Info("replica became leader", "term", l.state.Term)
 	}
 }
 
@@ -73,7 +73,7 @@ func (l *raftLoop) advanceLeadership() time.Time {
 	if s == nil {
 		return time.Time{}
 	}
-	if s.cancel == nil && l.storage.appliedIndex >= s.firstIndex {
+	if s.cancel == nil && l.storage.AppliedIndex >= s.firstIndex {
 		l.startLeading()
 	}
 	isTickDue := !l.now.Before(s.nextTickTime)
@@ -142,12 +142,12 @@ func (l *raftLoop) startLeading() {
 }
 
 func (l *raftLoop) detectStall() bool {
-	return l.stalls.detectStall(l.now, l.appender.busy, l.dispatchedIndex > l.storage.appliedIndex, l.leadership != nil)
+	return l.stalls.detectStall(l.now, l.appender.busy, l.dispatchedIndex > l.storage.AppliedIndex, l.leadership != nil)
 }
 
 func (l *raftLoop) isFitToLead() bool {
 	return l.mayCampaign() && !l.resigned && !l.stalls.isCoolingDown(l.now) && !l.group.callbacks.detectStall(l.now) &&
-		l.state.commit < l.storage.appliedIndex+maxApplyLag/4
+		l.state.Commit < l.storage.AppliedIndex+maxApplyLag/4
 }
 
 // wasImpairedWithin reports whether the node has lacked CPU time within period, loses packets, or has a slow log.
@@ -184,7 +184,7 @@ func (l *raftLoop) advanceTransfer() {
 	case s.transferTarget == 0:
 	case !l.now.Before(s.transferDeadline):
 		s.transferTarget = 0
-		l.raft.TransferLeader(l.state.id) // aborts the transfer
+		l.raft.TransferLeader(l.state.ID) // aborts the transfer
 	case !s.transferStarted && (len(s.proposed) == 0 || l.detectStall() || l.slowLog.isSlow()):
 		s.transferStarted = true
 		l.raft.TransferLeader(s.transferTarget)

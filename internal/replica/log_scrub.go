@@ -2,10 +2,8 @@ package replica
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"io/fs"
-	"slices"
+
+	"github.com/poolstore/poolstore/internal/replica/raftlog"
 )
 
 // ScrubLog replays the log's files, and stops the replica if a restart would find less than it
@@ -14,34 +12,22 @@ import (
 func (g *Group) ScrubLog(ctx context.Context) error {
 	var last position
 	var savedID uint64
-	replayed, err := queryLoop(ctx, g, func(l *raftLoop, reply func(*logStorage)) {
-		last = l.storage.getLast()
+	scrub, err := queryLoop(ctx, g, func(l *raftLoop, reply func(*raftlog.Scrub)) {
+		last = l.storage.GetLast()
 		if l.recovery.isIdentitySaved {
-			savedID = l.state.id
+			savedID = l.state.ID
 		}
-		l.runWhenDurable(func() {
-			reply(&logStorage{directory: l.storage.directory, segments: slices.Clone(l.storage.segments)})
-		})
+		l.runWhenDurable(func() { reply(l.storage.StartScrub()) })
 	})
 	if err != nil {
 		return err
 	}
-	for _, segment := range replayed.segments {
-		// A segment that is released meanwhile raises the base in memory as well.
-		if err := replayed.replaySegment(segment); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			g.Fail(fmt.Errorf("scrub %s: %w", replayed.directory.getPath(segment), err))
-			return g.Err()
-		}
+	damage := scrub.Replay()
+	if damage == nil {
+		damage, err = queryLoop(ctx, g, func(l *raftLoop, reply func(error)) { reply(l.storage.FinishScrub(scrub, last, savedID)) })
 	}
-	isDamaged, err := queryLoop(ctx, g, func(l *raftLoop, reply func(bool)) {
-		hasEntries := l.storage.contains(last) && last.Index > l.storage.base.Index
-		hasID := savedID == l.state.id && slices.Equal(replayed.segments, l.storage.segments)
-		reply(hasID && replayed.state.id != savedID ||
-			hasEntries && (!replayed.contains(last) || replayed.base.Index > l.storage.base.Index))
-	})
-	if isDamaged {
-		g.Fail(fmt.Errorf("the Raft log is damaged: its files hold indexes %d to %d, but it ends at %d",
-			replayed.base.Index+1, replayed.getLast().Index, last.Index))
+	if damage != nil {
+		g.Fail(damage)
 		return g.Err()
 	}
 	return err

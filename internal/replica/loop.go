@@ -11,13 +11,14 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/replica/raftlog"
 )
 
 // raftLoop is the protocol state of a replica. One goroutine owns it.
 type raftLoop struct {
 	group   *Group
-	storage *logStorage
-	state   *durableState // of storage
+	storage *raftlog.Log
+	state   *raftlog.State // of storage
 	raft    *raft.RawNode
 	bootID  []byte    // distinguishes this run of the replica from all others
 	now     time.Time // read once per iteration
@@ -53,12 +54,12 @@ type raftLoop struct {
 	publishedMembership membership
 }
 
-func newRaftLoop(g *Group, storage *logStorage) *raftLoop {
+func newRaftLoop(g *Group, storage *raftlog.Log) *raftLoop {
 	l := &raftLoop{
 		group:     g,
 		storage:   storage,
-		state:     &storage.state,
-		followers: followerTracker{state: &storage.state},
+		state:     &storage.State,
+		followers: followerTracker{state: &storage.State},
 		bootID:    codec.AppendUint64(nil, rand.Uint64()),
 		now:       time.Now(),
 		appender:  newAppender(g, storage),
@@ -73,7 +74,7 @@ func newRaftLoop(g *Group, storage *logStorage) *raftLoop {
 // createRawNode starts Raft from storage, all of whose entries must be durable.
 func (l *raftLoop) createRawNode() {
 	node, err := raft.NewRawNode(&raft.Config{
-		ID:                        l.state.id,
+		ID:                        l.state.ID,
 		HeartbeatTick:             1,
 		ElectionTick:              int(checkQuorumInterval / heartbeatInterval), // only leaders tick
 		Storage:                   l.storage,
@@ -145,6 +146,7 @@ func (l *raftLoop) runIteration() time.Time {
 	}
 	l.startWrite()
 	l.startDeferredRead()
+	l.assertConsistent()
 	l.publishStatus()
 	return next
 }
@@ -176,9 +178,9 @@ func (l *raftLoop) processReady() {
 	for l.raft.HasReady() {
 		ready := l.raft.Ready()
 		if hardState := ready.HardState; hardState != nil {
-			l.state.term, l.state.vote, l.state.commit = hardState.GetTerm(), hardState.GetVote(), hardState.GetCommit()
+			l.state.Term, l.state.Vote, l.state.Commit = hardState.GetTerm(), hardState.GetVote(), hardState.GetCommit()
 			l.clearFailedRestore()
-			l.slowLog.observeCommit(l.state.commit, l.now)
+			l.slowLog.observeCommit(l.state.Commit, l.now)
 		}
 		if ready.SoftState != nil {
 			l.updateLeader(ready.SoftState)
@@ -210,9 +212,9 @@ func (l *raftLoop) getRole() Role {
 		return RoleLeader
 	case l.isCatchingUp():
 		return RoleRecovering
-	case l.state.membership.IsVoter(l.state.id):
+	case l.state.Membership.IsVoter(l.state.ID):
 		return RoleFollower
-	case l.state.membership.Contains(l.state.id) || l.leaderID != 0:
+	case l.state.Membership.Contains(l.state.ID) || l.leaderID != 0:
 		return RoleLearner
 	}
 	return RoleIdle
@@ -220,18 +222,38 @@ func (l *raftLoop) getRole() Role {
 
 func (l *raftLoop) publishStatus() {
 	g := l.group
-	g.commitIndex.Store(l.state.commit)
-	old, role, members := g.published.Load(), l.getRole(), l.state.membership
-	if old.Role == role && old.Leader == getNode(l.leaderID) && old.Term == l.state.term &&
+	g.commitIndex.Store(l.state.Commit)
+	old, role, members := g.published.Load(), l.getRole(), l.state.Membership
+	if old.Role == role && old.Leader == getNode(l.leaderID) && old.Term == l.state.Term &&
 		old.WaitReason == l.recovery.waitReason &&
 		members.Version == l.publishedMembership.Version && members.Generation == l.publishedMembership.Generation {
 		return
 	}
 	l.publishedMembership = members
 	g.published.Store(&publishedStatus{changed: make(chan struct{}), Status: Status{
-		Role: role, Leader: getNode(l.leaderID), Term: l.state.term, Generation: members.Generation,
+		Role: role, Leader: getNode(l.leaderID), Term: l.state.Term, Generation: members.Generation,
 		Voters: getNodes(members.Voters), Learners: getNodes(members.Learners),
 		WaitReason: l.recovery.waitReason,
 	}})
 	close(old.changed)
+}
+
+// startDeferredRead loads the entries that a lagging follower needs, and then resumes replication.
+func (l *raftLoop) startDeferredRead() {
+	g, read := l.group, l.storage.StartDeferredRead()
+	if read == nil {
+		return
+	}
+	g.goroutines.Go(func() {
+		read.Load()
+		g.events.push(func() {
+			if isLoaded, err := l.storage.FinishDeferredRead(read); err != nil {
+				g.Fail(fmt.Errorf("read the Raft log: %w", err))
+			} else if isLoaded {
+				for _, id := range l.followers.listResponsiveMembers(0, l.now)[1:] {
+					l.step(&raftpb.Message{Type: new(raftpb.MsgHeartbeatResp), From: &id, Term: new(l.state.Term)})
+				}
+			}
+		})
+	})
 }

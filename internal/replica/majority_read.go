@@ -18,13 +18,6 @@ import (
 // current if a majority finds no entry after that index that conflicts with it. A change of the membership conflicts
 // with every read, because a different majority may have committed what follows. models/majorityread checks this.
 
-// A replica keeps its last applied entries in memory, up to both limits, to compare them with the reads of a
-// follower that lags. That lag is maxAppendDelay plus followerApplyDelay, or 70 entries of an unpaced leader.
-const (
-	retainedEntryCount = 256
-	retainedBytes      = 2 << 20
-)
-
 // ErrReadUnconfirmed means that a majority read may have missed a committed command.
 var ErrReadUnconfirmed = rpc.NewError("replica.read_unconfirmed", "a majority has not confirmed the read")
 
@@ -48,9 +41,9 @@ type logSuffix struct {
 func (g *Group) ReadWithMajority(ctx context.Context, read func() (scope []byte, err error)) error {
 	var request confirmRequest
 	members, err := queryLoop(ctx, g, func(l *raftLoop, reply func(membership)) {
-		request.Generation, request.Index = l.state.membership.Generation, l.storage.appliedIndex
+		request.Generation, request.Index = l.state.Membership.Generation, l.storage.AppliedIndex
 		if l.mayConfirmReads() {
-			reply(l.state.membership)
+			reply(l.state.Membership)
 		} else {
 			reply(membership{})
 		}
@@ -130,21 +123,17 @@ func (g *Group) hasConflict(scope []byte, entry *raftpb.Entry) bool {
 
 // mayConfirmReads reports whether the log has all that this voter has acknowledged, and continues its state machine.
 func (l *raftLoop) mayConfirmReads() bool {
-	return l.isRecovered() && l.state.membership.IsVoter(l.state.id) && !l.restoring && l.state.restoring.Index == 0
+	return l.isRecovered() && l.state.Membership.IsVoter(l.state.ID) && !l.restoring && l.state.Restoring.Index == 0
 }
 
 func (l *raftLoop) getLogSuffix(request confirmRequest) logSuffix {
 	storage := l.storage
-	if !l.mayConfirmReads() || l.state.membership.Generation != request.Generation {
+	if !l.mayConfirmReads() || l.state.Membership.Generation != request.Generation {
 		return logSuffix{err: fmt.Errorf("%w: the replica is not a recovered voter of generation %d",
 			ErrReadUnconfirmed, request.Generation)}
 	}
-	if request.Index < max(storage.evictedIndex, storage.base.Index) {
+	if request.Index < storage.GetEvictedIndex() {
 		return logSuffix{err: fmt.Errorf("%w: the entry after index %d is not in memory", ErrReadUnconfirmed, request.Index)}
 	}
-	suffix := logSuffix{replicaID: l.state.id}
-	for index := request.Index; index < storage.getLast().Index; index++ {
-		suffix.entries = append(suffix.entries, storage.getSlot(index+1).cached)
-	}
-	return suffix
+	return logSuffix{replicaID: l.state.ID, entries: storage.ListCachedEntries(request.Index, storage.GetLast().Index)}
 }

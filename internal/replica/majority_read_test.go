@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/replica/raftlog"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
 
@@ -40,7 +41,7 @@ func TestMajorityReadFailsOnlyForAConflictInItsScope(t *testing.T) {
 			require.Error(t, c.readWithMajority(3, "missed"))
 			time.Sleep(2 * followerApplyDelay)
 		}
-		for range retainedEntryCount {
+		for range raftlog.RetainedEntryCount {
 			c.commitCommand("other")
 		}
 		require.Error(t, c.readWithMajority(3, "missed"), "node 2 has evicted the entry")

@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/replica/recovery"
 )
 
@@ -42,40 +41,5 @@ func applyMembershipChange(m membership, kind raftpb.ConfChangeType, id uint64) 
 	m.Version++
 	m.Voters, m.IsSettled = voters, m.IsSettled && slices.Equal(voters, m.Voters)
 	m.Learners = update(m.Learners, kind == raftpb.ConfChangeAddLearnerNode)
-	return m
-}
-
-// appendMembership ends a settled membership with a byte that format version 4 does not define.
-func appendMembership(dst []byte, m membership) []byte {
-	dst = codec.AppendUvarint(dst, m.Generation)
-	dst = codec.AppendUvarint(dst, m.Version)
-	for _, ids := range [][]uint64{m.Voters, m.Learners} {
-		dst = codec.AppendUvarint(dst, len(ids))
-		for _, id := range ids {
-			dst = codec.AppendUint64(dst, id)
-		}
-	}
-	if m.IsSettled {
-		dst = codec.AppendBool(dst, true)
-	}
-	return dst
-}
-
-// decodeMembership is for data that holds nothing else.
-func decodeMembership(data []byte) (membership, error) {
-	reader := codec.NewReader(data)
-	m := readMembership(reader)
-	m.IsSettled = reader.Len() > 0 && reader.Bool()
-	return m, reader.Finish()
-}
-
-// readMembership stops before the byte of IsSettled.
-func readMembership(reader *codec.Reader) membership {
-	m := membership{Generation: reader.Uvarint(), Version: reader.Uvarint()}
-	for _, ids := range []*[]uint64{&m.Voters, &m.Learners} {
-		for range reader.Count() {
-			*ids = append(*ids, reader.Uint64())
-		}
-	}
 	return m
 }

@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/replica/raftlog"
 )
 
 const wireFormatVersion = 1
@@ -42,7 +43,7 @@ func encodeMessage(group GroupID, m *raftpb.Message) [][]byte {
 	}
 	parts := make([][]byte, 0, 2*len(m.Entries))
 	for _, entry := range m.Entries {
-		header = appendEntryHeader(header, entry)
+		header = raftlog.AppendEntryHeader(header, entry)
 		parts = append(parts, header, entry.Data)
 		header = header[len(header):]
 	}
@@ -68,7 +69,7 @@ func decodeMessage(data []byte) (GroupID, *raftpb.Message, error) {
 	fields.reject = reader.Bool()
 	m.Type, m.Reject, m.Context = &fields.kind, &fields.reject, reader.Bytes()
 	for i := range reader.Count() {
-		m.Entries = append(m.Entries, readEntry(reader, m.GetIndex()+1+uint64(i)))
+		m.Entries = append(m.Entries, raftlog.ReadEntry(reader, m.GetIndex()+1+uint64(i)))
 	}
 	return group, m, reader.Finish()
 }

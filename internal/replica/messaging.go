@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/poolstore/poolstore/internal/replica/raftlog"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
@@ -16,8 +17,8 @@ func (l *raftLoop) sendMessage(m *raftpb.Message) {
 	leadership := l.leadership
 	switch m.GetType() {
 	case raftpb.MsgApp:
-		if leadership != nil && m.GetTerm() == l.state.term {
-			leadership.appends.sendAppend(m, l.now, l.state.commit)
+		if leadership != nil && m.GetTerm() == l.state.Term {
+			leadership.appends.sendAppend(m, l.now, l.state.Commit)
 			return
 		}
 	case raftpb.MsgReadIndexResp:
@@ -26,11 +27,11 @@ func (l *raftLoop) sendMessage(m *raftpb.Message) {
 			m.Index = new(max(m.GetIndex(), leadership.firstIndex)) // see confirmRead
 		}
 	case raftpb.MsgHeartbeat:
-		if leadership != nil && m.GetTerm() == l.state.term {
+		if leadership != nil && m.GetTerm() == l.state.Term {
 			if !leadership.readQuorum.admitHeartbeat(m) {
 				return
 			}
-			match := l.storage.getPosition(l.followers.getFollower(m.GetTo()).matchIndex)
+			match := l.storage.GetPosition(l.followers.getFollower(m.GetTo()).matchIndex)
 			m.Index, m.LogTerm = &match.Index, &match.Term
 		}
 	case raftpb.MsgHeartbeatResp:
@@ -53,7 +54,7 @@ func (l *raftLoop) sendMessage(m *raftpb.Message) {
 		}
 	case raftpb.MsgSnap:
 		m.Index, m.LogTerm = m.Snapshot.Metadata.Index, m.Snapshot.Metadata.Term
-		m.Context = appendMembership(nil, l.state.membership)
+		m.Context = raftlog.AppendMembership(nil, l.state.Membership)
 		l.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure) // so that Raft repeats the offer
 	}
 	l.transmit(m)
@@ -83,16 +84,16 @@ func (l *raftLoop) receiveMessage(m *raftpb.Message) {
 	if l.recovery.polling && m.GetType() == raftpb.MsgHeartbeat {
 		l.group.heartbeatSender.Store(m.GetFrom())
 	}
-	if m.GetTo() != l.state.id || l.recovery.polling {
+	if m.GetTo() != l.state.ID || l.recovery.polling {
 		return
 	}
 	switch m.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		l.receiveLeaderMessage(m)
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		if l.leadership != nil && m.GetTerm() == l.state.term && l.state.membership.Contains(m.GetFrom()) {
+		if l.leadership != nil && m.GetTerm() == l.state.Term && l.state.Membership.Contains(m.GetFrom()) {
 			l.followers.recordResponse(m, l.now)
-			l.leadership.readQuorum.recordResponse(m, l.state.membership)
+			l.leadership.readQuorum.recordResponse(m, l.state.Membership)
 			if m.GetReject() && m.GetIndex() <= l.followers.getMatchIndex(m.GetFrom()) {
 				// Raft would resend the same append without a delay. The next heartbeat reaches checkAcknowledgedEntry.
 				return
@@ -106,7 +107,7 @@ func (l *raftLoop) receiveMessage(m *raftpb.Message) {
 	case msgConfirmVote:
 		l.confirmVote(m)
 	case msgConfirmVoteResp:
-		for _, vote := range l.election.addConfirmation(m, l.state.term, l.state.membership.GetQuorum()) {
+		for _, vote := range l.election.addConfirmation(m, l.state.Term, l.state.Membership.GetQuorum()) {
 			l.step(vote)
 		}
 	case raftpb.MsgTimeoutNow:
@@ -123,7 +124,7 @@ func (l *raftLoop) receiveTransfer(m *raftpb.Message) {
 		return
 	}
 	l.step(m)
-	if deadline := l.now.Add(transferTimeout); l.raft.BasicStatus().GetTerm() == m.GetTerm() && l.dispatchedIndex > l.storage.appliedIndex {
+	if deadline := l.now.Add(transferTimeout); l.raft.BasicStatus().GetTerm() == m.GetTerm() && l.dispatchedIndex > l.storage.AppliedIndex {
 		l.group.applier.tasks.push(applyTask{exclusive: func() error {
 			l.group.events.push(func() {
 				if l.now.Before(deadline) && !l.recovery.polling && l.mayCampaign() {
@@ -136,7 +137,7 @@ func (l *raftLoop) receiveTransfer(m *raftpb.Message) {
 }
 
 func (l *raftLoop) receiveLeaderMessage(m *raftpb.Message) {
-	if m.GetTerm() < l.state.term {
+	if m.GetTerm() < l.state.Term {
 		l.step(m) // tells the sender that it is deposed
 		return
 	}
@@ -153,10 +154,10 @@ func (l *raftLoop) receiveLeaderMessage(m *raftpb.Message) {
 		l.receiveSnapshotOffer(m)
 	default:
 		// A dropped append is sent again after a later heartbeat.
-		isBacklogged := l.state.commit > l.dispatchedIndex+maxApplyLag && l.dispatchedIndex > l.storage.appliedIndex
+		isBacklogged := l.state.Commit > l.dispatchedIndex+maxApplyLag && l.dispatchedIndex > l.storage.AppliedIndex
 		if !l.restoring && !isBacklogged && !l.mustWaitForSpace(m) && len(l.appender.pending.responses) < maxQueuedResponses {
 			l.step(m)
 		}
 	}
-	l.lag.recordProgress(m.GetTerm(), commitIndex, l.storage.getLast().Index, l.now)
+	l.lag.recordProgress(m.GetTerm(), commitIndex, l.storage.GetLast().Index, l.now)
 }

@@ -51,12 +51,8 @@ func (g *Group) ReadDuringBarrier(ctx context.Context, read func() (scope []byte
 
 func (l *raftLoop) sampleLeader() leaderSample {
 	storage := l.storage
-	if l.getRole() != RoleLeader || storage.appliedIndex < storage.evictedIndex {
+	if l.getRole() != RoleLeader || storage.AppliedIndex < storage.GetEvictedIndex() {
 		return leaderSample{}
 	}
-	sample := leaderSample{term: l.state.term}
-	for index := storage.appliedIndex; index < l.state.commit; index++ {
-		sample.unapplied = append(sample.unapplied, storage.getSlot(index+1).cached)
-	}
-	return sample
+	return leaderSample{term: l.state.Term, unapplied: storage.ListCachedEntries(storage.AppliedIndex, l.state.Commit)}
 }

@@ -149,8 +149,8 @@ func (g *Group) serveOverride(ctx context.Context, request overrideRequest) ([]b
 	return queryLoop(ctx, g, func(l *raftLoop, reply func([]byte)) {
 		if l.leaderID == 0 {
 			g.logger.Warn("operator override: recovering without the absent voters; acknowledged writes may be lost")
-			l.recovery.overriddenGeneration, l.recovery.fenced = l.state.membership.Generation, request.Fenced
-			l.recovery.overriddenLast, l.recovery.overrideDeadline = l.storage.getLast(), l.now.Add(overrideDuration)
+			l.recovery.overriddenGeneration, l.recovery.fenced = l.state.Membership.Generation, request.Fenced
+			l.recovery.overriddenLast, l.recovery.overrideDeadline = l.storage.GetLast(), l.now.Add(overrideDuration)
 		}
 		reply(nil)
 	})

@@ -17,18 +17,18 @@ import (
 //	2  propose  Raft loop  advanceProposals  Raft, which emits 3a and 3b at once
 //	3a persist  appender   queueAppend       logWrite: one write and one fsync for all pending entries
 //	3b send     Raft loop  sendMessage       appendDelayQueue and the transport; each follower runs 3a
-//	4  commit   Raft loop  dispatchEntries   the applier's tasks, once a quorum has finished 3a
+//	4  commit   Raft loop  dispatchEntries   the applier's tasks, once a quorum and this replica have finished 3a
 //	5  apply    applier    runTask           StateMachine.Apply, then the proposers' callbacks
 //
 // Stage 2 turns all queued commands into one entry. It waits for the last entry to commit and,
 // under load, for pacing. Those are the only deliberate delays on the leader's path. background.go adds the
 // commands that no client waits for.
 //
-// Invariants:
+// Invariants, which invariants.go asserts as far as one replica can observe them:
 //
 //   - Commands are applied in the order of stage 1, and each callback runs exactly once.
 //   - An acknowledgement, the leader's own too, reaches Raft only after the fsync of its entry.
-//     The leader need not be in the quorum, so stage 5 can precede its own 3a.
+//     The leader need not be in the quorum, so an entry can commit before the leader's own 3a.
 //   - A command that fails before stage 2 is certainly not applied. A later failure is ErrOutcomeUnknown.
 //   - The Raft loop waits for neither the disk nor the state machine in these stages. So each queue has a
 //     bound instead: maxQueuedBytes at 1, maxProposedBytes from 2 to 4, and on a follower
@@ -99,7 +99,7 @@ func (l *raftLoop) advanceProposals() time.Time {
 		followsBurst := l.group.proposals.hasBurstEnded.Swap(false)
 		readers := l.takeReadersForEntry()
 		l.pacing.recordEntry(l.now, len(batch.callbacks), followsBurst)
-		leadership.appends.chooseEagerVoters(l.pacing.entries.IsLoaded(), l.state.membership, l.state.id,
+		leadership.appends.chooseEagerVoters(l.pacing.entries.IsLoaded(), l.state.Membership, l.state.ID,
 			l.followers.getMatchIndex)
 		if !l.appendBatches(append([]*proposalBatch{batch}, l.popBackgroundBatches()...)) {
 			l.group.notifyReaders(readers, ErrNotLeader)
@@ -125,13 +125,13 @@ func (l *raftLoop) appendBatches(batches []*proposalBatch) (isAppended bool) {
 	for i, batch := range batches {
 		entries[i] = &raftpb.Entry{Data: batch.data}
 	}
-	if l.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(l.state.id), Entries: entries}) != nil {
+	if l.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(l.state.ID), Entries: entries}) != nil {
 		failBatches(batches, ErrNotLeader)
 		return false
 	}
 	// Every change of Raft is followed by processReady, so the entries come directly after those in storage.
 	for i, batch := range batches {
-		batch.index, batch.proposeTime = l.storage.getLast().Index+1+uint64(i), l.now
+		batch.index, batch.proposeTime = l.storage.GetLast().Index+1+uint64(i), l.now
 		if batch.reference != nil {
 			leadership.references[batch.index], batch.reference.proposeTime = batch.reference, l.now
 		}
@@ -141,8 +141,8 @@ func (l *raftLoop) appendBatches(batches []*proposalBatch) (isAppended bool) {
 	leadership.proposed = append(leadership.proposed, batches...)
 	l.processReady()
 	last := batches[len(batches)-1]
-	if last.index != l.storage.getLast().Index {
-		panic(fmt.Errorf("proposal has index %d, expected %d", l.storage.getLast().Index, last.index))
+	if last.index != l.storage.GetLast().Index {
+		panic(fmt.Errorf("proposal has index %d, expected %d", l.storage.GetLast().Index, last.index))
 	}
 	if last.isBackground() {
 		leadership.backgroundIndexes = [2]uint64{leadership.backgroundIndexes[1], last.index}
@@ -156,13 +156,13 @@ func (l *raftLoop) appendBatches(batches []*proposalBatch) (isAppended bool) {
 
 func (l *raftLoop) getProposalDueTime() time.Time {
 	return l.pacing.getEntryDueTime(l.now, l.group.proposals.hasBurstEnded.Load(),
-		l.leadership != nil && l.state.commit < l.leadership.clientIndex)
+		l.leadership != nil && l.state.Commit < l.leadership.clientIndex)
 }
 
 // queueAppend handles MsgStorageAppend. A new commit index alone is not worth a write.
 func (l *raftLoop) queueAppend(m *raftpb.Message, mustSync bool) {
 	if len(m.Entries) > 0 {
-		l.appendToLog(l.storage.getPosition(m.Entries[0].GetIndex()-1), m.Entries)
+		l.appendToLog(l.storage.GetPosition(m.Entries[0].GetIndex()-1), m.Entries)
 	} else if mustSync {
 		l.saveState()
 	}
@@ -176,11 +176,11 @@ func (l *raftLoop) queueAppend(m *raftpb.Message, mustSync bool) {
 func (l *raftLoop) startWrite() {
 	a := l.appender
 	if write := a.pending; !a.busy && (write.hasFrame || len(write.released) > 0) {
-		write.frame.state = *l.state
+		write.frame.State = *l.state
 		a.pending, a.busy, l.stalls.writeStartTime = &logWrite{}, true, l.now
-		if l.leadership != nil && len(write.frame.entries) > 0 {
-			l.slowLog.startWrite(l.storage.getLast().Index)
-			l.slowLog.observeCommit(l.state.commit, l.now)
+		if l.leadership != nil && len(write.frame.Entries) > 0 {
+			l.slowLog.startWrite(l.storage.GetLast().Index)
+			l.slowLog.observeCommit(l.state.Commit, l.now)
 		}
 		a.requests <- write
 	}
@@ -192,8 +192,8 @@ func (l *raftLoop) finishWrite(write *logWrite) {
 	a.busy = false
 	if write.hasFrame {
 		l.slowLog.finishWrite(l.stalls.writeStartTime, l.now)
-		l.storage.setLocations(write.frame.entries, write.locations)
-		l.recordSegmentWrite(write.segment)
+		a.durableState = write.frame.State
+		l.recordLogWrite(l.storage.RecordWrite(&write.frame, write.receipt))
 	}
 	if next := a.pending; !next.hasFrame { // its responses waited only for this write
 		write.responses, next.responses = append(write.responses, next.responses...), nil
@@ -209,7 +209,8 @@ func (l *raftLoop) finishWrite(write *logWrite) {
 
 func (l *raftLoop) deliverResponses(responses []*raftpb.Message) {
 	for _, response := range responses {
-		if response.GetTo() == l.state.id {
+		l.assertDurable(response)
+		if response.GetTo() == l.state.ID {
 			l.step(response)
 		} else {
 			l.sendMessage(response)
@@ -219,7 +220,8 @@ func (l *raftLoop) deliverResponses(responses []*raftpb.Message) {
 
 // dispatchEntries handles MsgStorageApply.
 func (l *raftLoop) dispatchEntries(m *raftpb.Message) {
-	if l.dispatchedIndex == l.storage.appliedIndex {
+	l.assertDispatchable(m.Entries)
+	if l.dispatchedIndex == l.storage.AppliedIndex {
 		l.stalls.applyStartTime = l.now
 	}
 	l.dispatchedIndex, l.hasDispatched = m.Entries[len(m.Entries)-1].GetIndex(), true
@@ -260,9 +262,9 @@ func (l *raftLoop) dispatchTask(entries []*raftpb.Entry, responses []*raftpb.Mes
 	task := applyTask{
 		entries:    entries,
 		batches:    l.popProposedBatches(lastIndex),
-		membership: l.state.membership,
+		membership: l.state.Membership,
 		onApplied: func() {
-			l.storage.appliedIndex, l.stalls.applyStartTime = max(l.storage.appliedIndex, min(lastIndex, l.dispatchedIndex)), l.now
+			l.storage.AppliedIndex, l.stalls.applyStartTime = max(l.storage.AppliedIndex, min(lastIndex, l.dispatchedIndex)), l.now
 			if node == l.raft {
 				l.deliverResponses(responses)
 			}

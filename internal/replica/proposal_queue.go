@@ -16,6 +16,8 @@ const (
 	maxQueuedBytes = 64 << 20
 	// maxProposedBytes bounds the entries that are in the log but not yet with the applier.
 	maxProposedBytes = 16 << 20
+	// maxSpareBufferBytes holds a few full entries, and keeps one huge proposal from pinning its buffer.
+	maxSpareBufferBytes = 4 << 20
 )
 
 // proposalBatch is the commands of one log entry, each with a length prefix.
@@ -128,7 +130,7 @@ func (q *proposalQueue) popBackground(maxCost int) (batches []*proposalBatch) {
 func (q *proposalQueue) recycleBuffer(buffer []byte) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if cap(buffer) <= maxRetainedBufferBytes && cap(buffer) > cap(q.spareBuffer) {
+	if cap(buffer) <= maxSpareBufferBytes && cap(buffer) > cap(q.spareBuffer) {
 		q.spareBuffer = buffer[:0]
 	}
 }

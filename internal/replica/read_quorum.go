@@ -44,7 +44,7 @@ func (l *raftLoop) requestReadIndex(requestContext []byte) {
 	q := &l.leadership.readQuorum
 	q.targets, q.responders, q.hedgeTime = q.responders, q.targets[:0], l.now.Add(max(minReadHedgeDelay,
 		l.pacing.reads.GetHedgeDelay()))
-	if len(q.targets)+1 < l.state.membership.GetQuorum() {
+	if len(q.targets)+1 < l.state.Membership.GetQuorum() {
 		q.targets, q.hedgeTime = q.targets[:0], time.Time{}
 	}
 	q.isRestricted = true

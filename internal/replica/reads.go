@@ -118,7 +118,7 @@ func (l *raftLoop) confirmRead(state raft.ReadState) {
 func (l *raftLoop) completeReads() {
 	for r := &l.reads; len(r.batches) > 0; r.batches = r.batches[1:] {
 		switch batch := r.batches[0]; {
-		case batch.index != 0 && batch.index <= l.storage.appliedIndex:
+		case batch.index != 0 && batch.index <= l.storage.AppliedIndex:
 			l.group.notifyReaders(batch.callbacks, nil)
 		case !l.now.Before(batch.deadline):
 			l.group.notifyReaders(batch.callbacks, ErrNotLeader)

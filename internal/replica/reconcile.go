@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/replica/raftlog"
 )
 
 // preferredTransferInterval is the least time between an election, or a failed
@@ -160,21 +160,21 @@ func (t membershipTarget) findRemovableVoter(members membership, leaderID uint64
 // changeMembership proposes the next change and reports whether there was one.
 func (l *raftLoop) changeMembership(target membershipTarget) bool {
 	s := l.leadership
-	if l.storage.appliedIndex < s.membershipIndex {
+	if l.storage.AppliedIndex < s.membershipIndex {
 		return true
 	}
-	minimumIndex := max(s.firstIndex, s.membershipIndex, l.state.commit-min(l.state.commit, maxApplyLag))
-	kind, id := target.planChange(l.state.membership, l.state.id, l.followers.listResponsiveMembers(minimumIndex, l.now))
+	minimumIndex := max(s.firstIndex, s.membershipIndex, l.state.Commit-min(l.state.Commit, maxApplyLag))
+	kind, id := target.planChange(l.state.Membership, l.state.ID, l.followers.listResponsiveMembers(minimumIndex, l.now))
 	switch id {
 	case 0:
-		next := l.state.membership
+		next := l.state.Membership
 		next.Version, next.IsSettled = next.Version+1, true
-		return target.mustSettle(l.state.membership) && l.storage.appliedIndex >= s.firstIndex &&
-			l.proposeMembership(raftpb.ConfChangeUpdateNode, l.state.id, next)
-	case l.state.id:
+		return target.mustSettle(l.state.Membership) && l.storage.AppliedIndex >= s.firstIndex &&
+			l.proposeMembership(raftpb.ConfChangeUpdateNode, l.state.ID, next)
+	case l.state.ID:
 		return l.startOptionalTransfer(target.currentIDs[target.nodes[0]]) || l.transferToBestVoter()
 	}
-	if l.proposeMembership(kind, id, applyMembershipChange(l.state.membership, kind, id)) {
+	if l.proposeMembership(kind, id, applyMembershipChange(l.state.Membership, kind, id)) {
 		l.group.logger.Info("changing the membership", "change", kind.String(), "node", getNode(id))
 	}
 	return true
@@ -183,26 +183,18 @@ func (l *raftLoop) changeMembership(target membershipTarget) bool {
 // proposeMembership appends an entry with next. The leader must have applied every earlier membership entry.
 func (l *raftLoop) proposeMembership(kind raftpb.ConfChangeType, id uint64, next membership) (isProposed bool) {
 	s := l.leadership
-	if l.raft.ProposeConfChange(&raftpb.ConfChange{Type: &kind, NodeId: &id, Context: appendMembership(nil, next)}) != nil {
+	if l.raft.ProposeConfChange(&raftpb.ConfChange{Type: &kind, NodeId: &id, Context: raftlog.AppendMembership(nil, next)}) != nil {
 		return false
 	}
 	l.processReady()
-	s.membershipIndex = l.storage.getLast().Index
+	s.membershipIndex = l.storage.GetLast().Index
 	return true
-}
-
-func decodeMembershipEntry(entry *raftpb.Entry) (membership, error) {
-	var change raftpb.ConfChange
-	if err := proto.Unmarshal(entry.Data, &change); err != nil {
-		return membership{}, err
-	}
-	return decodeMembership(change.Context)
 }
 
 // applyMembershipEntry switches to the membership in a committed entry, unless it is an old one.
 func (l *raftLoop) applyMembershipEntry(entry *raftpb.Entry) {
-	previous := l.state.membership
-	next, err := decodeMembershipEntry(entry)
+	previous := l.state.Membership
+	next, err := raftlog.DecodeMembershipEntry(entry)
 	if err != nil {
 		panic(fmt.Errorf("decode the membership at index %d: %w", entry.GetIndex(), err))
 	}
@@ -220,7 +212,7 @@ func (l *raftLoop) applyMembershipEntry(entry *raftpb.Entry) {
 	applyDifference(raftpb.ConfChangeAddLearnerNode, next.Learners, previous.Learners)
 	applyDifference(raftpb.ConfChangeRemoveNode,
 		slices.Concat(previous.Voters, previous.Learners), slices.Concat(next.Voters, next.Learners))
-	l.state.membership = next
+	l.state.Membership = next
 	l.saveState()
 	l.followers.dropFormerMembers()
 }

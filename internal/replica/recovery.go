@@ -39,7 +39,7 @@ type recoveryState struct {
 
 // isRecovered reports whether the log holds all that the replica may ever have acknowledged.
 func (l *raftLoop) isRecovered() bool {
-	return !l.recovery.polling && !l.storage.getLast().IsBehind(l.recovery.floor.Last)
+	return !l.recovery.polling && !l.storage.GetLast().IsBehind(l.recovery.floor.Last)
 }
 
 // reconcileWithStateMachine decides at start-up whether the log continues the state machine.
@@ -48,27 +48,27 @@ func (l *raftLoop) reconcileWithStateMachine() {
 	applied := g.config.StateMachine.GetAppliedIndex()
 	g.appliedIndex.Store(applied)
 	// Without a log, the state machine may still hold an earlier generation's state with the snapshot's index.
-	mayBeStale := storage.getLast().Index == 0 && state.membership.Generation > 1
-	if snapshot := state.restoring; snapshot.Index != 0 && snapshot.Index == applied && !storage.contains(snapshot) && !mayBeStale {
+	mayBeStale := storage.GetLast().Index == 0 && state.Membership.Generation > 1
+	if snapshot := state.Restoring; snapshot.Index != 0 && snapshot.Index == applied && !storage.Contains(snapshot) && !mayBeStale {
 		l.appendToLog(snapshot, nil)
 	}
-	state.restoring = position{}
-	if storage.base.Index == bootstrapIndex {
+	state.Restoring = position{}
+	if storage.GetBase().Index == bootstrapIndex {
 		applied = max(applied, bootstrapIndex)
 	}
 	switch {
-	case state.id == 0 && applied == 0:
-		state.id = newReplicaID(g.config.Node)
+	case state.ID == 0 && applied == 0:
+		state.ID = newReplicaID(g.config.Node)
 		if generation, exists := g.host.supersedingGenerations.Load(g.config.ID); exists {
-			state.membership.Generation = generation.(uint64)
+			state.Membership.Generation = generation.(uint64)
 		}
-	case getNode(state.id) != g.config.Node || applied < storage.base.Index || applied > storage.getLast().Index:
+	case getNode(state.ID) != g.config.Node || applied < storage.GetBase().Index || applied > storage.GetLast().Index:
 		l.discardLog()
 		l.replaceIdentity("the log does not continue the state machine")
 		l.saveState()
 	default:
-		state.commit = max(min(state.commit, storage.getLast().Index), applied)
-		storage.appliedIndex, l.dispatchedIndex = applied, applied
+		state.Commit = max(min(state.Commit, storage.GetLast().Index), applied)
+		storage.AppliedIndex, l.dispatchedIndex = applied, applied
 		l.recovery = recoveryState{polling: true, isIdentitySaved: true, waitReason: pollingReason}
 	}
 }
@@ -78,9 +78,9 @@ func (l *raftLoop) reconcileWithStateMachine() {
 // has replaced it. Its files and the state machine stay until the snapshot of a leader is durable.
 func (l *raftLoop) discardLog() {
 	l.appendToLog(position{}, nil)
-	l.state.restoring = position{}
-	l.state.commit, l.storage.appliedIndex, l.dispatchedIndex, l.truncation.flushedIndex = 0, 0, 0, 0
-	l.state.membership = membership{Generation: max(l.state.membership.Generation, 1)}
+	l.state.Restoring = position{}
+	l.state.Commit, l.storage.AppliedIndex, l.dispatchedIndex, l.truncation.flushedIndex = 0, 0, 0, 0
+	l.state.Membership = membership{Generation: max(l.state.Membership.Generation, 1)}
 }
 
 // replaceIdentity takes an ID that has promised nothing, and so needs no recovery.
@@ -88,7 +88,7 @@ func (l *raftLoop) discardLog() {
 func (l *raftLoop) replaceIdentity(reason string) {
 	l.group.logger.Warn("replica takes a new ID", "reason", reason)
 	l.group.host.metrics.rejoins.Inc()
-	l.state.id, l.state.vote = newReplicaID(l.group.config.Node), 0
+	l.state.ID, l.state.Vote = newReplicaID(l.group.config.Node), 0
 	l.recovery = recoveryState{}
 }
 
@@ -106,10 +106,10 @@ func (l *raftLoop) rejoin(reason string, keepLog bool) {
 // A follower that has lost such an entry can only continue under a new ID.
 func (l *raftLoop) checkAcknowledgedEntry(heartbeat *raftpb.Message) bool {
 	match := position{Term: heartbeat.GetLogTerm(), Index: heartbeat.GetIndex()}
-	local := l.storage.getPosition(match.Index)
-	if match.Index > l.storage.getLast().Index || match.Term != 0 && local.Term != 0 && local != match {
-		if isContradicted := match.Index <= l.state.commit; isContradicted && l.group.config.KeepsSuperseded {
-			l.stopAsSuperseded(l.state.membership.Generation, "its committed entries contradict the leader's")
+	local := l.storage.GetPosition(match.Index)
+	if match.Index > l.storage.GetLast().Index || match.Term != 0 && local.Term != 0 && local != match {
+		if isContradicted := match.Index <= l.state.Commit; isContradicted && l.group.config.KeepsSuperseded {
+			l.stopAsSuperseded(l.state.Membership.Generation, "its committed entries contradict the leader's")
 		} else {
 			l.rejoin("the log has lost acknowledged entries", !isContradicted)
 		}
@@ -123,7 +123,7 @@ func (l *raftLoop) checkAcknowledgedEntry(heartbeat *raftpb.Message) bool {
 
 // raiseTerm makes the replica ignore leaders below term.
 func (l *raftLoop) raiseTerm(term uint64) {
-	if term > l.state.term {
+	if term > l.state.Term {
 		l.stepLocal(raftpb.MsgForgetLeader, term)
 		l.processReady()
 	}
@@ -154,14 +154,14 @@ func (l *raftLoop) getReport() report {
 		marks = witness.GetDriveMarks()
 	}
 	return report{
-		ID: l.state.id, Term: l.state.term, Last: l.storage.getLast(),
-		Commit:     max(l.state.commit, l.group.appliedIndex.Load()),
-		Membership: l.state.membership, LoggedVersion: l.storage.getLoggedVersion(),
+		ID: l.state.ID, Term: l.state.Term, Last: l.storage.GetLast(),
+		Commit:     max(l.state.Commit, l.group.appliedIndex.Load()),
+		Membership: l.state.Membership, LoggedVersion: l.storage.GetLoggedVersion(),
 		IsRecovered: l.isRecovered(), IsLeader: l.getRole() == RoleLeader,
 		IsOverridden: l.now.Before(l.recovery.overrideDeadline), Fenced: l.recovery.fenced,
 		Fork:        l.group.host.getFork(l.group.config.ID),
-		IsRestoring: l.state.restoring.Index != 0, StoredCommit: marks.Stored, MayRecoverAsLearner: true, ServesOverride: true,
-		IsDriveRestored: marks.IsDriveRestored(), History: l.getHistory(), TermStarts: l.storage.listTermStarts(maxReportedTerms),
+		IsRestoring: l.state.Restoring.Index != 0, StoredCommit: marks.Stored, MayRecoverAsLearner: true, ServesOverride: true,
+		IsDriveRestored: marks.IsDriveRestored(), History: l.getHistory(), TermStarts: l.storage.ListTermStarts(maxReportedTerms),
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/replica/raftlog"
 	"github.com/poolstore/poolstore/internal/replica/recovery"
 )
 
@@ -45,7 +46,7 @@ func (h *Host) recordFork(group GroupID, fork recovery.Fork) {
 // recordOwnFork must precede the start of generation, which continues this replica's log from last.
 func (l *raftLoop) recordOwnFork(generation uint64, last position, hadQuorum bool) {
 	l.group.host.recordFork(l.group.config.ID,
-		recovery.Fork{Generation: generation, ParentGeneration: l.state.membership.Generation, Last: last, HadQuorum: hadQuorum})
+		recovery.Fork{Generation: generation, ParentGeneration: l.state.Membership.Generation, Last: last, HadQuorum: hadQuorum})
 }
 
 // GetIntactParent returns the generation that generation continues with a quorum, or zero if it does not or that is unknown.
@@ -64,8 +65,8 @@ func (g *Group) fetchFork(ctx context.Context, node clustermap.NodeID, generatio
 }
 
 // mayHoldLostEntries reports whether storage may have entries that the log of generation lacks.
-func (h *Host) mayHoldLostEntries(group GroupID, storage *logStorage, generation uint64) bool {
-	last, own := storage.getLast(), storage.state.membership.Generation
+func (h *Host) mayHoldLostEntries(group GroupID, storage *raftlog.Log, generation uint64) bool {
+	last, own := storage.GetLast(), storage.State.Membership.Generation
 	return own < generation && last.Index > bootstrapIndex && !h.getFork(group).Covers(generation, own, last)
 }
 
@@ -80,7 +81,7 @@ func (s Storage) mustKeep(generation uint64) (bool, error) {
 	if s.HasDiverged || generation <= 1 || s.IsReleased {
 		return s.HasDiverged, nil
 	}
-	switch log, err := readLogStorage(logDirectory{s.FS, path.Join(s.Directory, LogDirectoryName)}); {
+	switch log, err := raftlog.OpenReadOnly(s.FS, path.Join(s.Directory, LogDirectoryName)); {
 	case errors.Is(err, fs.ErrNotExist):
 		return false, nil
 	case errors.Is(err, drive.ErrCorrupt):

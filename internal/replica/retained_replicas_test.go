@@ -49,7 +49,7 @@ func TestReplicaWhoseCommittedEntriesContradictTheLeaderIsSuperseded(t *testing.
 		time.Sleep(time.Second)
 		follower := c.getReplica(3)
 		_, err := queryLoop(t.Context(), follower.Group, func(l *raftLoop, reply func(bool)) {
-			reply(l.checkAcknowledgedEntry(&raftpb.Message{Index: new(l.state.commit), LogTerm: new(l.state.term + 1)}))
+			reply(l.checkAcknowledgedEntry(&raftpb.Message{Index: new(l.state.Commit), LogTerm: new(l.state.Term + 1)}))
 		})
 		if err != nil { // The reply races with the stop.
 			require.ErrorIs(t, err, ErrSuperseded)

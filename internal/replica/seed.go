@@ -11,6 +11,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/replica/raftlog"
 )
 
 // Survey is what the replicas of a group report while an operator considers replacing its state.
@@ -64,21 +65,15 @@ type Seed struct {
 
 // WriteLog replaces the log in the directory of a replica that does not run. The other nodes join it as after an override.
 func (s Seed) WriteLog(filesystem drive.FS, replicaDirectory string) error {
-	directory := path.Join(replicaDirectory, LogDirectoryName)
-	if err := errors.Join(filesystem.RemoveAll(directory), filesystem.MkdirAll(directory)); err != nil {
-		return err
-	}
 	id := newReplicaID(s.Node)
-	writer := logWriter{directory: logDirectory{filesystem, directory}}
-	_, err := writer.writeFrame(&frame{previous: s.Last, state: durableState{
-		id: id, term: max(s.Term, s.Last.Term), commit: s.Last.Index,
-		membership: membership{Generation: s.Generation, Version: 1, Voters: []uint64{id}},
+	return raftlog.Replace(filesystem, path.Join(replicaDirectory, LogDirectoryName), &raftlog.Frame{Previous: s.Last, State: raftlog.State{
+		ID: id, Term: max(s.Term, s.Last.Term), Commit: s.Last.Index,
+		Membership: membership{Generation: s.Generation, Version: 1, Voters: []uint64{id}},
 	}})
-	return errors.Join(err, writer.close())
 }
 
 // HasEntries reports whether the log in Directory holds an entry, or cannot be read. Its replica must not be running.
 func (s Storage) HasEntries() bool {
-	log, err := readLogStorage(logDirectory{s.FS, path.Join(s.Directory, LogDirectoryName)})
-	return err != nil && !errors.Is(err, fs.ErrNotExist) || err == nil && log.getLast().Index > bootstrapIndex
+	log, err := raftlog.OpenReadOnly(s.FS, path.Join(s.Directory, LogDirectoryName))
+	return err != nil && !errors.Is(err, fs.ErrNotExist) || err == nil && log.GetLast().Index > bootstrapIndex
 }

@@ -48,7 +48,7 @@ func (l *raftLoop) mustWaitForSpace(m *raftpb.Message) bool {
 
 // isLogAwaitingFlush reports whether the log on a full filesystem has outgrown its limit during a flush.
 func (l *raftLoop) isLogAwaitingFlush() bool {
-	return l.truncation.flushing && len(l.storage.segments) > 2*fullSegmentCount && l.group.isLocallyFull()
+	return l.truncation.flushing && l.storage.CountSegments() > 2*fullSegmentCount && l.group.isLocallyFull()
 }
 
 // combineVoterSpace returns the value of GetVoterSpace. A leader cannot lag, so its own backlog always slows the writes.

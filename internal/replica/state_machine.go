@@ -4,6 +4,7 @@ import (
 	"io"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/replica/snapshot"
 )
 
 // Command is one committed proposal. Proposals are batched, so several commands
@@ -43,7 +44,4 @@ type HistoryKeeper interface {
 }
 
 // Snapshot is a consistent view of a state machine. It is streamed while Apply continues.
-type Snapshot interface {
-	io.WriterTo
-	io.Closer
-}
+type Snapshot = snapshot.Source

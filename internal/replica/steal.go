@@ -72,7 +72,7 @@ func (h *Host) getRecentSteal() int {
 
 // findLeastStolenVoter returns the voter with the least steal up to maxSteal that could take over now, or zero.
 func (t *followerTracker) findLeastStolenVoter(maxSteal int, now time.Time) (bestID uint64) {
-	for _, id := range t.state.membership.Voters {
+	for _, id := range t.state.Membership.Voters {
 		f := t.getTransferCandidate(id, now)
 		if f == nil || f.isImpaired() || !f.steal.isKnown {
 			continue

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/replica/raftlog"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
@@ -28,11 +29,11 @@ type stoppedReply struct {
 // it starts again, polls are answered from the log in directory, which is not written.
 func (h *Host) MarkStopped(group GroupID, filesystem drive.FS, directory string) {
 	reply := stoppedReply{err: errNotRunning}
-	if storage, err := readLogStorage(logDirectory{filesystem, directory}); err == nil && storage.getLast().Index > 0 {
-		state := storage.state
+	if storage, err := raftlog.OpenReadOnly(filesystem, directory); err == nil && storage.GetLast().Index > 0 {
+		state := storage.State
 		reply = stoppedReply{log: &stoppedLog{storage: storage}, report: report{
-			ID: state.id, Term: state.term, Last: storage.getLast(), Commit: state.commit,
-			Membership: state.membership, LoggedVersion: storage.getLoggedVersion(), IsStopped: true,
+			ID: state.ID, Term: state.Term, Last: storage.GetLast(), Commit: state.Commit,
+			Membership: state.Membership, LoggedVersion: storage.GetLoggedVersion(), IsStopped: true,
 		}}
 	}
 	h.stoppedReplies.Store(group, reply)
@@ -63,22 +64,22 @@ func (h *Host) servePollWithoutReplica(group GroupID) ([]byte, error) {
 // ReadLogRank returns a value by which slices.Compare orders the stopped replicas of one group, the newest last.
 // A log that cannot be read has the rank of an empty one.
 func ReadLogRank(filesystem drive.FS, directory string) []uint64 {
-	storage, err := readLogStorage(logDirectory{filesystem, directory})
+	storage, err := raftlog.OpenReadOnly(filesystem, directory)
 	if err != nil {
 		return make([]uint64, 4)
 	}
-	last := storage.getLast()
-	return []uint64{storage.state.membership.Generation, last.Term, last.Index, storage.state.term}
+	last := storage.GetLast()
+	return []uint64{storage.State.Membership.Generation, last.Term, last.Index, storage.State.Term}
 }
 
 // ReplayStoppedLog passes the entries that follow appliedIndex in the log in directory to apply. It writes nothing.
 // The stored commit index lags, so the last entries are included although they may never have been committed.
 func ReplayStoppedLog(filesystem drive.FS, directory string, appliedIndex uint64, apply func(commands []Command, index uint64) error) error {
-	storage, err := readLogStorage(logDirectory{filesystem, directory})
+	storage, err := raftlog.OpenReadOnly(filesystem, directory)
 	if err != nil {
 		return err
 	}
-	for next, last := max(appliedIndex, bootstrapIndex)+1, storage.getLast().Index; next <= last; storage.windows = nil {
+	for next, last := max(appliedIndex, bootstrapIndex)+1, storage.GetLast().Index; next <= last; storage.DropReadWindows() {
 		entries, err := storage.Entries(next, last+1, maxTailBytes)
 		var commands []Command
 		for _, entry := range entries {

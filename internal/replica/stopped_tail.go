@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/replica/raftlog"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
@@ -27,7 +28,7 @@ const (
 // may change the files, and an entry that it has overwritten then fails its checksum.
 type stoppedLog struct {
 	mutex   sync.Mutex
-	storage *logStorage
+	storage *raftlog.Log
 }
 
 // tailRequest asks for the entries that follow Last in a log of Generation.
@@ -47,7 +48,7 @@ func (h *Host) handleReadTail(_ context.Context, _ clustermap.NodeID, data []byt
 		return nil, fmt.Errorf("group %d has no stopped log that can be read now", group)
 	}
 	defer reply.log.mutex.Unlock()
-	entries, err := reply.log.storage.readTail(request)
+	entries, err := readTail(reply.log.storage, request)
 	if err != nil {
 		return nil, fmt.Errorf("group %d: %w", group, err)
 	}
@@ -55,21 +56,21 @@ func (h *Host) handleReadTail(_ context.Context, _ clustermap.NodeID, data []byt
 	return slices.Concat(encodeMessage(group, tail)...), nil
 }
 
-func (s *logStorage) readTail(request tailRequest) ([]*raftpb.Entry, error) {
+func readTail(storage *raftlog.Log, request tailRequest) ([]*raftpb.Entry, error) {
 	// During a restore, the membership may be from a later generation than the entries.
-	if s.state.membership.Generation != request.Generation || s.state.restoring.Index != 0 ||
-		!s.contains(request.Last) || request.Last == s.getLast() {
+	if storage.State.Membership.Generation != request.Generation || storage.State.Restoring.Index != 0 ||
+		!storage.Contains(request.Last) || request.Last == storage.GetLast() {
 		return nil, fmt.Errorf("the log does not continue index %d of term %d in generation %d",
 			request.Last.Index, request.Last.Term, request.Generation)
 	}
 	// Raft is safe only if a log with a membership entry knows that the previous one is committed.
-	for index := request.Last.Index + 1; index <= s.getLast().Index; index++ {
-		if s.getSlot(index).kind != raftpb.EntryNormal {
+	for index := request.Last.Index + 1; index <= storage.GetLast().Index; index++ {
+		if storage.GetEntryType(index) != raftpb.EntryNormal {
 			return nil, fmt.Errorf("entry %d changes the membership", index)
 		}
 	}
-	defer func() { s.windows = nil }()
-	return s.Entries(request.Last.Index+1, s.getLast().Index+1, maxTailBytes)
+	defer storage.DropReadWindows()
+	return storage.Entries(request.Last.Index+1, storage.GetLast().Index+1, maxTailBytes)
 }
 
 // copyStoppedTail brings a voter's log closer to that of the stopped voter on node. The next poll shows the result.
@@ -95,8 +96,8 @@ func (s *supervisor) copyStoppedTail(p poll, node clustermap.NodeID) {
 
 // appendTail does nothing if the log has changed since request, or if Raft may change it.
 func (l *raftLoop) appendTail(request tailRequest, entries []*raftpb.Entry) {
-	if l.isRecovered() || l.leaderID != 0 || l.restoring || l.state.restoring.Index != 0 ||
-		request != (tailRequest{l.state.membership.Generation, l.storage.getLast()}) {
+	if l.isRecovered() || l.leaderID != 0 || l.restoring || l.state.Restoring.Index != 0 ||
+		request != (tailRequest{l.state.Membership.Generation, l.storage.GetLast()}) {
 		return
 	}
 	l.raiseTerm(entries[len(entries)-1].GetTerm()) // A replica's term is never below its log's.

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/poolstore/poolstore/internal/replica/raftlog"
 )
 
 func TestColdStartProceedsWhileTheBestLogIsOnAFullFilesystem(t *testing.T) {
@@ -50,8 +52,8 @@ func TestColdStartKeepsAcknowledgedEntriesThatOnlyAStoppedReplicaHas(t *testing.
 }
 
 func TestStoppedReplicaServesOnlyATailThatContinuesTheCallersLog(t *testing.T) {
-	storage := &logStorage{state: durableState{membership: membership{Generation: 1}}}
-	storage.appendEntries(position{Term: 2, Index: 10}, []*raftpb.Entry{
+	storage := &raftlog.Log{State: raftlog.State{Membership: membership{Generation: 1}}}
+	storage.Append(position{Term: 2, Index: 10}, []*raftpb.Entry{
 		{Term: new(uint64(2)), Index: new(uint64(11)), Type: new(raftpb.EntryConfChange)},
 		{Term: new(uint64(3)), Index: new(uint64(12))},
 		{Term: new(uint64(3)), Index: new(uint64(13))},
@@ -60,16 +62,16 @@ func TestStoppedReplicaServesOnlyATailThatContinuesTheCallersLog(t *testing.T) {
 		"truncated": {1, position{Term: 2, Index: 9}}, "before a membership entry": {1, position{Term: 2, Index: 10}}, "diverged": {1, position{Term: 2, Index: 12}},
 		"empty": {1, position{}}, "as long": {1, position{Term: 3, Index: 13}}, "of another generation": {2, position{Term: 2, Index: 11}},
 	} {
-		_, err := storage.readTail(request)
+		_, err := readTail(storage, request)
 		require.Error(t, err, name)
 	}
 	prefix := tailRequest{1, position{Term: 2, Index: 11}}
-	entries, err := storage.readTail(prefix)
+	entries, err := readTail(storage, prefix)
 	require.NoError(t, err)
 	require.Len(t, entries, 2)
 
-	storage.state.restoring = position{Term: 4, Index: 20}
-	_, err = storage.readTail(prefix)
+	storage.State.Restoring = position{Term: 4, Index: 20}
+	_, err = readTail(storage, prefix)
 	require.Error(t, err)
 }
 
@@ -80,10 +82,10 @@ func TestLateTailOfAStoppedReplicaChangesNoLog(t *testing.T) {
 		// The request was sent addedCount entries ago.
 		isAppended := func(generation, addedCount uint64) bool {
 			hasChanged, err := queryLoop(t.Context(), c.getReplica(3).Group, func(l *raftLoop, reply func(bool)) {
-				last := l.storage.getLast()
-				previous := l.storage.getPosition(last.Index - addedCount)
+				last := l.storage.GetLast()
+				previous := l.storage.GetPosition(last.Index - addedCount)
 				l.appendTail(tailRequest{generation, previous}, []*raftpb.Entry{{Term: new(last.Term + 1), Index: new(previous.Index + 1)}})
-				reply(l.storage.getLast() != last)
+				reply(l.storage.GetLast() != last)
 			})
 			require.NoError(t, err)
 			return hasChanged

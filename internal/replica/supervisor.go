@@ -95,7 +95,7 @@ func isEmpty(r report) bool { return r.Membership.Generation == 0 && r.Commit ==
 func (s *supervisor) update(self report, change func(l *raftLoop)) {
 	// The only error is that the replica has stopped, which ends the supervisor too.
 	_, _ = queryLoop(s.group.ctx, s.group, func(l *raftLoop, reply func(struct{})) {
-		if l.state.id == self.ID {
+		if l.state.ID == self.ID {
 			change(l)
 		}
 		reply(struct{}{})

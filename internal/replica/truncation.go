@@ -14,6 +14,8 @@ const (
 	// restores a snapshot, which it would otherwise have to do again.
 	laggingSegmentCount   = 4 * targetSegmentCount
 	restoringSegmentCount = 64 * targetSegmentCount
+	// maxSpareSegments bounds the released segments that are kept for recycling.
+	maxSpareSegments = 4
 	// laggingFollowerTimeout outlasts the reboot of a machine, which then needs no snapshot.
 	laggingFollowerTimeout = 10 * time.Minute
 	// After idleLogTimeout without a write, the log is truncated to one segment.
@@ -27,10 +29,9 @@ type truncation struct {
 	nextCheckTime time.Time
 }
 
-func (l *raftLoop) recordSegmentWrite(segment uint64) {
+func (l *raftLoop) recordLogWrite(isNewSegment bool) {
 	l.truncation.lastWriteTime = l.now
-	if segments := l.storage.segments; len(segments) == 0 || segments[len(segments)-1] != segment {
-		l.storage.segments = append(segments, segment)
+	if isNewSegment {
 		l.truncation.nextCheckTime = l.now
 		select {
 		case l.group.segmentStarted <- struct{}{}:
@@ -43,16 +44,16 @@ func (l *raftLoop) recordSegmentWrite(segment uint64) {
 // copy: this replica's state machine holds the segment's entries durably.
 func (l *raftLoop) advanceTruncation() time.Time {
 	storage, t := l.storage, &l.truncation
-	storage.evictEntries(l.followers.getReplicatedIndex(l.storage, l.now.Add(-checkQuorumInterval)), retainedEntryCount)
-	if len(storage.segments) <= 1 && storage.windows == nil {
+	storage.EvictEntries(l.followers.getReplicatedIndex(l.storage, l.now.Add(-checkQuorumInterval)))
+	if storage.CountSegments() <= 1 && !storage.HasReadWindows() {
 		return time.Time{}
 	}
 	if l.now.Before(t.nextCheckTime) {
 		return t.nextCheckTime
 	}
 	t.nextCheckTime = l.now.Add(idleLogTimeout / 4)
-	if l.followers.getReplicatedIndex(l.storage, l.now.Add(-checkQuorumInterval)) >= storage.evictedIndex {
-		storage.windows = nil
+	if l.followers.getReplicatedIndex(l.storage, l.now.Add(-checkQuorumInterval)) >= storage.GetEvictedIndex() {
+		storage.DropReadWindows()
 	}
 	limit, spareLimit, level := targetSegmentCount, maxSpareSegments, l.group.getLocalSpace().Level
 	switch {
@@ -64,23 +65,21 @@ func (l *raftLoop) advanceTruncation() time.Time {
 		limit, spareLimit = fullSegmentCount, 0
 	}
 	// The segments of a discarded log stay until a leader has supplied what replaces them.
-	for len(storage.segments) > limit && storage.getLast().Index > 0 {
-		count, end := len(storage.segments), storage.getSegmentEnd(storage.segments[0])
+	for storage.CountSegments() > limit && storage.GetLast().Index > 0 {
+		count, end := storage.CountSegments(), storage.GetOldestSegmentEnd()
 		isNeededByFollower := count <= laggingSegmentCount && end > l.followers.getReplicatedIndex(l.storage, l.now.Add(-laggingFollowerTimeout)) ||
 			count <= l.group.getRestoringSegmentLimit() &&
-				(l.followers.isNeededAfterSnapshot(end, l.now) || l.group.isRetained(l.state.membership.Generation, end, count))
-		if end > storage.appliedIndex || isNeededByFollower && level < reserve.LevelCritical {
+				(l.followers.isNeededAfterSnapshot(end, l.now) || l.group.isRetained(l.state.Membership.Generation, end, count))
+		if end > storage.AppliedIndex || isNeededByFollower && level < reserve.LevelCritical {
 			break
 		}
 		if end > max(t.flushedIndex, bootstrapIndex) {
 			l.startFlush()
 			break
 		}
-		storage.truncatePrefix(end)
 		write := l.appender.pending
-		write.released, write.spareLimit = append(write.released, storage.segments[0]), spareLimit
-		storage.segments = storage.segments[1:]
-		l.saveState() // the segments that remain from an earlier process may hold no intact frame
+		write.released, write.spareLimit = append(write.released, storage.DropOldestSegment()), spareLimit
+		l.saveState() // as DropOldestSegment requires
 	}
 	return t.nextCheckTime
 }

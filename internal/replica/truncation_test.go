@@ -18,7 +18,7 @@ func (c *testCluster) writeSegments(count int) int {
 	for range count {
 		c.commitCommand(strings.Repeat("c", int(c.getReplica(1).getSegmentBytes())))
 	}
-	retainedCount, err := queryLoop(c.test.Context(), c.getReplica(1).Group, func(l *raftLoop, reply func(int)) { reply(len(l.storage.segments)) })
+	retainedCount, err := queryLoop(c.test.Context(), c.getReplica(1).Group, func(l *raftLoop, reply func(int)) { reply(l.storage.CountSegments()) })
 	require.NoError(c.test, err)
 	return retainedCount
 }

@@ -47,10 +47,10 @@ func (s *supervisor) addMarks(marks ...clustermap.CommitMark) {
 // getHistory returns zero without a log, because the state machine may then be from an earlier generation.
 func (l *raftLoop) getHistory() recovery.History {
 	keeper, isKeeper := l.group.config.StateMachine.(HistoryKeeper)
-	if !isKeeper || l.storage.getLast().Index == 0 || l.restoring || l.state.restoring.Index != 0 {
+	if !isKeeper || l.storage.GetLast().Index == 0 || l.restoring || l.state.Restoring.Index != 0 {
 		return recovery.History{}
 	}
-	return recovery.History{Generation: l.state.membership.Generation, AppliedIndex: l.storage.appliedIndex, Skips: keeper.GetPositionSkips()}
+	return recovery.History{Generation: l.state.Membership.Generation, AppliedIndex: l.storage.AppliedIndex, Skips: keeper.GetPositionSkips()}
 }
 
 // compareAppliedMarks completes recovery.Decide, which cannot compare a history with a mark above its applied index.
@@ -94,7 +94,7 @@ func (h *Host) ReportMissingMark(ctx context.Context, set *clustermap.Set, summa
 
 func (g *Group) serveMissingMark(ctx context.Context, request missingMarkReport) ([]byte, error) {
 	return queryLoop(ctx, g, func(l *raftLoop, reply func([]byte)) {
-		if l.state.membership.Generation == request.Generation && l.state.membership.Contains(l.state.id) {
+		if l.state.Membership.Generation == request.Generation && l.state.Membership.Contains(l.state.ID) {
 			g.missingMark.Store(&request)
 			g.isResumed.Store(false)
 			l.resumePolling()

@@ -129,13 +129,13 @@ func listGuardGroups() []guardGroup {
 		}},
 		{"replica", "OverlappedRead", [][2]string{
 			{" && g.published.Load().Term == sample.term", ""},
-			{"index < l.state.commit; index++", "false; index++"},
+			{"storage.ListCachedEntries(storage.AppliedIndex, l.state.Commit)", "nil"},
 		}},
 		{"replica", "MajorityRead", [][2]string{
 			{"missingCount > 0; pendingCount--", "missingCount > 1; pendingCount--"},
 			{"entry.GetType() != raftpb.EntryNormal || g.config.HasConflict == nil {\n\t\treturn true", "entry.GetType() != raftpb.EntryNormal {\nreturn false"},
-			{"return l.isRecovered() && l.state.membership.IsVoter(l.state.id) && ", "return "},
-			{"request.Index < max(storage.evictedIndex, storage.base.Index) {", "request.Index = max(request.Index, storage.evictedIndex); false {"},
+			{"return l.isRecovered() && l.state.Membership.IsVoter(l.state.ID) && ", "return "},
+			{"request.Index < storage.GetEvictedIndex() {", "request.Index = max(request.Index, storage.GetEvictedIndex()); false {"},
 		}},
 		{"catalog/statemachine", "Guards", [][2]string{
 			{"if query.IsForOwner() {", "if false {"},
@@ -279,7 +279,7 @@ func listGuardGroups() []guardGroup {
 			{"len(c.Stopped)+len(unfenced) > 0", "len(unfenced) > 0"},
 			{"len(c.Stopped)+len(unfenced) > 0", "len(c.Stopped) > 0"},
 			{"checkFenced(summary, p.Self.Fenced) != nil", "false"},
-			{"limit && storage.getLast().Index > 0", "limit"},
+			{"limit && storage.GetLast().Index > 0", "limit"},
 			{"p.StoppedReports = s.pollPeers", "_ = s.pollPeers"},
 		}},
 		{"replica", "NoSurvivingLog", [][2]string{
@@ -309,7 +309,7 @@ func listGuardGroups() []guardGroup {
 		{"replica", "OtherHistory", [][2]string{{"slices.ContainsFunc(l.unappliedMarks, history.Contradicts)", "false"}}},
 		{"replica", "control ResumedCopy", [][2]string{{"set == nil || !recovery.IsMarkMissing(summary, mark)", "true"}}},
 		{"replica", "AboveEveryMark", [][2]string{
-			{"max(l.state.membership.Generation, markedGeneration)", "l.state.membership.Generation"},
+			{"max(l.state.Membership.Generation, markedGeneration)", "l.state.Membership.Generation"},
 		}},
 		{"catalog/catalogserver", "LogIsRaised", [][2]string{
 			{", q.set.checkFormatRaised())", ")"},
@@ -348,10 +348,10 @@ func listGuardGroups() []guardGroup {
 			{"h.recordFork(group, r.Fork)", ""},
 		}},
 		{"replica", "Superseded|DeletionKeeps|CopiesTheChosen", [][2]string{
-			{"members.IsVoter(l.state.id) {\n\t\t\tl.installSnapshot", "true {\nl.installSnapshot"},
+			{"members.IsVoter(l.state.ID) {\n\t\t\tl.installSnapshot", "true {\nl.installSnapshot"},
 			{"generation <= 1 || s.IsReleased", "true"},
 			{"isContradicted && l.group.config.KeepsSuperseded", "false"},
-			{"state.membership.Generation = generation.(uint64)", "_ = generation"},
+			{"state.Membership.Generation = generation.(uint64)", "_ = generation"},
 		}},
 		{"control/internal/policy", "control NeedsForce|OnlyByForce", [][2]string{
 			{"len(workingNodes) > 0 && !c.Force", "false"},

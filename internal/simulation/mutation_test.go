@@ -98,7 +98,7 @@ func listMutations() []mutation {
 		}, discrepancy + "(lost|resurrected)"},
 		{
 			"missing log fsync",
-			[]edit{{"replica", `w.file.Sync\(\)`, "nil"}},
+			[]edit{{"replica/raftlog", `w.file.Sync\(\)`, "nil"}},
 			discrepancy + `lost|has the body "" .* expected "before the power loss"`,
 		},
 		{"missing shard fsync", []edit{insertAtStart("extent/drivestore", "trackedFile", "Sync", "return nil")}, unreadable},
@@ -121,7 +121,7 @@ func listMutations() []mutation {
 			"reads from a deposed leader",
 			[]edit{
 				insertAtStart("replica", "raftLoop", "requestReadIndex",
-					"if l.leadership != nil { l.confirmRead(raft.ReadState{Index: l.state.commit, RequestCtx: requestContext}); return }"),
+					"if l.leadership != nil { l.confirmRead(raft.ReadState{Index: l.state.Commit, RequestCtx: requestContext}); return }"),
 				{"replica", `(?m)^// minReadHedgeDelay is`, "import \"go.etcd.io/raft/v3\"\n$0"},
 				insertAtStart("replica", "raftLoop", "checkQuorum", "return"),
 				{"replica", `CheckQuorum: +true`, "CheckQuorum: false"},

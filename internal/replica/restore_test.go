@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/replica/snapshot"
 )
 
 // restartWithEmptyDisk makes node join under a new ID.
@@ -132,7 +133,7 @@ func TestSnapshotOfALaterGenerationDiscardsTheLog(t *testing.T) {
 		c.commitCommands(20)
 		c.isolate(3)
 		before := c.queryReport(3)
-		header := snapshotHeader{Position: position{Term: before.Term + 1, Index: before.Last.Index + 1000}, Membership: before.Membership}
+		header := snapshot.Header{Position: position{Term: before.Term + 1, Index: before.Last.Index + 1000}, Membership: before.Membership}
 		header.Membership.Generation++
 		_, err := queryLoop(t.Context(), c.getReplica(3).Group, func(l *raftLoop, reply func(bool)) { reply(l.prepareRestore(header)) })
 		require.NoError(t, err)
@@ -158,7 +159,7 @@ func TestFollowerThatCatchesUpFromALogForgetsItsFailedSnapshot(t *testing.T) {
 		resumeRestore := c.startBlockedRestore(blockBeforeData, func() { c.start(3) })
 		c.isolate(3)
 		resumeRestore()
-		time.Sleep(2 * snapshotTimeout)
+		time.Sleep(2 * snapshot.ChunkTimeout)
 		require.True(t, c.queryReport(3).IsRestoring, "node 3 has the snapshot's membership without its entries")
 
 		c.setVoters(2, 1, 3)

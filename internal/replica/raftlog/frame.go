@@ -1,4 +1,4 @@
-package replica
+package raftlog
 
 import (
 	"encoding/binary"
@@ -8,32 +8,33 @@ import (
 
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/replica/recovery"
 )
 
 const (
-	logFormatVersion = 1
-	// settledLogFormatVersion is that of a frame whose membership is settled.
-	settledLogFormatVersion = 2
-	frameHeaderBytes        = 12 // body length and checksum
+	formatVersion = 1
+	// settledFormatVersion is that of a frame whose membership is settled.
+	settledFormatVersion = 2
+	frameHeaderBytes     = 12 // body length and checksum
 )
 
-// durableState is everything that a replica stores besides its entries. Every
+// State is everything that a replica stores besides its entries. Every
 // frame repeats it, so any segment can be deleted without rewriting another.
-type durableState struct {
-	id, term, vote, commit uint64
-	membership             membership
-	// restoring is the position of a snapshot that the state machine may have
+type State struct {
+	ID, Term, Vote, Commit uint64
+	Membership             recovery.Membership
+	// Restoring is the position of a snapshot that the state machine may have
 	// restored, although the log has not been reset to it yet.
-	restoring position
+	Restoring recovery.Position
 }
 
-// frame is one write to the log. It replaces all entries after previous. If the
-// log does not contain previous, it replaces the whole log.
+// Frame is one write to the log. It replaces all entries after Previous. If the
+// log does not contain Previous, it replaces the whole log.
 // docs/internals/formats/replica.md draws the encoding.
-type frame struct {
-	state    durableState
-	previous position
-	entries  []*raftpb.Entry
+type Frame struct {
+	State    State
+	Previous recovery.Position
+	Entries  []*raftpb.Entry
 }
 
 // entryLocation addresses the data of one entry. The zero value means not yet written.
@@ -50,32 +51,32 @@ func computeFrameChecksum(body []byte, segment uint64, offset int64) uint64 {
 }
 
 // getMaxSize returns an upper bound of the padded size of the frame.
-func (f *frame) getMaxSize() int {
-	size := 256 + 8*(len(f.state.membership.Voters)+len(f.state.membership.Learners))
-	for _, entry := range f.entries {
+func (f *Frame) getMaxSize() int {
+	size := 256 + 8*(len(f.State.Membership.Voters)+len(f.State.Membership.Learners))
+	for _, entry := range f.Entries {
 		size += 32 + len(entry.Data)
 	}
 	return drive.AlignUp(size)
 }
 
 // encode writes the padded frame into buffer, which holds getMaxSize bytes.
-func (f *frame) encode(buffer []byte, segment uint64, offset int64) ([]byte, []entryLocation) {
-	dst := append(buffer[:frameHeaderBytes], logFormatVersion)
-	state := &f.state
-	if state.membership.IsSettled {
-		dst[frameHeaderBytes] = settledLogFormatVersion
+func (f *Frame) encode(buffer []byte, segment uint64, offset int64) ([]byte, []entryLocation) {
+	dst := append(buffer[:frameHeaderBytes], formatVersion)
+	state := &f.State
+	if state.Membership.IsSettled {
+		dst[frameHeaderBytes] = settledFormatVersion
 	}
 	for _, value := range []uint64{
-		state.id, state.term, state.vote, state.commit,
-		state.restoring.Term, state.restoring.Index, f.previous.Term, f.previous.Index,
+		state.ID, state.Term, state.Vote, state.Commit,
+		state.Restoring.Term, state.Restoring.Index, f.Previous.Term, f.Previous.Index,
 	} {
 		dst = codec.AppendUvarint(dst, value)
 	}
-	dst = appendMembership(dst, state.membership)
-	dst = codec.AppendUvarint(dst, len(f.entries))
-	locations := make([]entryLocation, len(f.entries))
-	for i, entry := range f.entries {
-		dst = appendEntryHeader(dst, entry)
+	dst = AppendMembership(dst, state.Membership)
+	dst = codec.AppendUvarint(dst, len(f.Entries))
+	locations := make([]entryLocation, len(f.Entries))
+	for i, entry := range f.Entries {
+		dst = AppendEntryHeader(dst, entry)
 		locations[i] = entryLocation{segment, offset + int64(len(dst)), xxh3.Hash(entry.Data)}
 		dst = append(dst, entry.Data...)
 	}
@@ -101,40 +102,41 @@ func findFrameBody(contents []byte, segment uint64, offset int) []byte {
 	return rest[:length]
 }
 
-func decodeFrame(body []byte, segment uint64, offset int) (frame, []entryLocation, error) {
+func decodeFrame(body []byte, segment uint64, offset int) (Frame, []entryLocation, error) {
 	reader := codec.NewReader(body)
 	version := reader.Byte()
-	if version != logFormatVersion && version != settledLogFormatVersion {
-		reader.Failf("Raft log format version %d is not supported; this build reads versions %d and %d", version, logFormatVersion, settledLogFormatVersion)
+	if version != formatVersion && version != settledFormatVersion {
+		reader.Failf("Raft log format version %d is not supported; this build reads versions %d and %d", version, formatVersion, settledFormatVersion)
 	}
-	var f frame
-	state := &f.state
+	var f Frame
+	state := &f.State
 	for _, value := range []*uint64{
-		&state.id, &state.term, &state.vote, &state.commit,
-		&state.restoring.Term, &state.restoring.Index, &f.previous.Term, &f.previous.Index,
+		&state.ID, &state.Term, &state.Vote, &state.Commit,
+		&state.Restoring.Term, &state.Restoring.Index, &f.Previous.Term, &f.Previous.Index,
 	} {
 		*value = reader.Uvarint()
 	}
-	state.membership = readMembership(reader)
-	state.membership.IsSettled = version == settledLogFormatVersion && reader.Bool()
+	state.Membership = readMembership(reader)
+	state.Membership.IsSettled = version == settledFormatVersion && reader.Bool()
 	locations := make([]entryLocation, reader.Count())
 	for i := range locations {
-		entry := readEntry(reader, f.previous.Index+1+uint64(i))
+		entry := ReadEntry(reader, f.Previous.Index+1+uint64(i))
 		dataOffset := offset + frameHeaderBytes + len(body) - reader.Len() - len(entry.Data)
 		locations[i] = entryLocation{segment, int64(dataOffset), xxh3.Hash(entry.Data)}
-		f.entries = append(f.entries, entry)
+		f.Entries = append(f.Entries, entry)
 	}
 	return f, locations, reader.Finish()
 }
 
-// appendEntryHeader appends what precedes an entry's data, in a frame and in a message.
-func appendEntryHeader(dst []byte, entry *raftpb.Entry) []byte {
+// AppendEntryHeader appends what precedes an entry's data, in a frame and in a message.
+func AppendEntryHeader(dst []byte, entry *raftpb.Entry) []byte {
 	dst = codec.AppendUvarint(dst, entry.GetTerm())
 	dst = append(dst, byte(entry.GetType()))
 	return codec.AppendUvarint(dst, len(entry.Data))
 }
 
-func readEntry(reader *codec.Reader, index uint64) *raftpb.Entry {
+// ReadEntry reads what AppendEntryHeader has appended and the data that follows. The result aliases the data.
+func ReadEntry(reader *codec.Reader, index uint64) *raftpb.Entry {
 	return &raftpb.Entry{
 		Index: &index,
 		Term:  new(reader.Uvarint()),
