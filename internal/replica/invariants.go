@@ -9,15 +9,22 @@ import (
 // These assert the invariants that pipeline.go states. Each takes a few comparisons, so every build has them.
 // A violation is a bug, and stops only this replica, before it acknowledges or applies anything more.
 
+// ViolationMessage starts the error of each. The node reopens a stopped replica, so the simulation searches its log for this.
+const ViolationMessage = "replica violates an invariant"
+
+func newViolation(format string, arguments ...any) error {
+	return fmt.Errorf(ViolationMessage+": "+format, arguments...)
+}
+
 // assertConsistent holds between two iterations of the Raft loop.
 func (l *raftLoop) assertConsistent() {
 	base, applied, last := l.storage.GetBase().Index, l.storage.AppliedIndex, l.storage.GetLast().Index
 	if base > applied || applied > l.dispatchedIndex || l.dispatchedIndex > l.state.Commit || l.state.Commit > last {
-		panic(fmt.Errorf("expected base %d <= applied %d <= dispatched %d <= commit %d <= last %d",
+		panic(newViolation("expected base %d <= applied %d <= dispatched %d <= commit %d <= last %d",
 			base, applied, l.dispatchedIndex, l.state.Commit, last))
 	}
 	if s := l.leadership; s != nil && len(s.proposed) == 0 && s.proposedBytes != 0 {
-		panic(fmt.Errorf("proposedBytes is %d without a proposed batch", s.proposedBytes))
+		panic(newViolation("proposedBytes is %d without a proposed batch", s.proposedBytes))
 	}
 }
 
@@ -27,9 +34,9 @@ func (l *raftLoop) assertDurable(response *raftpb.Message) {
 	switch kind, term, durable := response.GetType(), response.GetTerm(), &l.appender.durableState; {
 	case response.GetReject():
 	case kind == raftpb.MsgAppResp && term == l.state.Term && l.storage.IsWritePending(response.GetIndex()):
-		panic(fmt.Errorf("acknowledgement of index %d in term %d precedes the entry's write", response.GetIndex(), term))
+		panic(newViolation("acknowledgement of index %d in term %d precedes the entry's write", response.GetIndex(), term))
 	case kind == raftpb.MsgVoteResp && (durable.Term < term || durable.Term == term && durable.Vote != response.GetTo()):
-		panic(fmt.Errorf("vote for %x in term %d precedes its write; the log has term %d and vote %x",
+		panic(newViolation("vote for %x in term %d precedes its write; the log has term %d and vote %x",
 			response.GetTo(), term, durable.Term, durable.Vote))
 	}
 }
@@ -38,7 +45,7 @@ func (l *raftLoop) assertDurable(response *raftpb.Message) {
 func (l *raftLoop) assertDispatchable(entries []*raftpb.Entry) {
 	first, last := entries[0].GetIndex(), entries[len(entries)-1].GetIndex()
 	if isPending := l.storage.IsWritePending(last); first != l.dispatchedIndex+1 || last > l.state.Commit || isPending {
-		panic(fmt.Errorf("cannot apply indexes %d to %d: dispatched %d, commit %d, write pending %t",
+		panic(newViolation("cannot apply indexes %d to %d: dispatched %d, commit %d, write pending %t",
 			first, last, l.dispatchedIndex, l.state.Commit, isPending))
 	}
 }
@@ -52,7 +59,7 @@ func (t *applyTask) checkBatches() error {
 			entries = entries[1:]
 		}
 		if len(entries) == 0 || entries[0].GetIndex() != batch.index || len(entries[0].Data) != batch.size {
-			return fmt.Errorf("the entries to apply lack the proposal of %d bytes at index %d", batch.size, batch.index)
+			return newViolation("the entries to apply lack the proposal of %d bytes at index %d", batch.size, batch.index)
 		}
 		entries = entries[1:]
 	}

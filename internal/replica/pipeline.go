@@ -142,7 +142,7 @@ func (l *raftLoop) appendBatches(batches []*proposalBatch) (isAppended bool) {
 	l.processReady()
 	last := batches[len(batches)-1]
 	if last.index != l.storage.GetLast().Index {
-		panic(fmt.Errorf("proposal has index %d, expected %d", l.storage.GetLast().Index, last.index))
+		panic(newViolation("proposal has index %d, expected %d", l.storage.GetLast().Index, last.index))
 	}
 	if last.isBackground() {
 		leadership.backgroundIndexes = [2]uint64{leadership.backgroundIndexes[1], last.index}

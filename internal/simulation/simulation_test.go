@@ -25,6 +25,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/replica"
 	"github.com/poolstore/poolstore/internal/tier/tiertest"
 )
 
@@ -97,7 +98,9 @@ func runSeedInBubble(t *testing.T, logName string, seed uint64, run func(*testin
 	synctest.Test(t, func(t *testing.T) { run(t, seed, slog.New(slog.NewTextHandler(log, nil))) })
 	lines, err := os.ReadFile(log.Name())
 	require.NoError(t, err)
-	require.False(t, bytes.Contains(lines, []byte(catalogserver.DivergenceMessage)), catalogserver.DivergenceMessage)
+	for _, message := range []string{catalogserver.DivergenceMessage, replica.ViolationMessage} {
+		require.False(t, bytes.Contains(lines, []byte(message)), message)
+	}
 }
 
 func runSeed(t *testing.T, seed uint64, logger *slog.Logger) {
