@@ -31,3 +31,19 @@ A program moved the declarations and exported what crossed a boundary, so no log
 | A hand-written signer | The SDK signs every header, and a proxy may change `Accept-Encoding`. | `auth.Signer` gives the SDK only the host and the `x-amz-*` headers, as before. |
 | 25 kinds of test fixture | Those that start nodes all wrap one of four, apart from the simulation and the independent check. The wrappers hold their package's helpers. | [Testing](../docs/internals/testing.md#fixtures) names the four. Five copies of the code that runs a set's service became `catalogtest.StartService`. The wrappers stay: merged, they would make `catalogtest` import every service that it tests. |
 | 1,240 pairs of similar lines | With import, constant, variable and struct blocks blanked, 38 remain in product code and 73 in tests. Most of those are rows of tables and similar steps of two scenarios. | The models' helper for actions, and three repeated set-ups of tests, are shared. Two repeats of 7 to 9 lines stay: `Close` in `extent`, and the scans of outbox and fence records. |
+
+## Splitting `replica`
+
+| Package | Has | Stays in `replica` |
+|---|---|---|
+| `raftlog` | frames, segments, the index, the cache, deferred reads, the scrub's comparison | when to write, evict and truncate, which needs the followers and the state machine |
+| `snapshot` | sessions, chunks and the follower's reader | whether a snapshot may be installed, which restarts Raft |
+
+The loop used to reach into the log's slots, segments and read windows. `raftlog.Log` now exports two fields: `State`, which Raft changes in place, and `AppliedIndex`. Work
+that leaves the loop's goroutine takes a copy with one method (`DeferredRead`, `Range`, `Scrub`). `snapshot` takes a function in place of the transport, so its tests lose and repeat requests without a network.
+
+The assertions in `invariants.go` are in every build, and stop only their replica. The node then reopens it, which would hide a violation, so the simulation searches its log for them.
+
+- Writing them showed a wrong comment: that a leader can apply an entry before its own write. With asynchronous storage, Raft dispatches only entries that are stable locally. That is now asserted.
+- "Every acknowledgement's entry is written" is false. A later leader may have replaced the entry while the acknowledgement waited, so only those of the current term are checked.
+- "The log is truncated only below the last flush" is not asserted. After a restart the replica does not know that index, and the one caller tests the condition in the line before.
