@@ -47,3 +47,16 @@ The assertions in `invariants.go` are in every build, and stop only their replic
 - Writing them showed a wrong comment: that a leader can apply an entry before its own write. With asynchronous storage, Raft dispatches only entries that are stable locally. That is now asserted.
 - "Every acknowledgement's entry is written" is false. A later leader may have replaced the entry while the acknowledgement waited, so only those of the current term are checked.
 - "The log is truncated only below the last flush" is not asserted. After a restart the replica does not know that index, and the one caller tests the condition in the line before.
+
+## Peers' health, a third pass
+
+`peer.Tracker` now holds every penalty that a job gives a node: relays (in `rpc.Forwarder`), the walk's workers, an import's steps, and the arbiters of quotas, which had added a fourth map.
+The rest of the six holds no such penalty:
+
+| State | Why it is no `Tracker` |
+|---|---|
+| `extent`'s health of a member | It describes a drive and its SSD: full, slow, the journal's utilization, the age of a write. Each read and write consults it without a lock. |
+| A route's `isUnresponsive` and `silentNodes` | They are the result of the last search for a leader, and the next search replaces them. No time ends them. |
+| `rpc`'s check of a link | It exists only while a goroutine probes that link, and its result is a relay, not a node to avoid. |
+
+One shared instance was rejected again: a node that has failed one job would be avoided by all, which is a change of behaviour that nothing has asked for.

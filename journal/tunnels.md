@@ -62,3 +62,25 @@ The cost: if more than four nodes fall silent together with a failed link, its t
 
 Each column is one run, and the second had half the versions and its fault earlier in the move. These machines have eight times the processes of the real run.
 **Still open:** in the second run the control group changed its leader six times in 35 s. Each new leader dials all 1,000 nodes.
+
+## What remains of the three relays
+
+Tunnels had replaced the catalog's fallback and the control plane's forwarding, but the caller's half of the fan-in relays was still in `catalogclient`: the choice of a relay, its penalty, and
+the probes that end a blocked call. That is now `rpc.Forwarder`. A route gives it the candidates and sends each call to its leader through it. Four methods of the transport became private.
+Nothing changed on the wire.
+
+An earlier note said that the old relays must stay while a rolling upgrade from f5cd6ea is supported. By reading both builds, that holds for less:
+
+| Mechanism | Needed for that upgrade | State |
+|---|---|---|
+| Methods 3 to 6: forwarding around a link | No. A node of f5cd6ea gets an error, as from a relay that has no link either. Only a failed link during the upgrade is affected. | deleted |
+| Method 2: one relayed call | Its encoding is, in both directions. | stays in any case: it carries fan-in, and the probes that find a tunnel's relay |
+| A relay declines calls after a pause (`mayHoldAbandonedWrites`), and a gateway resolves a write that it abandons (`CountIndirectCalls`) | Yes. A leader at format 4 does not have late writes confirmed. | go with format 4 |
+
+Two paths remain, because neither can do the other's job:
+
+| Option | Verdict |
+|---|---|
+| Fan-in through tunnels | Rejected on paper. A tunnel is one connection from end to end, so the leader would still get a packet for each caller. The gain is from joining many callers' requests. |
+| Failed links through method 2 | That was the catalog's fallback. The relay is the caller, so identities and cancellation are lost, and bodies are copied. |
+| Delete fan-in | Not tried: its gain shows only on many machines ([relays](relays.md)), and it was not measured again. |

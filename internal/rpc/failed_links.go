@@ -55,7 +55,7 @@ func isDirectOnly(class Class, method Method) bool {
 }
 
 func (t *Transport) getTunnelRoute(address string) tunnelRoute {
-	if t.HasTunnels() {
+	if t.hasTunnels() {
 		if value, found := t.linkChecks.Load(address); found {
 			if check := value.(*linkCheck); check.relay.Load() != 0 {
 				return tunnelRoute{clustermap.NodeID(check.relay.Load()), check.node}
@@ -68,8 +68,8 @@ func (t *Transport) getTunnelRoute(address string) tunnelRoute {
 // IsTunnelled reports whether calls now reach address through a relay.
 func (t *Transport) IsTunnelled(address string) bool { return t.getTunnelRoute(address).relay != 0 }
 
-// HasTunnels reports whether calls now reach any node through a relay.
-func (t *Transport) HasTunnels() bool { return t.failedLinkCount.Load() > 0 }
+// hasTunnels reports whether calls now reach any node through a relay.
+func (t *Transport) hasTunnels() bool { return t.failedLinkCount.Load() > 0 }
 
 // requestLinkCheck does not block. It ignores an address that is no member's.
 func (t *Transport) requestLinkCheck(address string) {
@@ -243,7 +243,7 @@ func (c *linkCheck) findRelay() clustermap.NodeID {
 	}
 	results, timeout := make(chan clustermap.NodeID, len(candidates)), time.After(linkCheckInterval)
 	for _, candidate := range candidates {
-		t.CallThroughRelay(candidate, c.node, methodProbe, func(_ []byte, err error) {
+		t.callThroughRelay(candidate, c.node, methodProbe, func(_ []byte, err error) {
 			if err != nil {
 				candidate = 0
 			}

@@ -13,6 +13,7 @@ import (
 // A node that gets a few small requests from each of many callers spends three packets on every request. Where
 // packets are costly, they fill its machine while the others are idle. Such a node marks its replies, and its
 // callers may then go through a few relays, each of which joins many requests in one packet. See journal/relays.md.
+// This file has the protocol and the relay's side. A Forwarder is the caller's side.
 const (
 	// A node asks for relays from minRelayedRate requests a second, and until the rate falls below half of that.
 	minRelayedRate = 1200
@@ -50,7 +51,7 @@ type fanIn struct {
 	asksForRelays, isForced    atomic.Bool
 }
 
-// HandleRelayable is HandleAsync for a method that may be called with CallThroughRelay. Its handler gets the relay as from.
+// HandleRelayable is HandleAsync for a method that a Forwarder may send through a relay. Its handler gets the relay as from.
 func (t *Transport) HandleRelayable(method Method, handler AsyncHandler) {
 	t.handlers[method].Store(&registration{async: handler, isRelayable: true})
 }
@@ -58,8 +59,8 @@ func (t *Transport) HandleRelayable(method Method, handler AsyncHandler) {
 // AlwaysAskForRelays lets tests use relays under any load.
 func (t *Transport) AlwaysAskForRelays() { t.fanIn.isForced.Store(true) }
 
-// AsksForRelays reports whether node did so in its last direct reply.
-func (t *Transport) AsksForRelays(node clustermap.NodeID) bool {
+// asksForRelays reports whether node did so in its last direct reply.
+func (t *Transport) asksForRelays(node clustermap.NodeID) bool {
 	address, err := t.identity.Load().resolveAddress(node)
 	if err != nil {
 		return false
@@ -68,9 +69,9 @@ func (t *Transport) AsksForRelays(node clustermap.NodeID) bool {
 	return client != nil && client.asksForRelays.Load()
 }
 
-// CallThroughRelay is CallAsync through relay, which may be this node. Its errors have the same meaning,
+// callThroughRelay is CallAsync through relay, which may be this node. Its errors have the same meaning,
 // and the relay sends the request at most once.
-func (t *Transport) CallThroughRelay(relay, node clustermap.NodeID, method Method, callback Callback, parts ...[]byte) {
+func (t *Transport) callThroughRelay(relay, node clustermap.NodeID, method Method, callback Callback, parts ...[]byte) {
 	header := binary.LittleEndian.AppendUint32(make([]byte, 0, relayHeaderBytes), uint32(node))
 	header = binary.LittleEndian.AppendUint16(header, uint16(method))
 	t.CallAsync(relay, ClassInteractive, methodRelay, func(reply []byte, err error) {
@@ -84,17 +85,17 @@ func (t *Transport) CallThroughRelay(relay, node clustermap.NodeID, method Metho
 	}, append([][]byte{header}, parts...)...)
 }
 
-// PingThroughRelay sends node a probe on the connections that CallThroughRelay uses. The channel receives its result.
+// PingThroughRelay sends node a probe on the connections that callThroughRelay uses. The channel receives its result.
 func (t *Transport) PingThroughRelay(relay, node clustermap.NodeID) <-chan error {
 	result := make(chan error, 1)
-	t.CallThroughRelay(relay, node, methodProbe, func(_ []byte, err error) { result <- err })
+	t.callThroughRelay(relay, node, methodProbe, func(_ []byte, err error) { result <- err })
 	return result
 }
 
-// ProbeRelay is PingThroughRelay, but also fails if relay would decline a request.
-func (t *Transport) ProbeRelay(relay, node clustermap.NodeID) error {
+// probeRelay is PingThroughRelay, but also fails if relay would decline a request.
+func (t *Transport) probeRelay(relay, node clustermap.NodeID) error {
 	result := make(chan error, 1)
-	t.CallThroughRelay(relay, node, methodProbe, func(_ []byte, err error) { result <- err }, []byte{1})
+	t.callThroughRelay(relay, node, methodProbe, func(_ []byte, err error) { result <- err }, []byte{1})
 	return <-result
 }
 

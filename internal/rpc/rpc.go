@@ -4,6 +4,10 @@
 // The protocols above it rely on two properties. An error that matches ErrNotSent proves that the peer has not
 // received the request, whereas after ErrConnectionLost it may have executed it. And all peers admit the same one
 // process for a node ID, as incarnation.go argues, so that a copy of a node cannot vote beside its original.
+//
+// Only this package sends a request through a third node. A failed link gets a tunnel for the whole connection (failed_links.go,
+// tunnel.go), which no caller notices. A Forwarder also sends single requests through a relay that joins them for a busy
+// node (forwarder.go, relay.go). Neither repeats a request, so both properties hold on every path.
 package rpc
 
 import (

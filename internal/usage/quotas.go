@@ -16,6 +16,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/peer"
 	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/wait"
 )
@@ -66,12 +67,13 @@ type Quotas struct {
 	ledgers      map[clustermap.BucketID]*ledger
 	sets         map[clustermap.SetID]*setCounters
 	isRefreshing bool
-	failureTimes map[clustermap.NodeID]time.Time // of arbiters
+
+	arbiterFailures peer.Tracker
 }
 
 // NewQuotas returns Quotas, and registers its handlers.
 func NewQuotas(config QuotaConfig) *Quotas {
-	q := &Quotas{config: config, ledgers: map[clustermap.BucketID]*ledger{}, failureTimes: map[clustermap.NodeID]time.Time{}}
+	q := &Quotas{config: config, ledgers: map[clustermap.BucketID]*ledger{}}
 	rpc.HandleJSON(config.Transport, methodClaim, func(ctx context.Context, _ clustermap.NodeID, request claimRequest) (struct{}, error) {
 		return struct{}{}, q.arbitrate(ctx, request)
 	})
@@ -163,9 +165,7 @@ func (q *Quotas) decideRequest(ctx context.Context, request claimRequest) (Claim
 		if q.ReleaseRoom(held, false); ctx.Err() != nil {
 			return Claim{}, ctx.Err()
 		}
-		q.mutex.Lock()
-		q.failureTimes[held.arbiter] = time.Now()
-		q.mutex.Unlock()
+		q.arbiterFailures.RecordFailure(held.arbiter, arbiterPenalty)
 	}
 	held.arbiter = 0
 	return held, q.arbitrate(ctx, request)
@@ -198,11 +198,9 @@ func (q *Quotas) grantLocally(request claimRequest) (isGranted, needsReading boo
 
 // chooseArbiter returns the member with the highest hash for bucket that has not failed lately, or zero.
 func (q *Quotas) chooseArbiter(bucket clustermap.BucketID) clustermap.NodeID {
-	m := q.config.View.GetMap()
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
+	m, now := q.config.View.GetMap(), time.Now()
 	candidates := slices.DeleteFunc(m.ListMemberNodes(), func(node clustermap.Node) bool {
-		return time.Since(q.failureTimes[node.ID]) < arbiterPenalty
+		return q.arbiterFailures.GetRemainingPenalty(node.ID, now) > 0
 	})
 	if len(candidates) == 0 {
 		return 0

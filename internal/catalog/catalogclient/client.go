@@ -364,7 +364,7 @@ func (c *router) attemptKeyCall(
 		request[0] = catalog.RequestVersionWithConfirmation
 	}
 	request = record.AppendLocation(request, call.body.Location)
-	relayedCallCount := route.relayedCallCount.Load()
+	indirectCallCount := route.forwarder.CountIndirectCalls()
 	reply, err := route.callLeader(ctx, leaderCall{rpc.ClassInteractive, catalog.MethodKeyOperation, isRead}, request,
 		call.body.Data)
 	if err == nil && hasConfirmations {
@@ -381,7 +381,7 @@ func (c *router) attemptKeyCall(
 	case isRead:
 		return nil, err
 	case ctx.Err() != nil:
-		if !hasConfirmations && route.relayedCallCount.Load() != relayedCallCount {
+		if !hasConfirmations && route.forwarder.CountIndirectCalls() != indirectCallCount {
 			// At format version 4, a paused relay would forward the request when it resumes, and the leader would
 			// propose it after a later write. Resolving it makes the leader refuse it.
 			go func() { _, _ = c.resolveRequest(context.Background(), route.set, header.ID) }()

@@ -64,7 +64,6 @@ type route struct {
 	pendingCalls        atomic.Int64
 	unansweredIntervals atomic.Int64 // since the last reply or successful probe
 	replyCount          atomic.Int64 // since the last tick
-	relayedCallCount    atomic.Int64
 	isWatched           atomic.Bool
 	isUnresponsive      atomic.Bool // the hinted leader did not answer the last probe
 	// isStalled is set when a probe finds no leader or the pending calls get no reply, and stays set until one is answered.
@@ -72,7 +71,7 @@ type route struct {
 	silentNodes atomic.Pointer[[]clustermap.NodeID] // see areAllSilent
 
 	limit         callLimit
-	relays        relayState
+	forwarder     *rpc.Forwarder
 	settingsOffer settingsOffer
 	replicaOrder  atomic.Pointer[replicaOrder]
 
@@ -110,9 +109,24 @@ func (c *router) getRoute(set clustermap.SetID) *route {
 		hint.node = voters[0]
 	}
 	created := &route{client: c, set: set, creationTime: time.Now()}
+	created.forwarder = c.transport.NewForwarder(rpc.ForwarderConfig{
+		Method: catalog.MethodKeyOperation, GetMap: c.view.GetMap, ListCandidates: created.listRelayCandidates, Group: int(set),
+	})
 	created.leader.Store(hint)
 	existing, _ := c.routes.LoadOrStore(set, created)
 	return existing.(*route)
+}
+
+// listRelayCandidates returns the members of the set that lead no set.
+func (r *route) listRelayCandidates(clusterMap *clustermap.Map, leader clustermap.NodeID) (nodes []clustermap.NodeID) {
+	if set := clusterMap.GetSet(r.set); set != nil {
+		for _, member := range set.Members {
+			if member.Node != leader && !r.client.leaders.IsLeaderNode(clusterMap, member.Node) {
+				nodes = append(nodes, member.Node)
+			}
+		}
+	}
+	return nodes
 }
 
 // callLeader makes one call to the probable leader. If that node does not lead or
@@ -138,12 +152,7 @@ func (r *route) callLeader(ctx context.Context, call leaderCall, parts ...[]byte
 
 func (r *route) awaitReply(ctx context.Context, hint *leaderHint, call leaderCall, parts [][]byte) callResult {
 	node, results := hint.node, make(chan callResult, 2)
-	if r.client.transport.HasTunnels() {
-		r.relayedCallCount.Add(1)
-	}
-	if call.method != catalog.MethodKeyOperation || !r.sendThroughRelay(results, node, parts) {
-		r.send(results, node, call.class, call.method, parts...)
-	}
+	r.forwarder.CallAsync(node, call.class, call.method, func(reply []byte, err error) { results <- callResult{node, reply, err} }, parts...)
 	for periodCount := 0; ; {
 		select {
 		case result := <-results:
@@ -176,7 +185,7 @@ func (r *route) awaitReply(ctx context.Context, hint *leaderHint, call leaderCal
 	}
 }
 
-// send starts a call. results must have room for its result.
+// send starts a call without a relay. results must have room for its result.
 func (r *route) send(results chan<- callResult, node clustermap.NodeID, class rpc.Class, method rpc.Method, parts ...[]byte) {
 	r.client.transport.CallAsync(node, class, method, func(reply []byte, err error) { results <- callResult{node, reply, err} }, parts...)
 }

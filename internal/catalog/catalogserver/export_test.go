@@ -55,12 +55,6 @@ func (s *Server) BlockEvaluations(ctx context.Context, ordinals ...int64) {
 	}
 }
 
-// RelayOnlyKeyOperations makes the node decline to relay other methods.
-func (s *Server) RelayOnlyKeyOperations() {
-	s.config.Transport.Handle(catalog.MethodSetOperation, s.handleSetOperation)
-	s.config.Transport.Handle(catalog.MethodGetLeader, s.handleGetLeader)
-}
-
 // SkipPositions advances the position as count commands would.
 func (s *Set) SkipPositions(count uint64) error { return s.skipPositions(s.ctx, count) }
 

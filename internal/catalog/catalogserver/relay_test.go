@@ -80,16 +80,13 @@ func TestAbandonedWriteIsRefusedAfterARequestedRelayResumes(t *testing.T) {
 	})
 }
 
-func TestSetOperationFindsTheNewLeaderAlthoughRelaysDeclineIt(t *testing.T) {
+func TestSetOperationFindsTheNewLeaderAfterALinkToTheOldOneHasFailed(t *testing.T) {
 	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
 		f.putVersion("key", "body")
 		former := f.WaitForLeader(1)
 		formerAddresses := []string{rpctest.GetAddress(former.ID)}
 		f.Network.Partition(formerAddresses, []string{f.Gateway.Transport.GetAddress()})
 		f.putVersion("key", "body")
-		for _, node := range f.Nodes {
-			node.Server.RelayOnlyKeyOperations()
-		}
 		for _, voter := range catalog.GetVoters(f.View.GetMap(), 1) {
 			if voter != former.ID {
 				f.Network.Partition(formerAddresses, []string{rpctest.GetAddress(voter)})
