@@ -222,8 +222,8 @@ func BenchmarkPack(b *testing.B) {
 	for _, rate := range []time.Duration{300, 30_000} {
 		b.Run(fmt.Sprintf("%d_per_second", rate), func(b *testing.B) {
 			runVariants(b, func(b *testing.B, set *benchmarkSet, _ string) {
-				packer, body := NewPacker(set.client), make([]byte, 1024)
-				defer packer.Close()
+				appender, body := NewPacker(set.client), make([]byte, 1024)
+				defer appender.Close()
 				latencies, errs := make([]time.Duration, b.N), make([]error, b.N)
 				measure(b, int64(len(body)), func() {
 					var pending sync.WaitGroup
@@ -232,7 +232,7 @@ func BenchmarkPack(b *testing.B) {
 					for index := range b.N {
 						time.Sleep(time.Duration(index)*time.Second/rate - time.Since(startTime))
 						sendTime := time.Now()
-						packer.AppendAsync(
+						appender.AppendAsync(
 							testSet,
 							Body{Slot: clustermap.Slot(rand.IntN(20 * maxSlotGroupWidth)), Data: body},
 							func(_ record.Location, err error) {

@@ -22,6 +22,7 @@ type BulkRead struct {
 	// Errors is nil after a Fetch that has read all of Ranges, and otherwise has one error (or nil) for each.
 	Errors []error
 
+	reads   *ReadClient
 	set     *setClient
 	pieces  []piece // in the order of Ranges
 	replies [][]byte
@@ -37,10 +38,10 @@ var unfetchedBytes [protocol.MaxReadRequestBytes]byte
 // Only the stripes of one write are contiguous on a disk. So a read ends where a write of its extent
 // ended, if it includes such an offset, and then costs each drive one seek for each write that it covers.
 // Reads that are shorter than a write end with a stripe, because only whole stripes can be read from any k drives.
-func (c *Client) PlanBulkReads(
+func (c *ReadClient) PlanBulkReads(
 	ctx context.Context, set clustermap.SetID, ranges record.Location, maxBytes int64,
 ) ([]*BulkRead, error) {
-	target, err := c.awaitSet(ctx, set)
+	target, err := c.client.awaitSet(ctx, set)
 	if err != nil {
 		return nil, err
 	}
@@ -48,7 +49,7 @@ func (c *Client) PlanBulkReads(
 	extents := (&rangeRead{set: target, rangeCount: len(ranges)}).resolveExtents(ctx, ranges)
 	var reads []*BulkRead
 	for index, offset := 0, int64(0); index < len(ranges); {
-		read := &BulkRead{set: target, firstRange: index}
+		read := &BulkRead{reads: c, set: target, firstRange: index}
 		read.Ranges, index, offset = cutBulkRead(ranges, extents, index, offset, maxBytes)
 		reads = append(reads, read)
 	}
@@ -100,13 +101,13 @@ func (b *BulkRead) Fetch(ctx context.Context) {
 	b.cutPieces()
 	var stripes []*wholeStripe
 	if b.MayReadParity {
-		stripes = b.set.planWholeStripes(ctx, b.pieces)
+		stripes = planWholeStripes(ctx, b.set, b.pieces)
 	}
 	requests := b.planRequests(stripes)
 	b.replies = make([][]byte, len(requests))
 	runConcurrently(len(requests), maxConcurrentRequests, func(index int) {
 		request := requests[index]
-		reply := b.set.requestPieces(ctx, &request.pieceRequest)
+		reply := requestPieces(ctx, b.set, &request.pieceRequest)
 		if b.replies[index] = reply; reply == nil {
 			return
 		}
@@ -158,7 +159,7 @@ func (b *BulkRead) cutPieces() {
 
 // planRequests returns the requests for the cells of stripes, and for the other pieces that their data shards should have.
 func (b *BulkRead) planRequests(stripes []*wholeStripe) (requests []*bulkRequest) {
-	latest := make([]*bulkRequest, len(b.set.health))
+	latest := make([]*bulkRequest, b.set.countMembers())
 	addPiece := func(next piece, result *[]byte) {
 		shard, _ := next.locateShard()
 		member := next.extent.Members[shard]
@@ -200,7 +201,7 @@ func (b *BulkRead) readRemainder(ctx context.Context) {
 	}
 	data := drive.GetBuffer(int(ranges.Size()))
 	b.remainderBuffer = data
-	errs := b.set.client.ReadRanges(ctx, b.set.id, ranges, data)
+	errs := b.reads.ReadRanges(ctx, b.set.id, ranges, data)
 	if errs != nil {
 		b.Errors = make([]error, len(b.Ranges))
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 // readInBulk returns the bytes of each range, and the indexes of those that have an error.
-func (c *testCluster) readInBulk(ranges record.Location, maxBytes int64) (data [][]byte, failedIndexes []int) {
+func readInBulk(c *testCluster, ranges record.Location, maxBytes int64) (data [][]byte, failedIndexes []int) {
 	reads, err := c.reader.PlanBulkReads(c.test.Context(), testSet, ranges, maxBytes)
 	require.NoError(c.test, err)
 	data = make([][]byte, len(ranges))
@@ -21,11 +21,11 @@ func (c *testCluster) readInBulk(ranges record.Location, maxBytes int64) (data [
 		require.LessOrEqual(c.test, read.Ranges.Size(), maxBytes)
 		read.Fetch(c.test.Context())
 		for index, part := range read.IterateData() {
-			data[read.firstRange+index] = append(data[read.firstRange+index], part...)
+			data[read.GetFirstRange()+index] = append(data[read.GetFirstRange()+index], part...)
 		}
 		for index, err := range read.Errors {
 			if err != nil {
-				failedIndexes = append(failedIndexes, read.firstRange+index)
+				failedIndexes = append(failedIndexes, read.GetFirstRange()+index)
 			}
 		}
 		read.Release()
@@ -49,7 +49,7 @@ func TestBulkReadReturnsStripedStagedAndLostBytes(t *testing.T) {
 		}
 		for lostCount := range 3 {
 			for _, maxBytes := range []int64{70_001, 5 << 20, 64 << 20} {
-				actual, failedIndexes := c.readInBulk(ranges, maxBytes)
+				actual, failedIndexes := readInBulk(c, ranges, maxBytes)
 				require.Empty(t, failedIndexes)
 				require.True(t, slices.EqualFunc(expected, actual, bytes.Equal), "%d drives lost, maxBytes %d", lostCount, maxBytes)
 			}
@@ -62,25 +62,8 @@ func TestBulkReadFailsOnlyTheUnreadableRange(t *testing.T) {
 	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
 		first, dropped, last := c.writeBulk(300_000), c.writeBulk(300_000), c.writeBulk(300_000)
 		c.registry.dropExtent(dropped.location[0].Extent)
-		actual, failedIndexes := c.readInBulk(slices.Concat(first.location, dropped.location, last.location), 1<<20)
+		actual, failedIndexes := readInBulk(c, slices.Concat(first.location, dropped.location, last.location), 1<<20)
 		require.Equal(t, []int{1}, failedIndexes)
 		require.True(t, bytes.Equal(first.data, actual[0]) && bytes.Equal(last.data, actual[2]))
 	})
-}
-
-func TestBulkReadsEndWhereWritesEnded(t *testing.T) {
-	extent := &extentHandle{Layout: Layout{DataShards: 12, CellBytes: 2 * ShardReadBytes, Members: make([]uint8, 16)}}
-	writeBytes := getStagedWriteBytes(&extent.Layout)
-	ranges := record.Location{
-		{Extent: 1, Offset: 100, Length: 100},
-		{Extent: 2, Offset: writeBytes / 2, Length: writeBytes},
-		{Extent: 2, Offset: 3 * writeBytes / 2, Length: 2 * writeBytes},
-	}
-	var ends []int64
-	for index, offset := 0, int64(0); index < len(ranges); {
-		var parts record.Location
-		parts, index, offset = cutBulkRead(ranges, []*extentHandle{extent, extent, extent}, index, offset, writeBytes)
-		ends = append(ends, parts[len(parts)-1].End())
-	}
-	require.Equal(t, []int64{writeBytes, 2 * writeBytes, 3 * writeBytes, 7 * writeBytes / 2}, ends)
 }

@@ -46,20 +46,20 @@ type wholeStripe struct {
 }
 
 // fetchLoads asks every member that is up. One of an older build counts as busy, so its set is read as before.
-func (s *setClient) fetchLoads(ctx context.Context) []memberLoad {
+func fetchLoads(ctx context.Context, set *setClient) []memberLoad {
 	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
-	loads := slices.Repeat([]memberLoad{{queuedBytes: math.MaxInt32, isHardDisk: true}}, len(s.health))
+	loads := slices.Repeat([]memberLoad{{queuedBytes: math.MaxInt32, isHardDisk: true}}, set.countMembers())
 	runConcurrently(len(loads), len(loads), func(member int) {
-		if s.isDown(uint8(member)) {
+		if set.isDown(uint8(member)) {
 			return
 		}
 		// An error leaves reply nil. callMember would take an unknown method for an unreachable drive.
-		reply, _ := s.client.config.Transport.Call(ctx, s.getNode(uint8(member)), rpc.ClassInteractive,
-			protocol.MethodGetLoad, s.getRequestSuffix(ctx))
+		reply, _ := set.client.config.Transport.Call(ctx, set.getNode(uint8(member)), rpc.ClassInteractive,
+			protocol.MethodGetLoad, set.getRequestSuffix(ctx))
 		reader := codec.NewReader(reply)
 		if load := (memberLoad{reader.Size(), reader.Bool()}); reader.Finish() == nil {
-			if s.client.config.Transport.IsSlow(s.getNode(uint8(member))) {
+			if set.client.config.Transport.IsSlow(set.getNode(uint8(member))) {
 				load.queuedBytes += slowNodeBytes
 			}
 			loads[member] = load
@@ -69,17 +69,17 @@ func (s *setClient) fetchLoads(ctx context.Context) []memberLoad {
 }
 
 // HasHardDisks reports whether most of the drives of set may be hard disks, or have not answered.
-func (c *Client) HasHardDisks(ctx context.Context, set clustermap.SetID) bool {
-	target, err := c.findSet(set)
+func (c *ReadClient) HasHardDisks(ctx context.Context, set clustermap.SetID) bool {
+	target, err := c.client.findSet(set)
 	if err != nil {
 		return true
 	}
-	loads := target.fetchLoads(ctx)
-	return len(slices.DeleteFunc(loads, func(load memberLoad) bool { return load.isHardDisk })) <= len(target.health)/2
+	loads := fetchLoads(ctx, target)
+	return len(slices.DeleteFunc(loads, func(load memberLoad) bool { return load.isHardDisk })) <= target.countMembers()/2
 }
 
 // planWholeStripes returns, in order, the stripes of pieces for which parity replaces a busy data shard.
-func (s *setClient) planWholeStripes(ctx context.Context, pieces []piece) (planned []*wholeStripe) {
+func planWholeStripes(ctx context.Context, set *setClient, pieces []piece) (planned []*wholeStripe) {
 	var loads []memberLoad
 	for count := 0; len(pieces) > 0; pieces = pieces[count:] {
 		extent := pieces[0].extent
@@ -89,9 +89,9 @@ func (s *setClient) planWholeStripes(ctx context.Context, pieces []piece) (plann
 			continue
 		}
 		if loads == nil {
-			loads = s.fetchLoads(ctx)
+			loads = fetchLoads(ctx, set)
 		}
-		shards := extent.selectLeastBusyShards(loads, int64(len(stripes)*extent.CellBytes))
+		shards := selectLeastBusyShards(extent, loads, int64(len(stripes)*extent.CellBytes))
 		if slices.Max(shards) >= extent.DataShards {
 			for _, stripe := range stripes {
 				stripe.shards, stripe.cells = shards, make([][]byte, len(extent.Members))
@@ -137,20 +137,20 @@ func sumPieceBytes(pieces []piece) (total int64) {
 }
 
 // selectLeastBusyShards returns k shards, and adds shardBytes to their loads. Among equals it prefers data.
-func (e *extentHandle) selectLeastBusyShards(loads []memberLoad, shardBytes int64) []int {
-	shards := make([]int, len(e.Members))
+func selectLeastBusyShards(extent *extentHandle, loads []memberLoad, shardBytes int64) []int {
+	shards := make([]int, len(extent.Members))
 	for shard := range shards {
 		shards[shard] = shard
 	}
 	slices.SortStableFunc(shards, func(a, b int) int {
-		return cmp.Compare(loads[e.Members[a]].queuedBytes, loads[e.Members[b]].queuedBytes)
+		return cmp.Compare(loads[extent.Members[a]].queuedBytes, loads[extent.Members[b]].queuedBytes)
 	})
-	for _, shard := range shards[:e.DataShards] {
-		if load := &loads[e.Members[shard]]; load.queuedBytes < math.MaxInt32 {
+	for _, shard := range shards[:extent.DataShards] {
+		if load := &loads[extent.Members[shard]]; load.queuedBytes < math.MaxInt32 {
 			load.queuedBytes += shardBytes
 		}
 	}
-	return shards[:e.DataShards]
+	return shards[:extent.DataShards]
 }
 
 // getCell returns the piece that requests the cell of shard. A parity cell has the offset of the

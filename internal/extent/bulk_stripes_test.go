@@ -25,7 +25,7 @@ import (
 )
 
 // requireBackgroundRead reads ranges of the only extent of body as a move does, in reads of up to maxBytes.
-func (c *testCluster) requireBackgroundRead(body storedBody, ranges record.Location, maxBytes int64) {
+func requireBackgroundRead(c *testCluster, body storedBody, ranges record.Location, maxBytes int64) {
 	ctx := admission.WithClass(c.test.Context(), admission.ClassMove)
 	reads, err := c.reader.PlanBulkReads(ctx, testSet, ranges, maxBytes)
 	assert.NoError(c.test, err)
@@ -46,13 +46,13 @@ func (c *testCluster) requireBackgroundRead(body storedBody, ranges record.Locat
 }
 
 // writeStripes stores three stripes, of which the last is short.
-func (c *testCluster) writeStripes() (storedBody, Layout) {
+func writeStripes(c *testCluster) (storedBody, Layout) {
 	body := c.writeBulk(11*2*ShardReadBytes + 1000)
 	synctest.Wait() // The extent is closed.
 	return body, c.registry.listExtents()[0].Layout
 }
 
-func (c *testCluster) sumSentBytes() (total int64) {
+func sumSentBytes(c *testCluster) (total int64) {
 	for member := range c.drives {
 		total += c.CountSentBytes(getAddress(member))
 	}
@@ -62,7 +62,7 @@ func (c *testCluster) sumSentBytes() (total int64) {
 func TestBackgroundReadsUseParityDrivesMoreThanASlowDataDrive(t *testing.T) {
 	skipIfShort(t)
 	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-		body, layout := c.writeStripes()
+		body, layout := writeStripes(c)
 		readCounts := make([]atomic.Int64, len(c.drives))
 		for shard, member := range layout.Members {
 			actuator, latency := make(chan struct{}, 1), 10*time.Millisecond
@@ -83,7 +83,7 @@ func TestBackgroundReadsUseParityDrivesMoreThanASlowDataDrive(t *testing.T) {
 		for range 6 {
 			streams.Go(func() {
 				for range 8 {
-					c.requireBackgroundRead(body, body.location.Slice(0, layout.GetStripeBytes()), layout.GetStripeBytes())
+					requireBackgroundRead(c, body, body.location.Slice(0, layout.GetStripeBytes()), layout.GetStripeBytes())
 				}
 			})
 			time.Sleep(time.Millisecond)
@@ -97,7 +97,7 @@ func TestBackgroundReadsUseParityDrivesMoreThanASlowDataDrive(t *testing.T) {
 
 func TestBackgroundReadWithoutDataDrivesReadsEachByteOnce(t *testing.T) {
 	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-		body, layout := c.writeStripes()
+		body, layout := writeStripes(c)
 		var ranges record.Location
 		random := rand.New(rand.NewPCG(1, 1))
 		for offset := int64(0); offset < 2*layout.GetStripeBytes(); offset += random.Int64N(20_000) {
@@ -107,49 +107,42 @@ func TestBackgroundReadWithoutDataDrivesReadsEachByteOnce(t *testing.T) {
 		ranges[len(ranges)-1].Length = 2*layout.GetStripeBytes() - ranges[len(ranges)-1].Offset
 		for _, shard := range []int{3, 0} {
 			c.Crash(getAddress(int(layout.Members[shard])))
-			sentBytes := c.sumSentBytes()
-			c.requireBackgroundRead(body, ranges, 2*layout.GetStripeBytes())
-			require.InEpsilon(t, 2*layout.GetStripeBytes(), c.sumSentBytes()-sentBytes, 0.01)
-			c.requireBackgroundRead(body, body.location, 64<<20) // The short stripe comes from the degraded path.
+			sentBytes := sumSentBytes(c)
+			requireBackgroundRead(c, body, ranges, 2*layout.GetStripeBytes())
+			require.InEpsilon(t, 2*layout.GetStripeBytes(), sumSentBytes(c)-sentBytes, 0.01)
+			requireBackgroundRead(c, body, body.location, 64<<20) // The short stripe comes from the degraded path.
 		}
 	})
 }
 
 func TestBackgroundReadFallsBackFromDamagedParityToTheBusyDrive(t *testing.T) {
 	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-		body, layout := c.writeStripes()
+		body, layout := writeStripes(c)
 		for _, member := range layout.Members[:2] {
 			c.GetTransport(getNodeID(int(member))).HandleAsync(protocol.MethodGetLoad, func(clustermap.NodeID, []byte, func([]byte, error)) {})
 		}
 		for _, member := range layout.Members[4:] {
 			require.True(t, c.drives[member].FlipBit(format.GetShardPath(body.location[0].Extent), 5000))
 		}
-		c.requireBackgroundRead(body, body.location.Slice(0, 2*layout.GetStripeBytes()), 64<<20)
+		requireBackgroundRead(c, body, body.location.Slice(0, 2*layout.GetStripeBytes()), 64<<20)
 	})
 }
 
 func TestMembersOfAnOlderBuildAreReadByTheirDataShards(t *testing.T) {
 	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-		body, layout := c.writeStripes()
+		body, layout := writeStripes(c)
 		for member := range c.drives {
 			c.GetTransport(getNodeID(member)).Handle(protocol.MethodGetLoad, nil)
 		}
-		requests := c.recordRequests(func() { c.requireBackgroundRead(body, body.location.Slice(0, 2*layout.GetStripeBytes()), 64<<20) })
+		requests := c.recordRequests(func() { requireBackgroundRead(c, body, body.location.Slice(0, 2*layout.GetStripeBytes()), 64<<20) })
 		require.Len(t, requests[protocol.MethodReadPieces], 4)
 		require.NotContains(t, requests[protocol.MethodReadPieces], getAddress(int(layout.Members[4])))
 		require.Empty(t, requests[protocol.MethodReadWindow])
 	})
 }
 
-func TestShortBulkReadsEndWhereStripesEnd(t *testing.T) {
-	extent := &extentHandle{Layout: Layout{DataShards: 12, CellBytes: ShardReadBytes, Members: make([]uint8, 16)}}
-	stripeBytes := extent.GetStripeBytes()
-	parts, _, _ := cutBulkRead(record.Location{{Extent: 1, Offset: 100, Length: 9 * stripeBytes}}, []*extentHandle{extent}, 0, 0, 5*stripeBytes/2)
-	require.Equal(t, 2*stripeBytes, parts[0].End())
-}
-
 // delayMember makes the round trips of member's node vary, until every node has noticed.
-func (c *testCluster) delayMember(slowMember int, jitter time.Duration) {
+func delayMember(c *testCluster, slowMember int, jitter time.Duration) {
 	c.SetFormatVersion(clustermap.FormatVersion5)
 	c.SetNodeJitter(getNodeID(slowMember), jitter)
 	for range 20 {
@@ -166,15 +159,15 @@ func (c *testCluster) delayMember(slowMember int, jitter time.Duration) {
 func TestBodiesAndBackgroundReadsAvoidASlowNodeUntilItRecovers(t *testing.T) {
 	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
 		c.startMemberPackers()
-		body, layout := c.writeStripes()
+		body, layout := writeStripes(c)
 		slowMember := int(layout.Members[slices.IndexFunc(layout.Members, func(member uint8) bool { return member != leaderMember })])
 		for _, jitter := range []time.Duration{20 * time.Millisecond, 0} {
-			c.delayMember(slowMember, jitter)
+			delayMember(c, slowMember, jitter)
 			requests := c.recordRequests(func() {
 				for group := range 16 {
 					c.packAtMember(group, 10_000)
 				}
-				c.requireBackgroundRead(body, body.location.Slice(0, layout.GetStripeBytes()), 64<<20)
+				requireBackgroundRead(c, body, body.location.Slice(0, layout.GetStripeBytes()), 64<<20)
 			})
 			for _, method := range []rpc.Method{protocol.MethodAppendBody, protocol.MethodReadPieces} {
 				require.Equal(t, jitter == 0, slices.Contains(requests[method], getAddress(slowMember)), "method %#x, jitter %v", method, jitter)
@@ -194,7 +187,7 @@ func TestSetHasHardDisksUntilItsDrivesProveFast(t *testing.T) {
 func TestPiecesOfABodyAvoidASlowNode(t *testing.T) {
 	runStagedCluster(t, 12, 4, func(t *testing.T, c *testCluster) {
 		const slowMember = 5
-		c.delayMember(slowMember, 20*time.Millisecond)
+		delayMember(c, slowMember, 20*time.Millisecond)
 		requests := c.recordRequests(func() { c.packBodies(16, 100_000, 16) })
 		require.NotEmpty(t, requests[protocol.MethodAppendTails])
 		require.NotContains(t, requests[protocol.MethodAppendTails], getAddress(slowMember))

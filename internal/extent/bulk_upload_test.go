@@ -9,17 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/admission"
-	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
-
-func (c *testCluster) getWriterSet() *setClient {
-	set, err := c.writer.findSet(testSet)
-	require.NoError(c.test, err)
-	return set
-}
 
 func TestStripesAreReadBackOnlyWhereTheCacheHasAGap(t *testing.T) {
 	runStagedCluster(t, 2, 1, func(t *testing.T, c *testCluster) {
@@ -31,8 +24,8 @@ func TestStripesAreReadBackOnlyWhereTheCacheHasAGap(t *testing.T) {
 		require.Empty(t, requests[protocol.MethodReadWindow])
 
 		time.Sleep(maxCacheAge + maintenanceInterval)
-		require.True(t, c.packer.cacheMemory.TryAcquire(maxCachedBodyBytes), "expired bodies must leave the cache")
-		c.packer.cacheMemory.Release(1500_000)
+		require.True(t, c.packer.GetCacheMemory().TryAcquire(maxCachedBodyBytes), "expired bodies must leave the cache")
+		c.packer.GetCacheMemory().Release(1500_000)
 		for _, size := range []int{700_000, 900_000, 700_000, 900_000} { // all within the fifth stripe
 			c.packBodies(1, size, 1)
 		}
@@ -41,7 +34,7 @@ func TestStripesAreReadBackOnlyWhereTheCacheHasAGap(t *testing.T) {
 			time.Sleep(3 * maintenanceInterval)
 		})
 		require.Len(t, requests[protocol.MethodReadWindow], 3*2, "three gaps, and two holders of data pieces")
-		require.True(t, c.packer.cacheMemory.TryAcquire(1500_000))
+		require.True(t, c.packer.GetCacheMemory().TryAcquire(1500_000))
 		require.Zero(t, sumFileBytes(t, c.ssds, stagingName))
 		c.requireBodiesWithout(0)
 	})
@@ -51,7 +44,7 @@ func TestBodyThatCannotBeAdmittedIsRefusedAndTheNextTakesAnotherMember(t *testin
 	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
 		const group = 1
 		busy := c.startMemberPackers()[group]
-		require.True(t, busy.appendMemory.TryAcquire(maxPendingBytes))
+		require.True(t, busy.GetAppendMemory().TryAcquire(maxPendingBytes))
 		var waiting sync.WaitGroup
 		startTime := time.Now()
 		waiting.Go(func() {
@@ -64,28 +57,10 @@ func TestBodyThatCannotBeAdmittedIsRefusedAndTheNextTakesAnotherMember(t *testin
 		waiting.Wait()
 		require.Less(t, time.Since(startTime), maxAdmissionWait+time.Second)
 
-		busy.appendMemory.Release(maxPendingBytes)
+		busy.GetAppendMemory().Release(maxPendingBytes)
 		time.Sleep(packerPenalty)
 		requests := c.recordRequests(func() { c.packAtMember(group, 100_000) })
 		require.Equal(t, []string{getAddress(group)}, requests[protocol.MethodAppendBody])
-	})
-}
-
-func TestMemberThatAnswersOtherRequestsIsNotAvoidedForALateProbe(t *testing.T) {
-	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-		const member = 2
-		set := c.getWriterSet()
-		c.packBodies(1, 500_000, 1)
-		time.Sleep(probeInterval)
-		c.GetTransport(getNodeID(member)).HandleAsync(protocol.MethodProbe, func(clustermap.NodeID, []byte, func([]byte, error)) {})
-		set.startProbe(member)
-		for range 6 {
-			c.packBodies(1, 500_000, 1)
-			time.Sleep(probeTimeout / 2)
-			require.False(t, set.isDown(member))
-		}
-		time.Sleep(probeTimeout)
-		require.True(t, set.isUnresponsive(member))
 	})
 }
 
@@ -98,30 +73,6 @@ func TestStagedStripesWaitForAMemberThatPausesBriefly(t *testing.T) {
 		c.Resume(getAddress(3))
 		time.Sleep(time.Second)
 		require.Zero(t, sumFileBytes(t, c.ssds, stagingName), "the writer must not leave the tail to repair")
-	})
-}
-
-func TestStalledSSDIsBypassedWithoutNarrowingExtents(t *testing.T) {
-	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-		unblock := make(chan struct{})
-		defer close(unblock)
-		c.ssds[3].SetFaultHook(func(operation drivetest.Operation, _ string) error {
-			if operation == drivetest.OperationWrite {
-				<-unblock
-			}
-			return nil
-		})
-		c.packBodies(1, 500_000, 1)
-		c.packBodies(2, 500_000, 2)
-		for _, descriptor := range c.registry.listExtents() {
-			require.Len(t, descriptor.Layout.Members, 6)
-		}
-		for range 3 * stagingPenalty / watchInterval {
-			startTime := time.Now()
-			c.packBodies(1, 100_000, 1)
-			require.Less(t, time.Since(startTime), stragglerInterval)
-			time.Sleep(watchInterval)
-		}
 	})
 }
 

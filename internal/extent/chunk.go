@@ -1,11 +1,13 @@
 package extent
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"slices"
 
 	"github.com/poolstore/poolstore/internal/extent/format"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/extent/staging"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
@@ -45,6 +47,7 @@ func newChunk(extent *extentHandle, start, capacity int64) *chunk {
 	return c
 }
 
+// release recycles the buffers.
 func (c *chunk) release() {
 	for _, buffer := range c.buffers {
 		rpc.ReleaseBuffer(buffer)
@@ -88,6 +91,7 @@ func (c *chunk) getFrames(shard int) []byte {
 	return c.shards[shard][:c.extent.GetShardBytes(shard, c.length)]
 }
 
+// getFirstFrame returns the index of the chunk's first frame in each shard.
 func (c *chunk) getFirstFrame() int64 { return c.extent.CountFrames(0, c.start) }
 
 // encode computes parity and trailers, one stripe at a time so that it stays in the CPU cache.
@@ -115,4 +119,42 @@ func (c *chunk) encode() error {
 		}
 	}
 	return nil
+}
+
+// writeChunk encodes a chunk and appends it to every shard file.
+func writeChunk(ctx context.Context, extent *extentHandle, data *chunk, flags protocol.WriteFlags) error {
+	if err := data.encode(); err != nil {
+		return err
+	}
+	return writeShards(ctx, extent, data, flags, 0, len(extent.Members))
+}
+
+// writeShards appends an encoded chunk to the files of the shards from firstShard to before endShard.
+func writeShards(ctx context.Context, extent *extentHandle, data *chunk, flags protocol.WriteFlags, firstShard, endShard int) error {
+	request := protocol.WriteRequest{
+		Extent: extent.id,
+		Offset: data.getFirstFrame() * format.FrameBytes,
+		Length: data.start + data.length + data.cellBytes,
+		Flags:  flags,
+	}
+	method := protocol.MethodWrite
+	if flags&protocol.WriteQueued != 0 {
+		method = protocol.MethodQueueWrite
+	}
+	members := extent.Members[firstShard:endShard]
+	return extent.set.runOnShards(ctx, members, extent.stragglers, func(ctx context.Context, index int) error {
+		frames := data.getFrames(firstShard + index)
+		if len(frames) == 0 && request.Offset == 0 && data.cellBytes == 0 {
+			return nil
+		}
+		parameters := request
+		parameters.AllocatedBytes = extent.GetShardBytes(firstShard+index, data.allocatedLength)
+		if data.cellBytes > 0 {
+			cells := protocol.CellsRequest{
+				WriteRequest: parameters, Layout: extent.Layout, Shard: firstShard + index, CellCount: int(data.cellBytes / extent.GetStripeBytes()),
+			}
+			return extent.set.callUntilAdmitted(ctx, members[index], rpc.ClassBulk, protocol.MethodWriteCells, frames, cells.EncodeSuffix())
+		}
+		return extent.set.callUntilAdmitted(ctx, members[index], rpc.ClassBulk, method, frames, parameters.EncodeSuffix())
+	})
 }

@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -21,7 +19,7 @@ import (
 // Each of these tests leaves a shard file that has its full size and invalid frames.
 
 // interruptRebuild empties the drive of member 0, and calls interrupt after the first window of its rebuild.
-func (c *testCluster) interruptRebuild(bodyBytes int, interrupt func()) {
+func interruptRebuild(c *testCluster, bodyBytes int, interrupt func()) {
 	_, err := c.streamBody(bodyBytes, nil)
 	require.NoError(c.test, err)
 	c.restartMember(0, drivetest.NewFS())
@@ -43,7 +41,7 @@ func (c *testCluster) interruptRebuild(bodyBytes int, interrupt func()) {
 	require.ErrorIs(c.test, err, ErrUnavailable)
 }
 
-func (c *testCluster) requireCompleteAfterRepair() {
+func requireCompleteAfterRepair(c *testCluster) {
 	c.test.Helper()
 	c.requireRepair(RepairEnds)
 	require.Zero(c.test, c.requireRepair(RepairAll), "a successful repair left invalid frames")
@@ -51,8 +49,8 @@ func (c *testCluster) requireCompleteAfterRepair() {
 
 func TestDriveReplacedDuringItsRebuildIsRebuiltFromTheStart(t *testing.T) {
 	runCluster(t, 4, 2, func(_ *testing.T, c *testCluster) {
-		c.interruptRebuild(10<<20, func() { c.restartMember(0, drivetest.NewFS()) })
-		c.requireCompleteAfterRepair()
+		interruptRebuild(c, 10<<20, func() { c.restartMember(0, drivetest.NewFS()) })
+		requireCompleteAfterRepair(c)
 	})
 }
 
@@ -60,8 +58,8 @@ func TestPowerLossDuringARebuildLeavesNoUndetectedHole(t *testing.T) {
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			runCluster(t, 4, 2, func(_ *testing.T, c *testCluster) {
-				c.interruptRebuild(9<<20, func() { c.cutPower(0, rand.New(rand.NewPCG(seed, 0))) })
-				c.requireCompleteAfterRepair()
+				interruptRebuild(c, 9<<20, func() { c.cutPower(0, rand.New(rand.NewPCG(seed, 0))) })
+				requireCompleteAfterRepair(c)
 			})
 		})
 	}
@@ -69,12 +67,12 @@ func TestPowerLossDuringARebuildLeavesNoUndetectedHole(t *testing.T) {
 
 func TestStripesThatWereUnrecoverableAreRebuiltByALaterRepair(t *testing.T) {
 	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-		location := c.storeBodyWithUnrecoverableStripe()
+		location := storeBodyWithUnrecoverableStripe(c)
 		require.True(
 			t,
 			c.drives[2].FlipBit(format.GetShardPath(location[0].Extent), 0),
 		) // The read error was transient.
-		c.requireCompleteAfterRepair()
+		requireCompleteAfterRepair(c)
 	})
 }
 
@@ -87,7 +85,7 @@ func TestRebuiltShardThatWasNeverSyncedIsSyncedByTheNextRepair(t *testing.T) {
 		_, err = c.repairExtents(RepairEnds)
 		require.ErrorIs(t, err, ErrNoSpace)
 		c.drives[0].SetFaultHook(nil)
-		c.requireCompleteAfterRepair()
+		requireCompleteAfterRepair(c)
 		c.requireFullProtection()
 	})
 }
@@ -104,47 +102,13 @@ func TestDamageIsRememberedAfterAFailedRepairAndARestart(t *testing.T) {
 		require.ErrorIs(t, err, ErrNoSpace)
 		c.cutPower(member, nil)
 		awaitReconnection()
-		c.requireCompleteAfterRepair()
+		requireCompleteAfterRepair(c)
 	})
-}
-
-// failShardOperations uses ENOSPC, which does not take the drive out of service.
-func (c *testCluster) failShardOperations(member int, failing drivetest.Operation) {
-	c.drives[member].SetFaultHook(func(operation drivetest.Operation, name string) error {
-		if operation == failing && strings.HasPrefix(name, format.ShardsDirectory) {
-			return syscall.ENOSPC
-		}
-		return nil
-	})
-}
-
-func (c *testCluster) findIncompleteMembers(descriptor Descriptor) []int {
-	listings := make([]map[record.ExtentID]int64, len(c.drives))
-	for member := range listings {
-		var err error
-		listings[member], err = c.maintainer.ListShards(c.test.Context(), member, descriptor.ID, descriptor.ID)
-		require.NoError(c.test, err)
-	}
-	return FindIncompleteMembers(descriptor, listings).ListMembers()
-}
-
-// requireSoundInventory checks that a scrub passes on every shard that an inventory takes as complete.
-func (c *testCluster) requireSoundInventory() {
-	for _, descriptor := range c.registry.listExtents() {
-		incomplete := c.findIncompleteMembers(descriptor)
-		shardErrors, err := c.maintainer.ScrubExtent(c.test.Context(), descriptor, skipPause)
-		require.NoError(c.test, err)
-		for shard, err := range shardErrors {
-			if err != nil {
-				require.Contains(c.test, incomplete, int(descriptor.Layout.Members[shard]), "%v", err)
-			}
-		}
-	}
 }
 
 func TestInventoryIgnoresAppendsThatWereNotSynced(t *testing.T) {
 	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-		set, err := c.writer.findSet(testSet)
+		set, err := c.writer.sets.findSet(testSet)
 		require.NoError(t, err)
 		extent, err := set.openExtent(t.Context(), allSlots, extentOptions{})
 		require.NoError(t, err)
@@ -152,7 +116,7 @@ func TestInventoryIgnoresAppendsThatWereNotSynced(t *testing.T) {
 		for index, flags := range []protocol.WriteFlags{protocol.WriteSync, 0} {
 			stripe := newChunk(extent, int64(index)*stripeBytes, stripeBytes)
 			stripe.appendData(c.generateData(int(stripeBytes)))
-			require.NoError(t, extent.writeChunk(t.Context(), stripe, flags))
+			require.NoError(t, writeChunk(t.Context(), extent, stripe, flags))
 		}
 		require.Empty(t, c.findIncompleteMembers(Descriptor{ID: extent.id, Layout: extent.Layout, Length: stripeBytes}))
 		require.Len(
@@ -166,7 +130,7 @@ func TestInventoryIgnoresAppendsThatWereNotSynced(t *testing.T) {
 // The writer's last append reaches one drive late, after repair has written a shorter last stripe to the others.
 func TestInventoryFindsAStaleLastStripe(t *testing.T) {
 	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-		set, err := c.writer.findSet(testSet)
+		set, err := c.writer.sets.findSet(testSet)
 		require.NoError(t, err)
 		extent, err := set.openExtent(t.Context(), allSlots, extentOptions{})
 		require.NoError(t, err)
@@ -197,7 +161,7 @@ func TestInventoryFindsAStaleLastStripe(t *testing.T) {
 		awaitReconnection()
 
 		require.Equal(t, []int{int(late)}, c.findIncompleteMembers(descriptor))
-		c.requireCompleteAfterRepair()
+		requireCompleteAfterRepair(c)
 		require.Empty(t, c.findIncompleteMembers(descriptor))
 		c.requireFullProtection()
 	})
@@ -229,15 +193,15 @@ func TestListingRemovesTheTableOfAnEmptyDirectory(t *testing.T) {
 // The parity of a writer's longer last stripe decodes the referenced bytes only together with the frames past them.
 func TestScrubChecksALastStripeThatExceedsTheClosedLength(t *testing.T) {
 	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-		set, err := c.writer.findSet(testSet)
+		set, err := c.writer.sets.findSet(testSet)
 		require.NoError(t, err)
 		extent, err := set.openExtent(t.Context(), allSlots, extentOptions{})
 		require.NoError(t, err)
 		data, stripe := c.generateData(int(extent.GetStripeBytes())), newChunk(extent, 0, extent.GetStripeBytes())
 		stripe.appendData(data)
-		require.NoError(t, extent.writeChunk(t.Context(), stripe, protocol.WriteSync))
+		require.NoError(t, writeChunk(t.Context(), extent, stripe, protocol.WriteSync))
 		c.commitBody(data[:1000], record.Location{{Extent: extent.id, Length: 1000}})
-		c.requireCompleteAfterRepair()
+		requireCompleteAfterRepair(c)
 
 		require.True(t, c.drives[extent.Members[3]].FlipBit(format.GetShardPath(extent.id), 100))
 		shardErrors, err := c.maintainer.ScrubExtent(t.Context(), c.registry.listExtents()[0], skipPause)

@@ -60,7 +60,7 @@ type copyBuffer struct {
 func (c *Copy) Store(ctx context.Context, w *Writer) (err error) {
 	c.prepare()
 	slices.SortFunc(c.order, func(a, b int32) int { return cmp.Or(c.Ranges[a].Compare(c.Ranges[b]), cmp.Compare(a, b)) })
-	if err := c.streamBuffers(ctx, w); err != nil {
+	if err := c.transferRanges(ctx, w); err != nil {
 		return err
 	}
 	if c.written.stream, err = w.Finish(); err != nil {
@@ -72,7 +72,7 @@ func (c *Copy) Store(ctx context.Context, w *Writer) (err error) {
 // AppendTo writes the concatenation of the ranges to w, which can then take further bytes.
 func (c *Copy) AppendTo(ctx context.Context, w *Writer) error {
 	c.prepare()
-	return c.streamBuffers(ctx, w)
+	return c.transferRanges(ctx, w)
 }
 
 // GetCRC returns the CRC of the concatenation of Ranges[start:end], or the error of the first of them that was skipped.
@@ -130,23 +130,23 @@ func (c *Copy) listRuns() (runs record.Location) {
 }
 
 // reserveBuffers returns the size and the number of the buffers, and a function that releases them.
-func (c *Copy) reserveBuffers(ctx context.Context, client *Client) (size int64, count int, release func()) {
+func (c *Copy) reserveBuffers(ctx context.Context, buffers *streamBuffers) (size int64, count int, release func()) {
 	if c.BufferBytes > 0 {
 		return c.BufferBytes, max(c.BufferCount, 1), func() {}
 	}
-	budget, size := client.getStreamBuffers(ctx), min(c.Ranges.Size(), maxBlockBytes)
+	budget, size := buffers.getBudget(ctx), min(c.Ranges.Size(), maxBlockBytes)
 	if !budget.TryAcquire(2 * size) {
 		return smallBufferBytes, 1, func() {}
 	}
 	return size, 2, func() { budget.Release(2 * size) }
 }
 
-func (c *Copy) streamBuffers(ctx context.Context, w *Writer) error {
+func (c *Copy) transferRanges(ctx context.Context, w *Writer) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	bufferBytes, bufferCount, release := c.reserveBuffers(ctx, w.client)
+	bufferBytes, bufferCount, release := c.reserveBuffers(ctx, w.writes.buffers)
 	defer release()
-	reads, err := w.client.PlanBulkReads(ctx, c.Source, c.listRuns(), bufferBytes)
+	reads, err := w.writes.reads.PlanBulkReads(ctx, c.Source, c.listRuns(), bufferBytes)
 	if err != nil {
 		return fmt.Errorf("read source body: %w", err)
 	}

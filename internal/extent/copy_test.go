@@ -25,12 +25,12 @@ func divideBody(body storedBody, rangeBytes int) (ranges record.Location, parts 
 }
 
 // storeCopy returns the indexes of the ranges that were skipped, and checks the others.
-func (c *testCluster) storeCopy(copied *Copy, parts [][]byte) (skippedIndexes []int) {
+func storeCopy(c *testCluster, copied *Copy, parts [][]byte) (skippedIndexes []int) {
 	ctx := c.test.Context()
-	writer := c.writer.NewWriter(ctx, testSet, allSlots, copied.Ranges.Size())
-	defer writer.Close()
-	require.NoError(c.test, copied.Store(ctx, writer))
-	require.NoError(c.test, writer.Verify())
+	stream := c.writer.NewWriter(ctx, testSet, allSlots, copied.Ranges.Size())
+	defer stream.Close()
+	require.NoError(c.test, copied.Store(ctx, stream))
+	require.NoError(c.test, stream.Verify())
 	for index, expected := range parts {
 		crc, err := copied.GetCRC(index, index+1)
 		if err != nil {
@@ -55,7 +55,7 @@ func TestCopyReturnsTheCRCAndLocationOfEachRange(t *testing.T) {
 		ranges, parts = append(ranges[10:], ranges[20]), append(parts[10:], parts[20]) // with gaps, and one range twice
 		for bufferCount, bufferBytes := range []int64{0, 3333, 70_001, 300_000} {
 			copied := &Copy{Source: testSet, Ranges: ranges, BufferBytes: bufferBytes, BufferCount: bufferCount}
-			require.Empty(t, c.storeCopy(copied, parts))
+			require.Empty(t, storeCopy(c, copied, parts))
 		}
 	})
 }
@@ -63,12 +63,12 @@ func TestCopyReturnsTheCRCAndLocationOfEachRange(t *testing.T) {
 func TestAppendedCopyKeepsTheOrderOfItsRanges(t *testing.T) {
 	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
 		ranges, parts := divideBody(c.writeBulk(1_000_000), 100_000)
-		writer := c.writer.NewWriter(t.Context(), testSet, allSlots, 0)
-		defer writer.Close()
-		require.NoError(t, (&Copy{Source: testSet, Ranges: ranges}).AppendTo(t.Context(), writer))
-		_, err := writer.Write([]byte("suffix"))
+		stream := c.writer.NewWriter(t.Context(), testSet, allSlots, 0)
+		defer stream.Close()
+		require.NoError(t, (&Copy{Source: testSet, Ranges: ranges}).AppendTo(t.Context(), stream))
+		_, err := stream.Write([]byte("suffix"))
 		require.NoError(t, err)
-		location, err := writer.Finish()
+		location, err := stream.Finish()
 		require.NoError(t, err)
 		actual, err := c.reader.ReadBody(t.Context(), testSet, location)
 		require.NoError(t, err)
@@ -83,16 +83,16 @@ func TestCopySkipsOnlyTheRangesInALostStripe(t *testing.T) {
 		for _, disk := range c.drives {
 			require.True(t, disk.FlipBit(format.GetShardPath(body.location[0].Extent), 100_000))
 		}
-		writer := c.writer.NewWriter(t.Context(), testSet, allSlots, 0)
-		defer writer.Close()
-		require.ErrorIs(t, (&Copy{Source: testSet, Ranges: ranges}).Store(t.Context(), writer), ErrUnrecoverable)
+		stream := c.writer.NewWriter(t.Context(), testSet, allSlots, 0)
+		defer stream.Close()
+		require.ErrorIs(t, (&Copy{Source: testSet, Ranges: ranges}).Store(t.Context(), stream), ErrUnrecoverable)
 
 		newCopy := func(bufferBytes int64) *Copy {
 			isLost := func(err error) bool { return errors.Is(err, ErrUnrecoverable) }
 			return &Copy{Source: testSet, Ranges: ranges, BufferBytes: bufferBytes, BufferCount: 2, IsSkippable: isLost}
 		}
 		for _, bufferBytes := range []int64{999, 70_001} { // The first loses ranges whose first bytes are already written.
-			skippedCount := len(c.storeCopy(newCopy(bufferBytes), parts))
+			skippedCount := len(storeCopy(c, newCopy(bufferBytes), parts))
 			require.True(t, skippedCount >= 4 && skippedCount <= 8, "a frame of each data shard is lost, and %d ranges were skipped", skippedCount)
 		}
 
@@ -100,6 +100,6 @@ func TestCopySkipsOnlyTheRangesInALostStripe(t *testing.T) {
 		restored.OpenBackup = func(_ context.Context, index int, offset, length int64, _ error) (io.ReadCloser, error) {
 			return io.NopCloser(bytes.NewReader(parts[index][offset:][:length])), nil
 		}
-		require.Empty(t, c.storeCopy(restored, parts))
+		require.Empty(t, storeCopy(c, restored, parts))
 	})
 }

@@ -27,10 +27,6 @@ var (
 	// ErrClosed means that the Client, Packer, Writer or Reader was closed.
 	ErrClosed = errors.New("extent client is closed")
 
-	// errPackerBehind refuses a body that has waited for maxAdmissionWait.
-	errPackerBehind = fmt.Errorf("%w: %w: earlier bodies are not written yet", ErrUnavailable, ErrStagingFull)
-	// errPackerCutOff fails an append at a member that its gateway reaches, but that cannot reach the rest of its set.
-	errPackerCutOff = rpc.NewError("extent.packer_cut_off", "the packing member cannot reach its set")
 	// errShuttingDown fails an append that another node can serve.
 	errShuttingDown = fmt.Errorf("%w: %w", ErrUnavailable, ErrClosed)
 )

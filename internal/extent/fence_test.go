@@ -26,7 +26,7 @@ type lateWriter struct {
 }
 
 func newLateWriter(c *testCluster) *lateWriter {
-	set, err := c.writer.findSet(testSet)
+	set, err := c.writer.sets.findSet(testSet)
 	require.NoError(c.test, err)
 	extent, err := set.openExtent(c.test.Context(), allSlots, extentOptions{})
 	require.NoError(c.test, err)
@@ -43,11 +43,11 @@ func newLateWriter(c *testCluster) *lateWriter {
 func (w *lateWriter) writeShard(member uint8) error {
 	extent := w.stripe.extent
 	shard := slices.Index(extent.Members, member)
-	return extent.writeShards(w.test.Context(), w.stripe, protocol.WriteSync|protocol.WriteFinal, shard, shard+1)
+	return writeShards(w.test.Context(), extent, w.stripe, protocol.WriteSync|protocol.WriteFinal, shard, shard+1)
 }
 
 // startBlockedRepair starts a repair, whose operations of one kind below directory wait on disks until finish is called.
-func (c *testCluster) startBlockedRepair(disks []*drivetest.FS, blocked drivetest.Operation, directory string) (finish func() error) {
+func startBlockedRepair(c *testCluster, disks []*drivetest.FS, blocked drivetest.Operation, directory string) (finish func() error) {
 	released, result := make(chan struct{}), make(chan error)
 	for _, disk := range disks {
 		disk.SetFaultHook(func(operation drivetest.Operation, name string) error {
@@ -68,7 +68,7 @@ func (c *testCluster) startBlockedRepair(disks []*drivetest.FS, blocked drivetes
 func TestFenceRefusesAWriterWhoseShardHasNoFileYet(t *testing.T) {
 	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
 		w := newLateWriter(c)
-		finishRepair := c.startBlockedRepair(c.ssds, drivetest.OperationRead, stagingName)
+		finishRepair := startBlockedRepair(c, c.ssds, drivetest.OperationRead, stagingName)
 		err := w.writeShard(w.journals[0])
 		require.NoError(t, finishRepair())
 		require.ErrorIs(t, err, protocol.ErrFenced)
@@ -82,14 +82,14 @@ func TestFenceOutlastsAPowerLossOnceALongerStripeIsOverwritten(t *testing.T) {
 		for member := range uint8(3) {
 			require.NoError(t, w.writeShard(member))
 		}
-		finishRepair := c.startBlockedRepair(c.drives[:3], drivetest.OperationWrite, format.ShardsDirectory)
+		finishRepair := startBlockedRepair(c, c.drives[:3], drivetest.OperationWrite, format.ShardsDirectory)
 		c.cutPower(3, nil)
 		awaitReconnection()
 		err := w.writeShard(3)
 		require.ErrorIs(t, finishRepair(), ErrUnavailable)
 		require.ErrorIs(t, err, protocol.ErrFenced)
 		awaitReconnection()
-		c.requireCompleteAfterRepair()
+		requireCompleteAfterRepair(c)
 		c.requireFullProtection()
 	})
 }

@@ -19,15 +19,19 @@ import (
 const (
 	// A paused node is given up after about stragglerInterval + probeTimeout.
 	stragglerInterval = 100 * time.Millisecond
-	watchInterval     = 200 * time.Millisecond
-	probeTimeout      = 600 * time.Millisecond
 	probeInterval     = 100 * time.Millisecond
-	// A new extent waits up to staleProbeTimeout for a member last seen down more than staleProbeAge ago.
+	// probeTimeout is how long a member may send no reply at all.
+	probeTimeout = 600 * time.Millisecond
+	// watchInterval is how often a long request checks the health of its member.
+	watchInterval = 200 * time.Millisecond
+	// staleProbeAge is the age of a probe from which a new extent waits up to staleProbeTimeout for a member that was down.
 	staleProbeAge     = 2 * time.Second
 	staleProbeTimeout = 100 * time.Millisecond
 	// maxProbeTime bounds a probe of a member that answers other requests meanwhile. The transport gives up then too.
 	maxProbeTime     = 5 * time.Second
 	minFailoverDelay = 50 * time.Millisecond
+	// maxFailovers bounds the extents that a writer may leave without making progress.
+	maxFailovers = 6
 )
 
 // memberHealth is one node's opinion of a member and its drive. Reads, writes, the routing of
@@ -50,8 +54,6 @@ type memberHealth struct {
 	writeAge atomic.Int64
 	// replyCount counts the member's successful replies to this node.
 	replyCount atomic.Uint64
-	// packerRetryTime is until when its Packer counts as behind, in Unix nanoseconds.
-	packerRetryTime atomic.Int64
 
 	mutex       sync.Mutex
 	probeTime   time.Time     // when the last probe ended
@@ -132,6 +134,7 @@ func (s *setClient) confirmDown(ctx context.Context, member uint8) bool {
 	return s.health[member].isDown.Load()
 }
 
+// refreshHealth probes member, and briefly waits for the result if the last one is old.
 func (s *setClient) refreshHealth(ctx context.Context, member uint8) {
 	if done, age := s.startProbe(member); done != nil && age > staleProbeAge {
 		select {
@@ -183,27 +186,9 @@ func (s *setClient) getUnresponsiveTime(member uint8) time.Duration {
 	return time.Since(health.unresponsiveSince)
 }
 
-// getJournalFill returns the fill of the fullest member's journal.
-func (s *setClient) getJournalFill() (fill protocol.JournalFill) {
-	for member := range s.health {
-		fill = max(fill, protocol.JournalFill(s.health[member].journalFill.Load()))
-	}
-	return fill
-}
-
-func (s *setClient) getFillingMembers() (members MemberSet) {
-	for member := range s.health {
-		if health := &s.health[member]; health.isJournalFilling.Load() ||
-			protocol.JournalFill(health.journalFill.Load()) != protocol.JournalHasSpace {
-			members.Add(member)
-		}
-	}
-	return members
-}
-
 // ListResponsiveMembers returns the members of set that have not failed their last request or probe, or all if none is
 // left.
-func (c *Client) ListResponsiveMembers(set *clustermap.Set) (members []clustermap.Member) {
+func (c *memberClient) ListResponsiveMembers(set *clustermap.Set) (members []clustermap.Member) {
 	target, err := c.findSet(set.ID)
 	for index, member := range set.Members {
 		if err == nil && (!target.isDown(uint8(index)) || !target.isUnresponsive(uint8(index))) {
@@ -217,12 +202,13 @@ func (c *Client) ListResponsiveMembers(set *clustermap.Set) (members []clusterma
 }
 
 // ProbeMembers updates ListResponsiveMembers in the background. Call it after a request of another service has failed.
-func (c *Client) ProbeMembers(set clustermap.SetID) {
+func (c *memberClient) ProbeMembers(set clustermap.SetID) {
 	if target, err := c.findSet(set); err == nil {
 		target.probeMembers()
 	}
 }
 
+// probeMembers is startProbe for every member.
 func (s *setClient) probeMembers() {
 	for _, member := range s.listMembers() {
 		s.startProbe(member)
@@ -363,21 +349,27 @@ func classifyFailure(ctx context.Context, err error) error {
 	}
 }
 
-// latencyEstimate is a moving average that rises quickly and falls slowly.
-// Concurrent samples may overwrite each other.
-type latencyEstimate struct{ nanoseconds atomic.Int64 }
-
-func (e *latencyEstimate) addSample(sample time.Duration) {
-	estimate, weight := e.nanoseconds.Load(), int64(32)
-	if int64(sample) > estimate {
-		weight = 8
+// getAvoidedLeaders returns the members whose nodes lead a set, and so should transfer no bodies. It returns
+// none if they are more than half of the set, because the other members would then be the bottleneck.
+func (s *setClient) getAvoidedLeaders() (leaders MemberSet) {
+	clusterMap := s.client.config.View.GetMap()
+	if set := clusterMap.GetSet(s.id); set != nil {
+		for index, member := range set.Members {
+			if s.client.leaders.IsLeaderNode(clusterMap, member.Node) {
+				leaders.Add(index)
+			}
+		}
 	}
-	e.nanoseconds.Store(estimate + (int64(sample)-estimate)/weight)
+	if 2*leaders.CountMembers() > len(s.health) {
+		return 0
+	}
+	return leaders
 }
 
-func (e *latencyEstimate) getEstimate() time.Duration { return time.Duration(e.nanoseconds.Load()) }
-
-// getHedgeDelay returns how long to wait for one drive before involving others.
-func (e *latencyEstimate) getHedgeDelay(minimum time.Duration) time.Duration {
-	return min(max(minimum, 3*e.getEstimate()), operationTimeout)
+// isCutOff reports whether this node reaches too few members for any extent, or gets no answer from the leader.
+func (s *setClient) isCutOff() bool {
+	return s.lateOpenCount.Load() > 0 || !s.isWideEnough(len(slices.DeleteFunc(s.listMembers(), s.isUnresponsive)))
 }
+
+// getMemberReturnTime returns when an unresponsive member last responded again, in Unix nanoseconds.
+func (s *setClient) getMemberReturnTime() int64 { return s.memberReturnTime.Load() }

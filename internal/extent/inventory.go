@@ -3,7 +3,6 @@ package extent
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -55,15 +54,15 @@ func (m *Maintainer) GetInventory(
 // acknowledged byte is on at least m+1 drives, so it does not wait for the last m.
 // It fails if more do not answer, unless all of those have been evicted and can never be read again.
 // Before it fails, it repeats the query with relays, because only this node's links may be down.
-func (c *Client) FindHighestStoredID(ctx context.Context, set clustermap.SetID) (highest record.ExtentID, err error) {
-	target, err := c.awaitSet(ctx, set)
+func (c *RepairClient) FindHighestStoredID(ctx context.Context, set clustermap.SetID) (highest record.ExtentID, err error) {
+	target, err := c.client.awaitSet(ctx, set)
 	if err != nil {
 		return 0, err
 	}
 	calls, cancel := context.WithCancel(ctx)
 	defer cancel()
-	drives, replies := &Maintainer{target}, make(chan []byte, len(target.health))
-	evictedCount, missing := 0, len(target.health)
+	drives, replies := &Maintainer{target, c.buffers}, make(chan []byte, target.countMembers())
+	evictedCount, missing := 0, target.countMembers()
 	for member := range drives.CountMembers() {
 		if target.getNode(uint8(member)) == 0 {
 			evictedCount++
@@ -73,7 +72,7 @@ func (c *Client) FindHighestStoredID(ctx context.Context, set clustermap.SetID) 
 			replies <- reply
 		}()
 	}
-	for pending := len(target.health); pending > 0 && missing > target.parityShards; pending-- {
+	for pending := target.countMembers(); pending > 0 && missing > target.parityShards; pending-- {
 		reader := codec.NewReader(<-replies)
 		if id := protocol.ReadExtentID(reader); reader.Finish() == nil {
 			highest, missing = max(highest, id), missing-1
@@ -141,26 +140,4 @@ func (m *Maintainer) callMember(
 		return err
 	})
 	return reply, err
-}
-
-// reportCorruptFrames has each drive check the first frame of the window that the reader found corrupt. The drive
-// sent it unchecked, and so does not know. It then reports the damage itself, unless the frame was being written.
-func (w *window) reportCorruptFrames() {
-	extent, client := w.extent, w.extent.set.client
-	for shard, fills := range w.fills {
-		if index := slices.Index(fills, 0); index >= 0 {
-			frame := w.firstRow + int64(index)
-			client.startTask(func() {
-				ctx, cancel := context.WithTimeout(client.ctx, operationTimeout)
-				defer cancel()
-				_, _ = extent.verifyFrames(
-					ctx,
-					shard,
-					frame,
-					1,
-					1,
-				) // If the drive is unreachable, the next read tries again.
-			})
-		}
-	}
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sort"
 	"sync"
+
+	"github.com/poolstore/poolstore/internal/codec"
 )
 
 // journalSpan names the members whose journals each have all bytes from the end of the previous run to end.
@@ -36,6 +38,7 @@ type sourcePart struct {
 	stagedSource
 }
 
+// appendRuns adds runs that follow the last one.
 func (x *journalIndex) appendRuns(runs ...journalSpan) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
@@ -53,6 +56,7 @@ func (x *journalIndex) countRunsBelow(offset int64) int {
 	return sort.Search(len(x.runs), func(index int) bool { return x.runs[index].end > offset })
 }
 
+// discardBelow forgets the runs that end at or below end.
 func (x *journalIndex) discardBelow(end int64) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
@@ -101,4 +105,14 @@ func (x *journalIndex) selectSource(start, end int64, local, avoided MemberSet) 
 		source.members |= part.members
 	}
 	return source
+}
+
+// appendTo appends the wire encoding of s.
+func (s stagedSource) appendTo(dst []byte) []byte {
+	return codec.AppendBool(codec.AppendUvarint(dst, s.members), s.hasCopies)
+}
+
+// readStagedSource is the inverse of appendTo.
+func readStagedSource(reader *codec.Reader) stagedSource {
+	return stagedSource{MemberSet(reader.Uvarint()), reader.Bool()}
 }

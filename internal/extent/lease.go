@@ -5,6 +5,11 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
+	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/rpc"
 )
 
 const (
@@ -82,4 +87,30 @@ func (s *setClient) removeLease(extent *extentHandle) {
 	defer s.mutex.Unlock()
 	delete(s.leased, extent.id)
 	s.cacheExtent(extent)
+}
+
+// requestClose asks the Packers on the set's nodes to close their extents with IDs from first to last, inclusive.
+func (s *setClient) requestClose(class rpc.Class, first, last record.ExtentID) {
+	for _, member := range s.listMembers() {
+		if node := s.getNode(member); node != 0 {
+			s.requestCloseAtNode(node, class, first, last)
+		}
+	}
+}
+
+// requestCloseAtNode is requestClose for one node, which need not be a member.
+func (s *setClient) requestCloseAtNode(node clustermap.NodeID, class rpc.Class, first, last record.ExtentID) {
+	request := protocol.EncodeIntegers(int64(s.id), int64(first), int64(last))
+	s.client.config.Transport.Send(node, class, protocol.MethodRequestClose, request)
+}
+
+// revokeExtents sets isRevoked for the extents that this node is writing, with IDs from first to last, inclusive.
+func (s *setClient) revokeExtents(first, last record.ExtentID) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for id, extent := range s.leased {
+		if first <= id && id <= last {
+			extent.isRevoked.Store(true)
+		}
+	}
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/extent/protocol"
@@ -18,8 +20,22 @@ const (
 	statusTimeout = time.Second
 )
 
+// RepairClient holds what the Maintainers of a node share. A node has one.
+type RepairClient struct {
+	client  *memberClient
+	buffers *semaphore.Weighted
+}
+
+// newRepairClient returns a RepairClient with an unused budget of memory.
+func newRepairClient(client *memberClient) *RepairClient {
+	return &RepairClient{client, semaphore.NewWeighted(maxRepairBufferBytes)}
+}
+
 // Maintainer gives repair access to the drives of one set. A member is an index into the set's members.
-type Maintainer struct{ set *setClient }
+type Maintainer struct {
+	set     *setClient
+	buffers *semaphore.Weighted
+}
 
 // DriveStatus is a drive's report to repair.
 type DriveStatus struct {
@@ -39,22 +55,18 @@ type DriveStatus struct {
 	IsFull bool
 }
 
-// Pace is called after each step of a long operation. It may block to slow the
-// operation down, or fail to end it.
-type Pace func(ctx context.Context) error
-
 // NewMaintainer returns the Maintainer of set.
-func (c *Client) NewMaintainer(ctx context.Context, set clustermap.SetID) (*Maintainer, error) {
-	target, err := c.awaitSet(ctx, set)
+func (c *RepairClient) NewMaintainer(ctx context.Context, set clustermap.SetID) (*Maintainer, error) {
+	target, err := c.client.awaitSet(ctx, set)
 	if err != nil {
 		return nil, err
 	}
-	return &Maintainer{target}, nil
+	return &Maintainer{target, c.buffers}, nil
 }
 
 // GetStatuses returns the status of every member.
 func (m *Maintainer) GetStatuses(ctx context.Context) []DriveStatus {
-	statuses := make([]DriveStatus, len(m.set.health))
+	statuses := make([]DriveStatus, m.set.countMembers())
 	for member, reply := range m.callAllMembers(ctx, protocol.MethodGetStatus, nil) {
 		reader := codec.NewReader(reply)
 		status := DriveStatus{
@@ -82,20 +94,7 @@ func (m *Maintainer) CountWritableMembers(ctx context.Context) int {
 func (m *Maintainer) GetShardLimit() int64 { return m.set.getShardLimit() }
 
 // CanStage reports whether enough journals take new bodies, by this node's last requests and probes.
-// Drives that are full do not count against that, because their set is reported as full.
-func (m *Maintainer) CanStage() bool {
-	set := m.set
-	var workingCount, fullCount int
-	for _, member := range set.listMembers() {
-		if set.canStage(member) && !set.health[member].isSSDUnusable.Load() {
-			workingCount++
-			if set.isWritable(member) && !set.hasStagingSpace(member) {
-				fullCount++
-			}
-		}
-	}
-	return workingCount > set.parityShards && (fullCount == 0 || set.isWideEnough(workingCount-fullCount))
-}
+func (m *Maintainer) CanStage() bool { return m.set.hasEnoughJournals() }
 
 // ProbeMembers brings CanStage up to date in the background.
 func (m *Maintainer) ProbeMembers() { m.set.probeMembers() }
@@ -155,7 +154,7 @@ func (m *Maintainer) DeleteShards(ctx context.Context, ids []record.ExtentID, is
 }
 
 // CountMembers returns the number of drives in the set.
-func (m *Maintainer) CountMembers() int { return len(m.set.health) }
+func (m *Maintainer) CountMembers() int { return m.set.countMembers() }
 
 // ScrubExtent has each drive check its shard of a closed extent, or its synced prefix of an open one, which sends no
 // data over the network. It returns one error (or nil) per shard; that of a
@@ -178,8 +177,8 @@ func (m *Maintainer) ScrubExtent(ctx context.Context, descriptor Descriptor, pac
 					extent.Members[shard],
 					operationTimeout,
 					func(ctx context.Context) error {
-						_, err := extent.verifyFrames(
-							ctx,
+						_, err := verifyFrames(
+							ctx, extent,
 							shard,
 							firstFrame,
 							min(frameCounts[shard]-firstFrame, protocol.ScrubFrames),
@@ -225,7 +224,7 @@ func (m *Maintainer) LoadCheckpoints(ctx context.Context) [][]byte {
 func (m *Maintainer) callAllMembers(ctx context.Context, method rpc.Method, request []byte) [][]byte {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	replies := make([][]byte, len(m.set.health))
+	replies := make([][]byte, m.set.countMembers())
 	runConcurrently(len(replies), len(replies), func(member int) {
 		replies[member], _ = m.set.callMember(ctx, uint8(member), rpc.ClassInteractive, method, nil, request)
 	})

@@ -13,6 +13,7 @@ type memoryTail struct {
 	fragments staging.Fragments
 }
 
+// appendData keeps data, which must never change, after the earlier fragments.
 func (t *memoryTail) appendData(offset int64, data []byte) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

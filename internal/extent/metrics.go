@@ -6,6 +6,7 @@ import (
 	"github.com/poolstore/poolstore/internal/extent/protocol"
 )
 
+// clientMetrics has the counters of all users of a memberClient.
 type clientMetrics struct {
 	recoveredBytes, decodedBytes, narrowExtents, failovers, repairedBytes prometheus.Counter
 }

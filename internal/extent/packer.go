@@ -3,6 +3,7 @@ package extent
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,13 @@ import (
 	"github.com/poolstore/poolstore/internal/queuewait"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+var (
+	// errPackerBehind refuses a body that has waited for maxAdmissionWait.
+	errPackerBehind = fmt.Errorf("%w: %w: earlier bodies are not written yet", ErrUnavailable, ErrStagingFull)
+	// errPackerCutOff fails an append at a member that its gateway reaches, but that cannot reach the rest of its set.
+	errPackerCutOff = rpc.NewError("extent.packer_cut_off", "the packing member cannot reach its set")
 )
 
 const (
@@ -52,7 +60,9 @@ type Body struct {
 
 // Packer appends bodies to shared extents, one per slot group. A node has one.
 type Packer struct {
-	client   *Client
+	client   *memberClient
+	reads    *ReadClient
+	sets     sync.Map // clustermap.SetID to *setState
 	isStaged bool
 	// These bound the bodies that wait, and the stripes that are assembled from the journals.
 	appendMemory, urgentFlushMemory, backgroundFlushMemory *semaphore.Weighted
@@ -80,7 +90,7 @@ type packerKey struct {
 }
 
 type appendRequest struct {
-	set         *setClient
+	set         *setState
 	slot        clustermap.Slot
 	hint        RecordHint
 	body        []byte
@@ -97,10 +107,10 @@ type appendRequest struct {
 	flushEnd, journalEnd, stagedEnd int64
 }
 
-// NewPacker returns a Packer. It starts a goroutine for each set that it writes to.
-func NewPacker(client *Client) *Packer {
+// newPacker returns a Packer. It starts a goroutine for each set that it writes to.
+func newPacker(client *memberClient, reads *ReadClient) *Packer {
 	p := &Packer{
-		client: client, isStaged: client.config.SSD != nil, startTime: time.Now(),
+		client: client, reads: reads, isStaged: client.config.SSD != nil, startTime: time.Now(),
 		appendMemory:          semaphore.NewWeighted(maxPendingBytes),
 		cacheMemory:           semaphore.NewWeighted(maxCachedBodyBytes),
 		urgentFlushMemory:     semaphore.NewWeighted(maxStripeWriteBytes),
@@ -121,14 +131,14 @@ func NewPacker(client *Client) *Packer {
 // registerHandler serves a method whose requests end as those to a drive do.
 func (p *Packer) registerHandler(
 	method rpc.Method,
-	handle func(context.Context, *setClient, *codec.Reader) ([]byte, error),
+	handle func(context.Context, *setState, *codec.Reader) ([]byte, error),
 ) {
 	p.client.config.Transport.Handle(method, func(ctx context.Context, _ clustermap.NodeID, request []byte) ([]byte, error) {
 		body, id, class, err := protocol.DecodeRequestSuffix(request)
 		if err != nil {
 			return nil, err
 		}
-		set, err := p.client.awaitSet(ctx, id)
+		set, err := p.awaitSet(ctx, id)
 		if err != nil {
 			return nil, err
 		}
@@ -143,7 +153,7 @@ func getAppendCost(body []byte) int64 {
 // Append returns when body would survive the loss of any m drives of set. If ctx
 // ends first, the Packer may still be reading body, which must then not be reused.
 func (p *Packer) Append(ctx context.Context, set clustermap.SetID, body Body) (record.Location, error) {
-	target, err := p.client.awaitSet(ctx, set)
+	target, err := p.awaitSet(ctx, set)
 	if err != nil {
 		return nil, err
 	}
@@ -173,7 +183,7 @@ func (p *Packer) Append(ctx context.Context, set clustermap.SetID, body Body) (r
 // AppendAsync is Append without blocking: a full queue gives rpc.ErrOverloaded. The Packer
 // keeps body, which must never change. done must not block, and may run before AppendAsync returns.
 func (p *Packer) AppendAsync(set clustermap.SetID, body Body, done func(record.Location, error)) {
-	target, err := p.client.findSet(set)
+	target, err := p.findSet(set)
 	if err == nil && !p.tryReserveMemory(target, getAppendCost(body.Data)) {
 		err = fmt.Errorf("%w: %w: too many bytes are waiting to be packed", ErrUnavailable, rpc.ErrOverloaded)
 	}
@@ -186,7 +196,7 @@ func (p *Packer) AppendAsync(set clustermap.SetID, body Body, done func(record.L
 	})
 }
 
-func (p *Packer) reserveMemory(ctx context.Context, set *setClient, cost int64) error {
+func (p *Packer) reserveMemory(ctx context.Context, set *setState, cost int64) error {
 	if p.tryReserveMemory(set, cost) {
 		return nil
 	}
@@ -202,7 +212,7 @@ func (p *Packer) reserveMemory(ctx context.Context, set *setClient, cost int64) 
 	return nil
 }
 
-func (p *Packer) tryReserveMemory(set *setClient, cost int64) bool {
+func (p *Packer) tryReserveMemory(set *setState, cost int64) bool {
 	if !set.pendingAppends.TryAcquire(cost) {
 		return false
 	}
@@ -218,7 +228,7 @@ func (p *Packer) SetAfterBatch(afterBatch func(clustermap.SetID)) { p.afterBatch
 
 // Abandon stops appending to the extents of a location that the catalog rejected. Then append again.
 func (p *Packer) Abandon(set clustermap.SetID, location record.Location) {
-	target, err := p.client.findSet(set)
+	target, err := p.findSet(set)
 	if err != nil {
 		return
 	}
@@ -297,13 +307,7 @@ func (r *appendRequest) logIfSlow(err error) {
 
 func (p *Packer) handleRequestClose(_ clustermap.NodeID, request []byte) {
 	reader := codec.NewReader(request)
-	setID, first, last := clustermap.SetID(
-		reader.Uvarint(),
-	), protocol.ReadExtentID(
-		reader,
-	), protocol.ReadExtentID(
-		reader,
-	)
+	setID, first, last := clustermap.SetID(reader.Uvarint()), protocol.ReadExtentID(reader), protocol.ReadExtentID(reader)
 	if reader.Finish() == nil {
 		p.CloseExtents(setID, first, last)
 	}
@@ -311,15 +315,34 @@ func (p *Packer) handleRequestClose(_ clustermap.NodeID, request []byte) {
 
 // CloseExtents makes the Packer close its extents of a set with IDs from first to last, inclusive, within a second.
 func (p *Packer) CloseExtents(setID clustermap.SetID, first, last record.ExtentID) {
-	set, err := p.client.findSet(setID)
-	if err != nil {
-		return
+	if set, err := p.findSet(setID); err == nil {
+		set.revokeExtents(first, last)
 	}
-	set.mutex.RLock()
-	defer set.mutex.RUnlock()
-	for id, extent := range set.leased {
-		if first <= id && id <= last {
-			extent.isRevoked.Store(true)
+}
+
+func (p *Packer) handleLookUpTail(ctx context.Context, set *setState, reader *codec.Reader) ([]byte, error) {
+	id, start, end := protocol.ReadExtentID(reader), reader.Size(), reader.Size()
+	if err := reader.Finish(); err != nil {
+		return nil, err
+	}
+	tailStart, source, local := int64(protocol.EndOfExtent), stagedSource{}, set.getLocalMemberSet()
+	if extent := set.findCachedExtent(id); extent != nil && extent.journalIndex != nil {
+		tailStart = extent.tailStart.Load()
+		start = max(start, tailStart)
+		if end-start > maxInteractiveBytes {
+			local = 0 // The caller fetches a long span itself, and not from a leader.
 		}
+		source = extent.journalIndex.selectSource(start, end, local, set.getAvoidedLeaders())
 	}
+	reply := source.appendTo(codec.AppendUint64(nil, uint64(tailStart)))
+	if source.members == 0 || source.members != local {
+		return reply, nil
+	}
+	withSuffix := slices.Grow(reply, int(end-start))[:len(reply)+int(end-start)]
+	span := record.Location{{Extent: id, Offset: start, Length: end - start}}
+	// The caller would attribute an error to this member, although it may be about another. It reads the span itself.
+	if errs := p.reads.ReadRanges(ctx, set.id, span, withSuffix[len(reply):]); len(errs) > 0 {
+		return reply, nil
+	}
+	return withSuffix, nil
 }

@@ -24,8 +24,6 @@ const (
 	packerPenalty = 3 * time.Second
 	// After cutOffCheckDelay, a member checks whether an append is waiting for nodes that it cannot reach.
 	cutOffCheckDelay = time.Second
-	// lateOpenTime exceeds an election, so a node that waits this long for a new extent probably cannot reach the leader.
-	lateOpenTime = 3 * time.Second
 )
 
 var memberAppendQueue = queuewait.NewQueue("member_append_body")
@@ -37,7 +35,7 @@ func (p *Packer) AppendAtMember(
 	id clustermap.SetID,
 	body Body,
 ) (location record.Location, err error) {
-	set, err := p.client.awaitSet(ctx, id)
+	set, err := p.awaitSet(ctx, id)
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +58,7 @@ func (p *Packer) AppendAtMember(
 		if !isFound {
 			break
 		}
-		stopWatching := set.health[member].watchAppend()
+		stopWatching := set.peers[member].watchAppend()
 		if int(member) == set.findLocalMember() {
 			location, err = p.Append(ctx, id, body)
 			stopWatching()
@@ -78,36 +76,16 @@ func (p *Packer) AppendAtMember(
 		if !protocol.MatchesAny(err, rpc.ErrNotSent, rpc.ErrConnectionLost, context.Canceled, errPackerCutOff) {
 			break // The member is reachable, so another would probably fail in the same way.
 		}
-		set.health[member].markPackerBehind()
+		set.peers[member].markBehind()
 	}
 	return p.Append(ctx, id, body)
 }
-
-// watchAppend marks the member's Packer as behind for as long as an append is late. Call stop when it ends.
-func (h *memberHealth) watchAppend() (stop func()) {
-	ctx, cancel := context.WithCancel(context.Background())
-	timer := time.AfterFunc(lateAppendTime, func() {
-		for ; ctx.Err() == nil; _ = wait.Sleep(ctx, watchInterval) {
-			h.markPackerBehind()
-		}
-	})
-	return func() {
-		timer.Stop()
-		cancel()
-	}
-}
-
-func (h *memberHealth) markPackerBehind() {
-	h.packerRetryTime.Store(time.Now().Add(packerPenalty).UnixNano())
-}
-
-func (h *memberHealth) isPackerBehind() bool { return time.Now().UnixNano() < h.packerRetryTime.Load() }
 
 // listCandidates gives each slot group up to count responsive members, by preference, whose nodes lead no set.
 // Short tails in memory cost little, so without staging such a member packs the large bodies that it receives itself.
 //
 // With one member, the connections of a bulk upload would all end up waiting for the slowest one.
-func (p *Packer) listCandidates(set *setClient, body Body, count int) (candidates []uint8) {
+func (p *Packer) listCandidates(set *setState, body Body, count int) (candidates []uint8) {
 	local, leaders := set.findLocalMember(), set.getAvoidedLeaders()
 	if local >= 0 && !p.isStaged && len(body.Data) > maxSmallBodyBytes && !leaders.Contains(local) {
 		return nil
@@ -128,12 +106,12 @@ func (p *Packer) listCandidates(set *setClient, body Body, count int) (candidate
 }
 
 // selectMember returns the first candidate whose Packer is not behind and whose node is not slow, or else the first that is not behind.
-func (p *Packer) selectMember(set *setClient, body Body) (member uint8, isFound bool) {
+func (p *Packer) selectMember(set *setState, body Body) (member uint8, isFound bool) {
 	candidates := p.listCandidates(set, body, membersPerGroup)
 	if len(candidates) == 0 {
 		return 0, false
 	}
-	isOnTime := func(candidate uint8) bool { return !set.health[candidate].isPackerBehind() }
+	isOnTime := func(candidate uint8) bool { return !set.peers[candidate].isBehind() }
 	index := slices.IndexFunc(candidates, func(candidate uint8) bool { return isOnTime(candidate) && !set.isOnSlowNode(candidate) })
 	if index < 0 {
 		index = max(slices.IndexFunc(candidates, isOnTime), 0)
@@ -141,27 +119,10 @@ func (p *Packer) selectMember(set *setClient, body Body) (member uint8, isFound 
 	return candidates[index], true
 }
 
-// getAvoidedLeaders returns the members whose nodes lead a set, and so should transfer no bodies. It returns
-// none if they are more than half of the set, because the other members would then be the bottleneck.
-func (s *setClient) getAvoidedLeaders() (leaders MemberSet) {
-	clusterMap := s.client.config.View.GetMap()
-	if set := clusterMap.GetSet(s.id); set != nil {
-		for index, member := range set.Members {
-			if s.client.leaders.IsLeaderNode(clusterMap, member.Node) {
-				leaders.Add(index)
-			}
-		}
-	}
-	if 2*leaders.CountMembers() > len(s.health) {
-		return 0
-	}
-	return leaders
-}
-
-func (p *Packer) appendRemotely(ctx context.Context, set *setClient, member uint8, body Body) (record.Location, error) {
+func (p *Packer) appendRemotely(ctx context.Context, set *setState, member uint8, body Body) (record.Location, error) {
 	header := codec.AppendUint16(codec.AppendUvarint([]byte{protocol.WireVersion}, set.id), uint16(body.Slot))
 	header = codec.AppendString(codec.AppendUvarint(header, body.Hint.Bucket), body.Hint.Key)
-	reply, err := set.callPacker(ctx, member, chooseBodyClass(len(body.Data)), protocol.MethodAppendBody, header, body.Data)
+	reply, err := callPacker(ctx, set.setClient, member, chooseBodyClass(len(body.Data)), protocol.MethodAppendBody, header, body.Data)
 	if err != nil {
 		return nil, err
 	}
@@ -171,21 +132,21 @@ func (p *Packer) appendRemotely(ctx context.Context, set *setClient, member uint
 }
 
 // callPacker differs from callMember in that an error may be about another member, so only a probe judges this one.
-func (s *setClient) callPacker(
-	ctx context.Context,
+func callPacker(
+	ctx context.Context, set *setClient,
 	member uint8,
 	class rpc.Class,
 	method rpc.Method,
 	parts ...[]byte,
 ) ([]byte, error) {
-	reply, err := s.client.config.Transport.Call(ctx, s.getNode(member), class, method, parts...)
+	reply, err := set.client.config.Transport.Call(ctx, set.getNode(member), class, method, parts...)
 	if err != nil {
 		if method != protocol.MethodReserveAppend || ctx.Err() == nil {
-			s.startProbe(member)
+			set.startProbe(member)
 		}
 		return nil, err
 	}
-	s.health[member].replyCount.Add(1)
+	set.recordReply(member)
 	return reply, nil
 }
 
@@ -216,7 +177,7 @@ func (p *Packer) handleAppendBody(ctx context.Context, _ clustermap.NodeID, requ
 // appendUnlessCutOff is Append for another node's body. If only this node's outgoing connections fail,
 // that node's probes succeed, and it would wait for all of this node's retries.
 func (p *Packer) appendUnlessCutOff(ctx context.Context, id clustermap.SetID, body Body) (record.Location, error) {
-	set, err := p.client.awaitSet(ctx, id)
+	set, err := p.awaitSet(ctx, id)
 	if err != nil {
 		return nil, err
 	}
@@ -236,42 +197,13 @@ func (p *Packer) appendUnlessCutOff(ctx context.Context, id clustermap.SetID, bo
 	return location, err
 }
 
-// isCutOff reports whether this node reaches too few members for any extent, or gets no answer from the leader.
-func (s *setClient) isCutOff() bool {
-	return s.lateOpenCount.Load() > 0 || !s.isWideEnough(len(slices.DeleteFunc(s.listMembers(), s.isUnresponsive)))
-}
-
-// watchOpen counts the opening of an extent in lateOpenCount while it is late. Call stop when it ends.
-func (s *setClient) watchOpen() (stop func()) {
-	timer := time.AfterFunc(lateOpenTime, func() { s.lateOpenCount.Add(1) })
-	return func() {
-		if !timer.Stop() {
-			s.lateOpenCount.Add(-1)
-		}
-	}
-}
-
 // AbandonAtMembers is Abandon for a result of AppendAtMember. If a request is lost, the next append is rejected too.
 func (p *Packer) AbandonAtMembers(id clustermap.SetID, location record.Location) {
 	p.Abandon(id, location)
-	if set, err := p.client.findSet(id); err == nil {
+	if set, err := p.findSet(id); err == nil {
 		for _, rejected := range location {
 			// The connection is that of the next append, which therefore cannot pass the request.
 			set.requestClose(chooseBodyClass(int(location.Size())), rejected.Extent, rejected.Extent)
 		}
 	}
-}
-
-// requestClose asks the Packers on the set's nodes to close their extents with IDs from first to last, inclusive.
-func (s *setClient) requestClose(class rpc.Class, first, last record.ExtentID) {
-	for _, member := range s.listMembers() {
-		if node := s.getNode(member); node != 0 {
-			s.requestCloseAtNode(node, class, first, last)
-		}
-	}
-}
-
-func (s *setClient) requestCloseAtNode(node clustermap.NodeID, class rpc.Class, first, last record.ExtentID) {
-	request := protocol.EncodeIntegers(int64(s.id), int64(first), int64(last))
-	s.client.config.Transport.Send(node, class, protocol.MethodRequestClose, request)
 }

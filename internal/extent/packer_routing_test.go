@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -18,46 +17,8 @@ import (
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
-const leaderMember = 0
-
-// startMemberPackers runs a Packer on every member until the test ends.
-func (c *testCluster) startMemberPackers() (packers []*Packer) {
-	for member, ssd := range c.ssds {
-		config := c.writer.config
-		if config.Transport = c.GetTransport(getNodeID(member)); ssd != nil {
-			config.SSD = ssd
-		}
-		client := NewClient(config)
-		packers = append(packers, NewPacker(client))
-		c.test.Cleanup(func() { packers[member].Close(); client.Close() })
-	}
-	return packers
-}
-
-func (c *testCluster) packAtMember(group, size int) storedBody {
-	body := Body{Slot: clustermap.Slot(group * maxSlotGroupWidth), Data: c.generateData(size)}
-	location, err := c.packer.AppendAtMember(c.test.Context(), testSet, body)
-	require.NoError(c.test, err)
-	c.commitBody(body.Data, location)
-	return storedBody{body.Data, location}
-}
-
-// recordRequests returns the address of each request that operation causes between nodes, by method.
-func (c *testCluster) recordRequests(operation func()) map[rpc.Method][]string {
-	addresses := map[rpc.Method][]string{}
-	synctest.Wait()
-	c.SetRequestObserver(func(address string, method rpc.Method, _ []byte) {
-		if method != protocol.MethodProbe {
-			addresses[method] = append(addresses[method], address)
-		}
-	})
-	operation()
-	c.SetRequestObserver(nil)
-	return addresses
-}
-
 // countReadRequests checks a range of body, and returns how many requests reading it took.
-func (c *testCluster) countReadRequests(body storedBody, offset, length int64) (count int) {
+func countReadRequests(c *testCluster, body storedBody, offset, length int64) (count int) {
 	for _, addresses := range c.recordRequests(func() {
 		actual, err := c.reader.ReadBody(c.test.Context(), testSet, body.location.Slice(offset, length))
 		require.NoError(c.test, err)
@@ -73,8 +34,8 @@ func TestBodiesAndTheirCopiesAvoidTheLeader(t *testing.T) {
 		c.startMemberPackers()
 		requests := c.recordRequests(func() {
 			for group := range 64 {
-				c.countReadRequests(c.packAtMember(group, 10_000), 0, 10_000)
-				c.countReadRequests(c.packAtMember(group, 100_000), 0, 100_000)
+				countReadRequests(c, c.packAtMember(group, 10_000), 0, 10_000)
+				countReadRequests(c, c.packAtMember(group, 100_000), 0, 100_000)
 			}
 		})
 		for method, addresses := range requests {
@@ -94,14 +55,14 @@ func TestStagedReadAsksOnlyTheJournalsOfItsRange(t *testing.T) {
 		const pieceBytes = 80_000
 		small, coded := c.packAtMember(1, 20_000), c.packAtMember(1, 12*pieceBytes)
 		c.packAtMember(1, 300_000)
-		require.Equal(t, 1, c.countReadRequests(small, 5, 10_000))
-		require.Equal(t, 1+1, c.countReadRequests(coded, 3*pieceBytes, pieceBytes))
-		require.Equal(t, 1+2, c.countReadRequests(coded, 5*pieceBytes-1, 2))
-		require.Equal(t, 1+12, c.countReadRequests(coded, 0, 12*pieceBytes))
+		require.Equal(t, 1, countReadRequests(c, small, 5, 10_000))
+		require.Equal(t, 1+1, countReadRequests(c, coded, 3*pieceBytes, pieceBytes))
+		require.Equal(t, 1+2, countReadRequests(c, coded, 5*pieceBytes-1, 2))
+		require.Equal(t, 1+12, countReadRequests(c, coded, 0, 12*pieceBytes))
 
 		awaitStagedIdleClose()
-		require.Equal(t, 2, c.countReadRequests(small, 0, 20_000), "the reader learns that the tail is gone")
-		require.Equal(t, 1, c.countReadRequests(small, 0, 20_000))
+		require.Equal(t, 2, countReadRequests(c, small, 0, 20_000), "the reader learns that the tail is gone")
+		require.Equal(t, 1, countReadRequests(c, small, 0, 20_000))
 	})
 }
 
@@ -147,9 +108,7 @@ func TestDelegateThatIsCutOffLosesNothing(t *testing.T) {
 		location, err := leader.Append(t.Context(), testSet, Body{Hint: RecordHint{1, "key"}, Data: data})
 		require.NoError(t, err)
 		c.commitBody(data, location)
-		set, err := leader.client.findSet(testSet)
-		require.NoError(t, err)
-		delegate, isFound := set.findCachedExtent(location[0].Extent).selectDelegate(stripeWrite{stagedEnd: 1})
+		delegate, isFound := leader.SelectDelegate(t, testSet, location[0].Extent)
 		require.True(t, isFound)
 		address := getAddress(int(delegate))
 		pauseDelegate := sync.OnceFunc(func() { c.Pause(address) })
@@ -192,7 +151,7 @@ func TestSealFlushesFewTailsAtOnce(t *testing.T) {
 			}
 		})
 		c.view.setAssignments(clustermap.Assignment{Slots: allSlots, Owner: testSet + 1})
-		time.Sleep(stragglerInterval)
+		time.Sleep(100 * time.Millisecond)
 		c.SetRequestObserver(nil)
 		close(unblock)
 		require.Len(t, extents, maxBackgroundFlushes)
@@ -200,68 +159,6 @@ func TestSealFlushesFewTailsAtOnce(t *testing.T) {
 		time.Sleep(2 * commitGracePeriod)
 		require.Zero(t, sumFileBytes(t, c.ssds, stagingName))
 		c.requireBodies(c.reader)
-	})
-}
-
-func TestBatchBypassesItsLastJournalSoonAndThenAvoidsIt(t *testing.T) {
-	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-		const delay = minJournalHedge - time.Millisecond
-		c.packBodies(1, 1024, 1)
-		c.ssds[2].SetFaultHook(func(operation drivetest.Operation, _ string) error {
-			if operation == drivetest.OperationSync {
-				time.Sleep(delay)
-			}
-			return nil
-		})
-		startTime := time.Now()
-		requests := c.recordRequests(func() {
-			for range 10 {
-				c.packBodies(1, 1024, 1)
-			}
-		})
-		require.Equal(t, minLastCopyHedge, time.Since(startTime), "simulated time")
-		require.Len(t, requests[protocol.MethodAppendTails], 10*3+1)
-		awaitStagedIdleClose()
-		require.Zero(t, sumFileBytes(t, c.ssds, stagingName))
-		c.requireBodies(c.reader)
-	})
-}
-
-func TestCopiesAreFetchedOnceWhenTheirJournalsHaveChanged(t *testing.T) {
-	const leader, first, second, third = MemberSet(1), MemberSet(2), MemberSet(4), MemberSet(8)
-	var index journalIndex
-	index.appendRuns(journalSpan{10, leader | first | second}, journalSpan{20, leader | second | third},
-		journalSpan{30, leader | first | third}, journalSpan{40, leader})
-	newPart := func(end int64, member MemberSet) sourcePart { return sourcePart{end, stagedSource{member, true}} }
-	require.Equal(t, []sourcePart{newPart(20, second), newPart(30, first), newPart(40, leader)},
-		index.planSources(0, 40, 0, leader))
-	require.Equal(t, []sourcePart{newPart(10, first), newPart(30, third)}, index.planSources(9, 21, third, leader))
-	require.Equal(t, []sourcePart{newPart(20, leader)}, index.planSources(10, 20, leader, leader))
-	require.Empty(t, index.planSources(40, 50, 0, 0))
-}
-
-func TestJournalThatIsSteadilySlowIsReplaced(t *testing.T) {
-	runStagedCluster(t, 12, 4, func(t *testing.T, c *testCluster) {
-		const fast, slow = 4 * time.Millisecond, 9 * time.Millisecond // A spare cannot overtake the slow one.
-		c.packBodies(1, 1024, 1)
-		for member, ssd := range c.ssds {
-			delay := fast
-			if member == 2 || member == 6 { // a journal, and the next spare
-				delay = slow
-			}
-			ssd.SetFaultHook(func(operation drivetest.Operation, _ string) error {
-				if operation == drivetest.OperationSync {
-					time.Sleep(delay)
-				}
-				return nil
-			})
-		}
-		for range 3 * maxSlowScore {
-			c.packBodies(1, 1024, 1)
-		}
-		startTime := time.Now()
-		c.packBodies(1, 1024, 1)
-		require.Equal(t, fast, time.Since(startTime), "simulated time")
 	})
 }
 
@@ -273,7 +170,7 @@ func TestBodyGoesToTheSecondMemberIfTheFirstIsUnreachable(t *testing.T) {
 		defer c.Resume(getAddress(2))
 		c.packAtMember(1, 20_000)
 		c.packAtMember(2, 20_000)
-		require.Empty(t, c.packer.setPackers, "the gateway must not open an extent")
+		require.Zero(t, c.packer.CountSetPackers(), "the gateway must not open an extent")
 		c.requireBodies(c.reader)
 	})
 }
@@ -283,7 +180,7 @@ func TestDelegatedWriteIsPromotedWhenItsExtentFallsBehind(t *testing.T) {
 	runStagedCluster(t, 2, 1, func(t *testing.T, c *testCluster) {
 		packers, data := c.startMemberPackers(), c.generateData(maxSmallBodyBytes)
 		for _, packer := range packers {
-			require.True(t, packer.backgroundFlushMemory.TryAcquire(maxStripeWriteBytes))
+			require.True(t, packer.GetBackgroundFlushMemory().TryAcquire(maxStripeWriteBytes))
 		}
 		countWrites := func() int {
 			return len(c.recordRequests(func() {
@@ -303,7 +200,7 @@ func TestDeferredTailGoesToRepairWhenAHolderIsLost(t *testing.T) {
 	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
 		const groupCount = 6
 		c.packBodies(groupCount, 1024, groupCount)
-		require.True(t, c.packer.backgroundFlushMemory.TryAcquire(maxStripeWriteBytes))
+		require.True(t, c.packer.GetBackgroundFlushMemory().TryAcquire(maxStripeWriteBytes))
 		c.view.setAssignments(clustermap.Assignment{Slots: allSlots, Owner: testSet + 1})
 		c.Crash(getAddress(1))
 		time.Sleep(2 * maxUnresponsiveTime)
@@ -316,7 +213,7 @@ func TestBodyLeavesAMemberThatReachesNoOtherMember(t *testing.T) {
 	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
 		packers := c.startMemberPackers()
 		c.packAtMember(1, 20_000)
-		require.NotEmpty(t, packers[1].setPackers)
+		require.NotZero(t, packers[1].CountSetPackers())
 		c.Partition([]string{getAddress(1)}, []string{getAddress(0), getAddress(2), getAddress(3), getAddress(4), getAddress(5)})
 		for range 3 {
 			startTime := time.Now()
@@ -324,7 +221,7 @@ func TestBodyLeavesAMemberThatReachesNoOtherMember(t *testing.T) {
 			require.Less(t, time.Since(startTime), 3*time.Second)
 			time.Sleep(2 * packerPenalty)
 		}
-		require.Empty(t, c.packer.setPackers, "the gateway must not open an extent")
+		require.Zero(t, c.packer.CountSetPackers(), "the gateway must not open an extent")
 		c.Heal()
 		c.requireBodies(c.reader)
 	})
@@ -340,11 +237,11 @@ func (silentRegistry) OpenExtent(ctx context.Context, _ clustermap.SetID, _ Layo
 
 func TestBodyLeavesAMemberThatCannotOpenAnExtent(t *testing.T) {
 	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-		c.startMemberPackers()[1].client.config.Registry = silentRegistry{c.registry}
+		c.startMemberPackers()[1].SetRegistry(silentRegistry{c.registry})
 		startTime := time.Now()
 		c.packAtMember(1, 20_000)
 		require.Less(t, time.Since(startTime), 5*time.Second)
-		require.Empty(t, c.packer.setPackers, "the gateway must not open an extent")
+		require.Zero(t, c.packer.CountSetPackers(), "the gateway must not open an extent")
 		c.requireBodies(c.reader)
 	})
 }

@@ -3,6 +3,7 @@ package extent
 import (
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -12,11 +13,13 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/extent/format"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/rpc"
 )
 
 func awaitIdleClose() {
-	time.Sleep(choosePackingPolicy(false, true).maxIdleTime + 3*maintenanceInterval)
+	time.Sleep(GetUnstagedIdleTime() + 3*maintenanceInterval)
 }
 
 func TestPackedBodiesAreFullyProtectedWhenAcknowledged(t *testing.T) {
@@ -153,5 +156,31 @@ func TestPackerReportsInvalidSizeFullDrivesAndClose(t *testing.T) {
 		c.requireBodies(c.reader)
 		c.packer.Close()
 		require.ErrorIs(t, c.packBody(0, 1), ErrClosed)
+	})
+}
+
+func TestOneSetTakesAtMostItsShareOfThePackersMemory(t *testing.T) {
+	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		resumed := make(chan struct{})
+		c.setFaultHooks(func(drivetest.Operation, string) error { <-resumed; return nil })
+		var pending sync.WaitGroup
+		var refusedCount atomic.Int64
+		body := make([]byte, MaxPackedBytes)
+		for range maxPendingBytes / MaxPackedBytes {
+			pending.Add(1)
+			c.packer.AppendAsync(testSet, Body{Data: body}, func(_ record.Location, err error) {
+				if protocol.MatchesAny(err, rpc.ErrOverloaded) {
+					refusedCount.Add(1)
+				}
+				pending.Done()
+			})
+		}
+		const freeBytes = maxPendingBytes - maxSetPendingBytes
+		require.True(t, c.packer.GetAppendMemory().TryAcquire(freeBytes))
+		c.packer.GetAppendMemory().Release(freeBytes)
+		require.Positive(t, refusedCount.Load())
+		c.setFaultHooks(func(drivetest.Operation, string) error { return syscall.EIO })
+		close(resumed)
+		pending.Wait()
 	})
 }

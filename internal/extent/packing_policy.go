@@ -14,9 +14,6 @@ const (
 	// maxUnflushedBytes bounds such a tail: appends beyond it wait for their stripes.
 	maxUnflushedBytes = 8 * flushBytes
 
-	// stagedIOFactor makes each write of staged bytes 8 MB a drive. A hard disk then transfers for eight times as long
-	// as it seeks.
-	stagedIOFactor = 8
 	// maxCellWrites is how many writes of staged cells are joined while they are due. They take no memory at the writer.
 	maxCellWrites = 4
 	// writesPerSync amortizes the seeks of a sync: the filesystem's log, the inode and the table of synced prefixes.
@@ -33,9 +30,6 @@ const (
 	// maxBacklogBytes is what a setPacker stages beyond one write for each open extent. It absorbs bursts of a few
 	// seconds.
 	maxBacklogBytes = 512 << 20
-	// maxStripeWriteBytes is the memory of one write of 12+4, parity included. A node has that much for background
-	// writes, and as much for promoted ones.
-	maxStripeWriteBytes = 128 << 20
 	// maxBackgroundFlushes is how many extents of a setPacker write stripes at once while no client waits for that.
 	// A seal retires all of them together. With two, the drives do not idle between short tails.
 	maxBackgroundFlushes = 2
@@ -45,6 +39,8 @@ const (
 	maxStagingWait = 5 * time.Second
 	// degradedStagingWait replaces it while a member is down or has just restarted. It covers an election, a lease and the repair of a tail.
 	degradedStagingWait = LeaseDuration + 4*time.Second
+	// maxStagedIdleTime lets a trickle of bodies fill several stripes before a hard disk seeks for them.
+	maxStagedIdleTime = 10 * time.Minute
 	// maxUnresponsiveTime is how long staged bytes wait for an unresponsive member before repair protects them again.
 	maxUnresponsiveTime = 10 * time.Second
 )
@@ -73,8 +69,7 @@ func choosePackingPolicy(isStaged, isSmall bool) packingPolicy {
 	}
 	switch {
 	case isStaged:
-		// A trickle of bodies then still fills several stripes before a hard disk seeks for them.
-		policy.maxCellFrames, policy.maxIdleTime, policy.maxOpenTime = format.LargeCellFrames, 10*time.Minute, 24*time.Hour
+		policy.maxCellFrames, policy.maxIdleTime, policy.maxOpenTime = format.LargeCellFrames, maxStagedIdleTime, 24*time.Hour
 		if isSmall {
 			policy.maxCellFrames = smallBodyCellFrames
 		}
@@ -102,36 +97,10 @@ func (p *packingPolicy) getWriteBytes(layout *Layout) int64 {
 	return layout.GetMaxChunkBytes()
 }
 
-func getStagedWriteBytes(layout *Layout) int64 {
-	return layout.GetChunkBytes(min(stagedIOFactor, maxStripeWriteBytes/int64(len(layout.Members)*format.IOBytes)))
-}
-
 // getCellFrameLimit keeps the cells of shared extents small on small drives. A short last stripe wastes up to
 // a cell on a drive, which for all open extents together then stays within half of the drive's reserve.
-func (s *setClient) getCellFrameLimit() int {
+func getCellFrameLimit(set *setClient) int {
 	// A slot group has an extent at the leader, and one for each size class at another member.
 	const maxOpenExtents = 3 * clustermap.SlotCount / maxSlotGroupWidth
-	return int(s.getReservedBytes() / 2 / maxOpenExtents / format.FrameBytes)
-}
-
-// getShardLimit keeps shard files small on small drives. Compaction frees an extent only after it has copied all
-// of its live bytes, and on a full drive it has half of the reserve for that. A quarter of that half is slack.
-func (s *setClient) getShardLimit() int64 {
-	for member := range s.health {
-		if s.health[member].totalBytes.Load() == 0 {
-			s.startProbe(uint8(member))
-		}
-	}
-	return s.getReservedBytes() * 3 / 8
-}
-
-// getReservedBytes returns the smallest reserve of the drives that have answered a probe.
-func (s *setClient) getReservedBytes() int64 {
-	reservedBytes := int64(format.MaxReserveBytes)
-	for member := range s.health {
-		if totalBytes := s.health[member].totalBytes.Load(); totalBytes > 0 {
-			reservedBytes = min(reservedBytes, format.GetReservedBytes(totalBytes))
-		}
-	}
-	return reservedBytes
+	return int(set.getReservedBytes() / 2 / maxOpenExtents / format.FrameBytes)
 }

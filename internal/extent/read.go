@@ -5,9 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
@@ -15,14 +12,9 @@ import (
 	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
-	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const (
-	// maxInteractiveBytes is the largest transfer on the interactive connection.
-	maxInteractiveBytes   = 128 << 10
-	minInteractiveHedge   = 30 * time.Millisecond
-	minBulkHedge          = 1500 * time.Millisecond
 	maxConcurrentLookups  = 32
 	maxConcurrentRequests = 32
 )
@@ -43,6 +35,17 @@ func (p piece) locateShard() (shard int, position int64) {
 	return shard + p.shardOffset, position
 }
 
+// ReadClient reads the bodies of any set. A node has one.
+type ReadClient struct {
+	client  *memberClient
+	buffers *streamBuffers
+}
+
+// newReadClient returns a ReadClient whose Readers take their memory from buffers.
+func newReadClient(client *memberClient, buffers *streamBuffers) *ReadClient {
+	return &ReadClient{client, buffers}
+}
+
 // rangeRead is one call of ReadRanges.
 type rangeRead struct {
 	set        *setClient
@@ -56,7 +59,7 @@ type rangeRead struct {
 }
 
 // ReadBody returns the bytes at location.
-func (c *Client) ReadBody(ctx context.Context, set clustermap.SetID, location record.Location) ([]byte, error) {
+func (c *ReadClient) ReadBody(ctx context.Context, set clustermap.SetID, location record.Location) ([]byte, error) {
 	body := make([]byte, location.Size())
 	if err := getFirstError(c.ReadRanges(ctx, set, location, body)); err != nil {
 		return nil, err
@@ -64,20 +67,11 @@ func (c *Client) ReadBody(ctx context.Context, set clustermap.SetID, location re
 	return body, nil
 }
 
-func getFirstError(errs []error) error {
-	for _, err := range errs {
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // ReadRanges fills dst with the concatenation of ranges, which may be in any order.
 // It returns nil if every range was read, otherwise one error (or nil) per range.
 // Each drive gets one request per 8 MiB, and reads neighbouring ranges with one I/O.
-func (c *Client) ReadRanges(ctx context.Context, set clustermap.SetID, ranges []record.Range, dst []byte) []error {
-	target, err := c.awaitSet(ctx, set)
+func (c *ReadClient) ReadRanges(ctx context.Context, set clustermap.SetID, ranges []record.Range, dst []byte) []error {
+	target, err := c.client.awaitSet(ctx, set)
 	if size := record.Location(ranges).Size(); size > int64(len(dst)) {
 		err = fmt.Errorf("ranges of %d bytes do not fit in dst of %d bytes", size, len(dst))
 	}
@@ -96,22 +90,6 @@ func (c *Client) ReadRanges(ctx context.Context, set clustermap.SetID, ranges []
 		read.recoverMissed(ctx)
 	}
 	return read.errors
-}
-
-// runConcurrently calls task for each index below count. A lone task runs on the caller's goroutine.
-func runConcurrently(count, limit int, task func(index int)) {
-	if count <= 1 {
-		for index := range count {
-			task(index)
-		}
-		return
-	}
-	var group errgroup.Group
-	group.SetLimit(limit)
-	for index := range count {
-		group.Go(func() error { task(index); return nil })
-	}
-	_ = group.Wait() // No task returns an error.
 }
 
 func (r *rangeRead) failRange(index int, err error) {
@@ -170,7 +148,7 @@ func (r *rangeRead) planRequests(
 	ranges []record.Range,
 	dst []byte,
 ) (requests []*pieceRequest) {
-	latest := make([]*pieceRequest, len(r.set.health))
+	latest := make([]*pieceRequest, r.set.countMembers())
 	for index, requested := range ranges {
 		extent, offset, remaining := extents[index], requested.Offset, dst[:requested.Length]
 		if dst = dst[requested.Length:]; extent == nil {
@@ -207,24 +185,9 @@ func (r *rangeRead) planRequests(
 // pieceOverheadBytes is about what a piece adds to a request.
 const pieceOverheadBytes = 16
 
-func chooseClass(size int) rpc.Class {
-	if size > maxInteractiveBytes {
-		return rpc.ClassBulk
-	}
-	return rpc.ClassInteractive
-}
-
-// applyWorkClass puts each transfer of background work on the connections that admission paces.
-func applyWorkClass(ctx context.Context, class rpc.Class) rpc.Class {
-	if protocol.IsBackground(ctx) {
-		return rpc.ClassBulk
-	}
-	return class
-}
-
 // fetchPieces reads pieces from their data shard, and adds to missed those that it does not get in time.
 func (r *rangeRead) fetchPieces(ctx context.Context, request *pieceRequest) {
-	reply := r.set.requestPieces(ctx, request)
+	reply := requestPieces(ctx, r.set, request)
 	if reply == nil {
 		r.addMissed(request.pieces, nil)
 		return
@@ -255,7 +218,7 @@ func (r *rangeRead) addMissed(missed, staged []piece) {
 }
 
 // requestPieces returns a well-formed reply, or nil if the member is down, fails or is late.
-func (s *setClient) requestPieces(ctx context.Context, request *pieceRequest) []byte {
+func requestPieces(ctx context.Context, set *setClient, request *pieceRequest) []byte {
 	encoded := codec.AppendUvarint(make([]byte, 0, pieceOverheadBytes*len(request.pieces)), len(request.pieces))
 	replyBytes := len(request.pieces)
 	for _, requested := range request.pieces {
@@ -269,75 +232,8 @@ func (s *setClient) requestPieces(ctx context.Context, request *pieceRequest) []
 	}
 	// Many pieces may mean many seeks, however small they are.
 	class := chooseClass(request.size + len(request.pieces)*format.FrameBytes)
-	if reply := s.callRead(ctx, request.member, class, protocol.MethodReadPieces, encoded); len(reply) == replyBytes {
+	if reply := set.callRead(ctx, request.member, class, protocol.MethodReadPieces, encoded); len(reply) == replyBytes {
 		return reply
 	}
 	return nil
-}
-
-// callRead returns nil if member is down, fails or is late.
-func (s *setClient) callRead(ctx context.Context, member uint8, class rpc.Class, method rpc.Method, request []byte) []byte {
-	if s.isDown(member) || class == rpc.ClassInteractive && s.lateReads.isAvoided(member) {
-		return nil
-	}
-	if protocol.IsBackground(ctx) {
-		return s.callBackgroundRead(ctx, member, method, request)
-	}
-	s.hedges.recordRead()
-	startTime := time.Now()
-	readContext, cancel := context.WithTimeout(ctx, operationTimeout)
-	defer cancel()
-	defer time.AfterFunc(min(s.getHedgeDelay(class)/2, watchInterval), func() {
-		s.awaitHedge(readContext, member, class, startTime)
-		cancel()
-	}).Stop()
-	reply, err := s.callMember(readContext, member, class, method, nil, request)
-	if err != nil {
-		s.startProbe(member)
-		return nil
-	}
-	if method == protocol.MethodReadPieces { // The hedge delay is that of the hard disks.
-		s.readLatency[class].addSample(time.Since(startTime))
-	}
-	return reply
-}
-
-// callBackgroundRead never hedges: the read may wait for the drive's clients, and would delay theirs on k other drives.
-func (s *setClient) callBackgroundRead(
-	ctx context.Context,
-	member uint8,
-	method rpc.Method,
-	request []byte,
-) (reply []byte) {
-	_ = s.runOnMember(ctx, member, backgroundOperationTimeout, func(ctx context.Context) (err error) { // An error leaves reply nil.
-		reply, err = s.callMember(ctx, member, rpc.ClassBulk, method, nil, request)
-		return err
-	})
-	return reply
-}
-
-// getHedgeDelay returns how long a read waits for one drive before it involves others.
-func (s *setClient) getHedgeDelay(class rpc.Class) time.Duration {
-	if class == rpc.ClassBulk {
-		return s.readLatency[class].getHedgeDelay(minBulkHedge)
-	}
-	return s.readLatency[class].getHedgeDelay(minInteractiveHedge)
-}
-
-// awaitHedge returns when a read that began at startTime should be given up for a reconstruction, or ctx ends.
-// It starts before the read is late, so that a probe can by then tell a paused node from a stalled drive.
-func (s *setClient) awaitHedge(ctx context.Context, member uint8, class rpc.Class, startTime time.Time) {
-	delay, replyCount := s.getHedgeDelay(class), s.health[member].replyCount.Load()
-	for isRecorded, isRepeated := false, false; ctx.Err() == nil; _ = wait.Sleep(ctx, min((delay+1)/2, watchInterval)) {
-		s.startProbe(member)
-		isLate, isSmall := time.Since(startTime) >= delay, class == rpc.ClassInteractive
-		if isLate && isSmall && !isRecorded {
-			isRecorded, isRepeated = true, s.lateReads.recordLateRead(member)
-		}
-		hasReplied := s.health[member].replyCount.Load() != replyCount
-		mayHedge := isLate && (!hasReplied || isRepeated || time.Since(startTime) >= maxCommonStall)
-		if s.isUnresponsive(member) || mayHedge && s.hedges.tryHedge() {
-			return
-		}
-	}
 }

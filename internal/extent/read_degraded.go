@@ -36,7 +36,7 @@ func (p piece) getRows() (first, end int64) {
 func (r *rangeRead) recoverMissed(ctx context.Context) {
 	spans, groups := groupByWindow(r.missed)
 	runConcurrently(len(groups), maxConcurrentWindows, func(index int) {
-		failed, err := groups[index][0].extent.recoverPieces(ctx, spans[index], groups[index])
+		failed, err := recoverPieces(ctx, groups[index][0].extent, spans[index], groups[index])
 		for _, lost := range failed {
 			r.failRange(lost.rangeIndex, err)
 		}
@@ -75,30 +75,30 @@ func findWindowSpan(pieces []piece) (span windowSpan, count int) {
 }
 
 // recoverPieces returns the pieces that it could not fill, and the reason.
-func (e *extentHandle) recoverPieces(ctx context.Context, span windowSpan, pieces []piece) ([]piece, error) {
+func recoverPieces(ctx context.Context, extent *extentHandle, span windowSpan, pieces []piece) ([]piece, error) {
 	var unreachable error
 	for attempt := range maxRecoveryAttempts {
-		members, spares := e.set.listMembers(), []uint8(nil)
+		members, spares := extent.set.listMembers(), []uint8(nil)
 		if attempt == 0 {
-			members, spares = e.selectSources(pieces)
+			members, spares = selectSources(extent, pieces)
 		}
-		loaded := newWindow(e, span)
+		loaded := newWindow(extent, span)
 		startTime := time.Now()
 		unreachable = loaded.loadWithSpares(ctx, members, spares, func() bool {
-			pieces = slices.DeleteFunc(pieces, loaded.fillPiece)
+			pieces = slices.DeleteFunc(pieces, func(missed piece) bool { return fillPiece(loaded, missed) })
 			return len(pieces) == 0
 		})
 		loaded.reportCorruptFrames()
 		loaded.release()
 		if len(pieces) == 0 {
 			// This sample raises the hedge delay if all drives are slow, but not if only one is.
-			e.set.readLatency[span.getClass()].addSample(time.Since(startTime))
+			extent.set.recordReadLatency(span.getClass(), time.Since(startTime))
 			return nil, nil
 		}
 		if ctx.Err() != nil {
 			return pieces, ctx.Err()
 		}
-		if _, err := e.set.fetchDescriptor(ctx, e.id, e.set.client.config.Registry.GetExtent); err != nil {
+		if _, err := extent.set.fetchDescriptor(ctx, extent.id, extent.set.client.config.Registry.GetExtent); err != nil {
 			return pieces, err
 		}
 		if errors.Is(unreachable, context.DeadlineExceeded) {
@@ -106,22 +106,22 @@ func (e *extentHandle) recoverPieces(ctx context.Context, span windowSpan, piece
 		}
 	}
 	if unreachable != nil {
-		return pieces, fmt.Errorf("%w: read %v at offset %d: %w", ErrUnavailable, e, pieces[0].offset, unreachable)
+		return pieces, fmt.Errorf("%w: read %v at offset %d: %w", ErrUnavailable, extent, pieces[0].offset, unreachable)
 	}
-	return pieces, fmt.Errorf("%w: %v at offset %d", ErrUnrecoverable, e, pieces[0].offset)
+	return pieces, fmt.Errorf("%w: %v at offset %d", ErrUnrecoverable, extent, pieces[0].offset)
 }
 
 // selectSources returns k members that can restore pieces, and the other members that are up.
-func (e *extentHandle) selectSources(pieces []piece) (sources, spares []uint8) {
+func selectSources(extent *extentHandle, pieces []piece) (sources, spares []uint8) {
 	var missed MemberSet
 	for _, lost := range pieces {
-		shard, _, _ := e.LocateOffset(lost.offset)
-		missed.Add(int(e.Members[shard]))
+		shard, _, _ := extent.LocateOffset(lost.offset)
+		missed.Add(int(extent.Members[shard]))
 	}
-	for _, member := range e.set.listMembers() {
+	for _, member := range extent.set.listMembers() {
 		switch {
-		case e.set.isDown(member):
-		case len(sources) < e.DataShards && !missed.Contains(int(member)) && slices.Contains(e.Members, member):
+		case extent.set.isDown(member):
+		case len(sources) < extent.DataShards && !missed.Contains(int(member)) && slices.Contains(extent.Members, member):
 			sources = append(sources, member)
 		default:
 			spares = append(spares, member)
@@ -130,22 +130,14 @@ func (e *extentHandle) selectSources(pieces []piece) (sources, spares []uint8) {
 	return sources, spares
 }
 
-func (s *setClient) listMembers() []uint8 {
-	members := make([]uint8, len(s.health))
-	for index := range members {
-		members[index] = uint8(index)
-	}
-	return members
-}
-
 // fillPiece fills a piece if the window has enough, and reports whether it did.
-func (w *window) fillPiece(missed piece) bool {
+func fillPiece(loaded *window, missed piece) bool {
 	firstRow, _ := missed.getRows()
-	isFilled := slices.ContainsFunc(w.listFills(firstRow, missed.getMinFill()), func(fill int) bool {
-		return w.readCell(missed.dst, missed.offset, fill)
-	}) || w.staged.GetFragments().ReadAt(missed.dst, missed.offset)
+	isFilled := slices.ContainsFunc(loaded.listFills(firstRow, missed.getMinFill()), func(fill int) bool {
+		return loaded.readCell(missed.dst, missed.offset, fill)
+	}) || loaded.staged.GetFragments().ReadAt(missed.dst, missed.offset)
 	if isFilled {
-		w.extent.set.client.metrics.recoveredBytes.Add(float64(len(missed.dst)))
+		loaded.extent.set.client.metrics.recoveredBytes.Add(float64(len(missed.dst)))
 	}
 	return isFilled
 }

@@ -21,9 +21,9 @@ const (
 )
 
 // GetReadGroup returns the group of the first byte of requested. It does not block.
-func (c *Client) GetReadGroup(set clustermap.SetID, requested record.Range) ReadGroup {
+func (c *ReadClient) GetReadGroup(set clustermap.SetID, requested record.Range) ReadGroup {
 	var extent *extentHandle
-	if target, err := c.findSet(set); err == nil {
+	if target, err := c.client.findSet(set); err == nil {
 		extent = target.findCachedExtent(requested.Extent)
 	}
 	switch {
@@ -37,8 +37,8 @@ func (c *Client) GetReadGroup(set clustermap.SetID, requested record.Range) Read
 }
 
 // LoadLayout caches the layout of an extent, so that a later read needs no lookup. That read reports any error.
-func (c *Client) LoadLayout(ctx context.Context, set clustermap.SetID, id record.ExtentID) {
-	if target, err := c.findSet(set); err == nil && target.findCachedExtent(id) == nil {
+func (c *ReadClient) LoadLayout(ctx context.Context, set clustermap.SetID, id record.ExtentID) {
+	if target, err := c.client.findSet(set); err == nil && target.findCachedExtent(id) == nil {
 		// A longer lookup is waiting for a leader, and the read would wait again.
 		ctx, cancel := context.WithTimeout(ctx, minInteractiveHedge)
 		defer cancel()

@@ -6,7 +6,6 @@ import (
 	"io"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/extent/format"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
@@ -14,14 +13,15 @@ import (
 const (
 	// maxPrefetchedBlocks counts the block being consumed too.
 	maxPrefetchedBlocks = 3
-	maxBlockBytes       = 16 << 20
+	// maxBlockBytes bounds one buffer of a stream.
+	maxBlockBytes = 16 << 20
 )
 
 // Reader streams the bytes at a location, reading ahead. It is not safe for concurrent use.
 type Reader struct {
 	ctx      context.Context
 	cancel   context.CancelFunc
-	client   *Client
+	reads    *ReadClient
 	setID    clustermap.SetID
 	location record.Location
 	size     int64
@@ -34,15 +34,15 @@ type Reader struct {
 type readerBlock struct {
 	buffer        []byte
 	consumed      int
-	reservedBytes int64 // taken from Client.getStreamBuffers
+	reservedBytes int64 // taken from ReadClient.buffers
 	done          chan struct{}
 	err           error
 }
 
 // NewReader returns a Reader of the bytes at location. It does no I/O.
-func (c *Client) NewReader(ctx context.Context, set clustermap.SetID, location record.Location) *Reader {
+func (c *ReadClient) NewReader(ctx context.Context, set clustermap.SetID, location record.Location) *Reader {
 	ctx, cancel := context.WithCancel(ctx)
-	return &Reader{ctx: ctx, cancel: cancel, client: c, setID: set, location: location, size: location.Size()}
+	return &Reader{ctx: ctx, cancel: cancel, reads: c, setID: set, location: location, size: location.Size()}
 }
 
 // Read implements io.Reader.
@@ -110,20 +110,20 @@ func (r *Reader) releaseBlock() {
 	block := r.blocks[0]
 	<-block.done
 	rpc.ReleaseBuffer(block.buffer)
-	r.client.getStreamBuffers(r.ctx).Release(block.reservedBytes)
+	r.reads.buffers.getBudget(r.ctx).Release(block.reservedBytes)
 	r.blocks[0], r.blocks = nil, r.blocks[1:]
 }
 
 func (r *Reader) prefetchBlocks() error {
 	for r.requested < r.size && len(r.blocks) < maxPrefetchedBlocks {
-		set, err := r.client.awaitSet(r.ctx, r.setID)
+		set, err := r.reads.client.awaitSet(r.ctx, r.setID)
 		if err != nil {
 			return err
 		}
-		dataShards := int64(len(set.health) - set.parityShards)
+		dataShards := int64(set.countDataShards())
 		size := min(r.size-r.requested, dataShards*ShardReadBytes, maxBlockBytes)
 		block := &readerBlock{reservedBytes: size, done: make(chan struct{})}
-		if !r.client.getStreamBuffers(r.ctx).TryAcquire(size) {
+		if !r.reads.buffers.getBudget(r.ctx).TryAcquire(size) {
 			if len(r.blocks) > 0 {
 				return nil
 			}
@@ -134,7 +134,7 @@ func (r *Reader) prefetchBlocks() error {
 		r.requested, r.blocks = r.requested+size, append(r.blocks, block)
 		fetchBlock := func() {
 			defer close(block.done)
-			block.err = getFirstError(r.client.ReadRanges(r.ctx, r.setID, ranges, block.buffer))
+			block.err = getFirstError(r.reads.ReadRanges(r.ctx, r.setID, ranges, block.buffer))
 		}
 		if size == r.size {
 			fetchBlock()
@@ -145,5 +145,15 @@ func (r *Reader) prefetchBlocks() error {
 	return nil
 }
 
-// ShardReadBytes is how many logical bytes per data shard a bulk read should ask for.
-const ShardReadBytes = format.IOFrames * format.PayloadBytes
+// ReadRecordHints returns the sorted, distinct hints of a closed extent. It returns none for an extent
+// without a list: one of release 0.1.0, or one whose writer failed. The hints are complete if the ranges of the
+// records that they lead to add up to the extent's live bytes.
+func (c *ReadClient) ReadRecordHints(
+	ctx context.Context,
+	set clustermap.SetID,
+	descriptor Descriptor,
+) ([]RecordHint, error) {
+	return readRecordList(descriptor, func(end, length int64) ([]byte, error) {
+		return c.ReadBody(ctx, set, record.Location{{Extent: descriptor.ID, Offset: end - length, Length: length}})
+	})
+}

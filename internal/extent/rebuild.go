@@ -10,6 +10,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/extent/format"
 	"github.com/poolstore/poolstore/internal/extent/protocol"
@@ -54,11 +56,12 @@ type RepairResult struct {
 	IsRestagingRefused bool `json:"IsRestagingRefused,omitempty"`
 }
 
-// rebuild is one call of RepairExtent.
-type rebuild struct {
-	extent *extentHandle
-	scope  RepairScope
-	length int64
+// extentRepair is one call of RepairExtent.
+type extentRepair struct {
+	extent  *extentHandle
+	buffers *semaphore.Weighted
+	scope   RepairScope
+	length  int64
 	// storedLength is length, or more if the writer's longer version of the last stripe is kept.
 	storedLength int64
 	// token identifies this repair to the drives. They accept only the one that fenced them last.
@@ -141,15 +144,16 @@ func (m *Maintainer) repairExtent(
 	if err != nil {
 		return result, err
 	}
-	r := &rebuild{
+	r := &extentRepair{
 		extent:       extent,
+		buffers:      m.buffers,
 		scope:        task.Scope,
 		length:       descriptor.Length,
 		storedLength: descriptor.Length,
 		token:        rand.Int64(),
 		keepsExcess:  task.KeepsExcess,
 		keepsTail:    task.KeepsTail,
-		memberErrors: make([]error, len(m.set.health)),
+		memberErrors: make([]error, m.set.countMembers()),
 		shards:       make([]rebuiltShard, len(extent.Members)),
 	}
 	err = r.rewriteShards(ctx, pace)
@@ -169,7 +173,7 @@ func (m *Maintainer) repairExtent(
 }
 
 // rewriteShards fences the shards and writes what they lack.
-func (r *rebuild) rewriteShards(ctx context.Context, pace RepairPace) error {
+func (r *extentRepair) rewriteShards(ctx context.Context, pace RepairPace) error {
 	// The last stripe is always checked, because complete shards may have different versions of it.
 	start := r.extent.GetStripeStart(max(r.length-1, 0))
 	if r.scope == RepairAll {
@@ -198,7 +202,7 @@ func (r *rebuild) rewriteShards(ctx context.Context, pace RepairPace) error {
 }
 
 // repairSpan repairs whole stripes. It notes those that are lost, because the others still gain from repair.
-func (r *rebuild) repairSpan(ctx context.Context, start, end int64) error {
+func (r *extentRepair) repairSpan(ctx context.Context, start, end int64) error {
 	if r.scope == RepairEnds && r.appendSpan(ctx, start, end) {
 		return nil
 	}
@@ -223,17 +227,17 @@ func (r *rebuild) repairSpan(ctx context.Context, start, end int64) error {
 }
 
 // reserveBuffers waits until the node's other repairs leave byteCount of their memory.
-func (r *rebuild) reserveBuffers(ctx context.Context, byteCount int64) (release func(), err error) {
-	budget, byteCount := r.extent.set.client.repairBuffers, min(byteCount, maxRepairBufferBytes)
-	if err := budget.Acquire(ctx, byteCount); err != nil {
+func (r *extentRepair) reserveBuffers(ctx context.Context, byteCount int64) (release func(), err error) {
+	byteCount = min(byteCount, maxRepairBufferBytes)
+	if err := r.buffers.Acquire(ctx, byteCount); err != nil {
 		return nil, err
 	}
-	return func() { budget.Release(byteCount) }, nil
+	return func() { r.buffers.Release(byteCount) }, nil
 }
 
 // finishShards commits the shards, and releases the tails if all are complete: each of the k+m
 // drives has then itself confirmed that its shard is valid and synced.
-func (r *rebuild) finishShards(ctx context.Context) error {
+func (r *extentRepair) finishShards(ctx context.Context) error {
 	r.commitShards(ctx, r.storedLength)
 	if _, err := r.countFailedShards(ctx); err != nil {
 		return err
@@ -259,7 +263,7 @@ func (r *rebuild) finishShards(ctx context.Context) error {
 
 // findReleaseEnd returns the offset up to which the pieces may be released. If kept bytes continue
 // the last stripe, all of its pieces stay, because a repair at a greater length encodes it from them.
-func (r *rebuild) findReleaseEnd(ctx context.Context) int64 {
+func (r *extentRepair) findReleaseEnd(ctx context.Context) int64 {
 	if !r.keepsExcess {
 		return protocol.EndOfExtent
 	}
@@ -273,7 +277,7 @@ func (r *rebuild) findReleaseEnd(ctx context.Context) int64 {
 }
 
 // forEachShard runs operation at once for the shards whose members have not failed.
-func (r *rebuild) forEachShard(ctx context.Context, operation func(ctx context.Context, shard int) error) {
+func (r *extentRepair) forEachShard(ctx context.Context, operation func(ctx context.Context, shard int) error) {
 	runConcurrently(len(r.extent.Members), len(r.extent.Members), func(shard int) {
 		if member := r.extent.Members[shard]; r.memberErrors[member] == nil {
 			r.memberErrors[member] = r.extent.set.runOnMember(
@@ -288,7 +292,7 @@ func (r *rebuild) forEachShard(ctx context.Context, operation func(ctx context.C
 	})
 }
 
-func (r *rebuild) countFailedShards(ctx context.Context) (count int, failure error) {
+func (r *extentRepair) countFailedShards(ctx context.Context) (count int, failure error) {
 	for _, member := range r.extent.Members {
 		if err := r.memberErrors[member]; err != nil {
 			count, failure = count+1, classifyFailure(ctx, fmt.Errorf("repair %v: %w", r.extent, err))
@@ -298,7 +302,7 @@ func (r *rebuild) countFailedShards(ctx context.Context) (count int, failure err
 }
 
 // fenceShards returns the offset of the first stripe that may be incomplete, at most limit.
-func (r *rebuild) fenceShards(ctx context.Context, limit int64) int64 {
+func (r *extentRepair) fenceShards(ctx context.Context, limit int64) int64 {
 	extent, set := r.extent, r.extent.set
 	starts, tailStarts := make([]int64, len(r.memberErrors)), make([]int64, len(r.memberErrors))
 	runConcurrently(len(starts), len(starts), func(member int) {
@@ -331,12 +335,12 @@ func (r *rebuild) fenceShards(ctx context.Context, limit int64) int64 {
 	return extent.GetStripeStart(min(slices.Min(starts), r.tailStart))
 }
 
-func (r *rebuild) listWorkingMembers() []uint8 {
+func (r *extentRepair) listWorkingMembers() []uint8 {
 	return slices.DeleteFunc(r.extent.set.listMembers(), func(member uint8) bool { return r.memberErrors[member] != nil })
 }
 
 // repairWindow returns ErrUnrecoverable if the members that respond cannot restore one of the stripes.
-func (r *rebuild) repairWindow(ctx context.Context, start, end int64) error {
+func (r *extentRepair) repairWindow(ctx context.Context, start, end int64) error {
 	extent := r.extent
 	stripes := newChunk(extent, start, end-start)
 	defer stripes.release()
@@ -349,7 +353,7 @@ func (r *rebuild) repairWindow(ctx context.Context, start, end int64) error {
 	defer stored.release()
 	unreachable := stored.load(ctx, r.listWorkingMembers(), func() bool { return false })
 	for shard, member := range extent.Members {
-		if stored.fills[shard] == nil && r.memberErrors[member] == nil {
+		if !stored.hasReplied(shard) && r.memberErrors[member] == nil {
 			r.memberErrors[member] = unreachable
 		}
 	}
@@ -380,7 +384,7 @@ func (r *rebuild) repairWindow(ctx context.Context, start, end int64) error {
 	return fmt.Errorf("%w: %v at offset %d", ErrUnrecoverable, extent, offset)
 }
 
-func (r *rebuild) protectPieces(ctx context.Context, stored *window) {
+func (r *extentRepair) protectPieces(ctx context.Context, stored *window) {
 	if r.isRestagingRefused {
 		return
 	}
@@ -393,7 +397,7 @@ func (r *rebuild) protectPieces(ctx context.Context, stored *window) {
 
 // protectTailAfterFailure protects the whole tail if a member has failed since its fence, as a full drive does.
 // repairWindow has then missed the spans that came earlier, that appendSpan took, or that the repair did not reach.
-func (r *rebuild) protectTailAfterFailure(ctx context.Context) {
+func (r *extentRepair) protectTailAfterFailure(ctx context.Context) {
 	if len(r.listWorkingMembers()) == len(r.fencedMembers) {
 		return
 	}
@@ -413,17 +417,11 @@ func (r *rebuild) protectTailAfterFailure(ctx context.Context) {
 	}
 }
 
-// hasLongerStripe reports whether a shard has a longer version of the stripe that ends at the logical offset end.
-func (w *window) hasLongerStripe(end int64) bool {
-	start := w.extent.GetStripeStart(end)
-	return start < end && len(w.listFills(w.extent.CountFrames(0, start), int(end-start)+1)) > 0
-}
-
 // prepareShortening must succeed before the writer's version of the last stripe is overwritten. Until k drives
 // have the shorter one, only the journals may have its bytes. So the pieces must have their full protection, and the
 // writer must never complete its version, after which it would release them. A fence ends when its drive
 // restarts, but a file that exists refuses the writer for good. An empty, synced rewrite creates that file.
-func (r *rebuild) prepareShortening(ctx context.Context, protectPieces func()) error {
+func (r *extentRepair) prepareShortening(ctx context.Context, protectPieces func()) error {
 	r.forEachShard(ctx, func(ctx context.Context, shard int) error {
 		fileEnd := format.DivideRoundingUp(r.shards[shard].fileBytes, format.FrameBytes) * format.FrameBytes
 		return r.sendRewrite(ctx, shard, protocol.WriteRequest{Extent: r.extent.id, Offset: fileEnd, Flags: protocol.WriteSync})
@@ -438,48 +436,10 @@ func (r *rebuild) prepareShortening(ctx context.Context, protectPieces func()) e
 	return nil
 }
 
-// decodeStripes fills dst with the logical bytes of an extent of the given length.
-// It returns the indexes, within dst, of the stripes that it could not recover.
-func (w *window) decodeStripes(dst *chunk, length int64) (lostStripes []int) {
-	stripeBytes := w.extent.GetStripeBytes()
-	buffer := rpc.GetBuffer(int(stripeBytes))
-	defer rpc.ReleaseBuffer(buffer)
-	for offset := dst.start; offset < dst.start+dst.capacity; offset += stripeBytes {
-		// A stored version is preferred to the journals' bytes, which may be the only copy that is left.
-		stripe := buffer[:min(length-offset, stripeBytes)]
-		fills := w.listFills(w.extent.CountFrames(0, offset), len(stripe))
-		slices.Sort(fills) // Every repair chooses the same one of two versions.
-		if index := slices.IndexFunc(
-			fills,
-			func(fill int) bool { return fill <= len(buffer) && w.readStripe(buffer[:fill], offset) },
-		); index >= 0 {
-			stripe = buffer[:fills[index]]
-		} else if !w.staged.GetFragments().ReadAt(
-			stripe,
-			offset,
-		) {
-			lostStripes = append(lostStripes, int((offset-dst.start)/stripeBytes))
-		}
-		dst.appendData(stripe)
-	}
-	return lostStripes
-}
-
-// readStripe decodes the version of a stripe that has len(dst) bytes.
-func (w *window) readStripe(dst []byte, offset int64) bool {
-	for cell := range slices.Chunk(dst, w.extent.CellBytes) {
-		if !w.readCell(cell, offset, len(dst)) {
-			return false
-		}
-		offset += int64(len(cell))
-	}
-	return true
-}
-
 // writeDifferences writes each run of frames in which stored differs from stripes.
 // A stripe that is not lost was decoded from k frames of one version, or from the journals. Those frames equal
 // the expected ones and the pieces stay until finishShards, so a torn write cannot destroy the source.
-func (r *rebuild) writeDifferences(
+func (r *extentRepair) writeDifferences(
 	ctx context.Context,
 	shard int,
 	stripes *chunk,
@@ -513,7 +473,7 @@ func (r *rebuild) writeDifferences(
 	return nil
 }
 
-func (r *rebuild) writeFrames(ctx context.Context, shard int, offset int64, frames []byte) error {
+func (r *extentRepair) writeFrames(ctx context.Context, shard int, offset int64, frames []byte) error {
 	request := protocol.WriteRequest{Extent: r.extent.id, Offset: offset, Frames: frames}
 	// A new file that takes several writes is allocated at once, so that it is contiguous.
 	if size := r.extent.GetShardBytes(
@@ -531,7 +491,7 @@ func (r *rebuild) writeFrames(ctx context.Context, shard int, offset int64, fram
 	return nil
 }
 
-func (r *rebuild) sendRewrite(ctx context.Context, shard int, request protocol.WriteRequest) error {
+func (r *extentRepair) sendRewrite(ctx context.Context, shard int, request protocol.WriteRequest) error {
 	parameters := codec.AppendUint64(request.EncodeSuffix(), uint64(r.token))
 	_, err := r.extent.set.callMember(ctx, r.extent.Members[shard], rpc.ClassBulk, protocol.MethodRewrite, request.Frames, parameters)
 	return err
@@ -539,7 +499,7 @@ func (r *rebuild) sendRewrite(ctx context.Context, shard int, request protocol.W
 
 // commitShards has the drives record their shards as synced up to length. Before the
 // extent's end that saves progress, and bounds what the next commit has to read.
-func (r *rebuild) commitShards(ctx context.Context, length int64) {
+func (r *extentRepair) commitShards(ctx context.Context, length int64) {
 	extent, isFinal := r.extent, length >= r.length
 	r.forEachShard(ctx, func(ctx context.Context, shard int) error {
 		if !isFinal && r.scope == RepairEnds && r.shards[shard].syncedLength >= length {

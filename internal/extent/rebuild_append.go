@@ -2,15 +2,13 @@ package extent
 
 import (
 	"context"
-	"slices"
 
-	"github.com/poolstore/poolstore/internal/extent/format"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
 // planAppend selects k shards that are synced past a window, and the shards whose files end before it.
 // It returns no targets if any shard that responds is of neither kind.
-func (r *rebuild) planAppend(start, end int64) (sources []uint8, targets []int) {
+func (r *extentRepair) planAppend(start, end int64) (sources []uint8, targets []int) {
 	for shard, member := range r.extent.Members {
 		switch state := r.shards[shard]; {
 		case r.memberErrors[member] != nil:
@@ -31,7 +29,7 @@ func (r *rebuild) planAppend(start, end int64) (sources []uint8, targets []int) 
 // appendSpan is repairWindow for the usual case of an empty drive: it reads only k shards,
 // computes only the missing ones, and writes each of those at once. It reports false, having
 // written nothing, if the case is another one or a source has an invalid frame.
-func (r *rebuild) appendSpan(ctx context.Context, start, end int64) bool {
+func (r *extentRepair) appendSpan(ctx context.Context, start, end int64) bool {
 	extent := r.extent
 	sources, targets := r.planAppend(start, end)
 	if len(targets) == 0 {
@@ -64,7 +62,7 @@ func (r *rebuild) appendSpan(ctx context.Context, start, end int64) bool {
 }
 
 // decodeWindow reads whole stripes from sources, and appends their frames to the non-nil elements of rebuilt.
-func (r *rebuild) decodeWindow(ctx context.Context, rebuilt [][]byte, sources []uint8, start, end int64) bool {
+func (r *extentRepair) decodeWindow(ctx context.Context, rebuilt [][]byte, sources []uint8, start, end int64) bool {
 	extent := r.extent
 	stored := newWindow(extent, windowSpan{firstRow: extent.CountFrames(0, start), endRow: extent.CountFrames(0, end)})
 	defer stored.release()
@@ -75,43 +73,6 @@ func (r *rebuild) decodeWindow(ctx context.Context, rebuilt [][]byte, sources []
 		if !stored.appendStripe(rebuilt, extent.CountFrames(0, offset), int(min(end-offset, extent.GetStripeBytes()))) {
 			return false
 		}
-	}
-	return true
-}
-
-// appendStripe appends the sealed frames of the stripe at firstRow to each non-nil
-// element of rebuilt, within its capacity. It reports whether the loaded frames are valid.
-func (w *window) appendStripe(rebuilt [][]byte, firstRow int64, fill int) bool {
-	extent := w.extent
-	cellBytes := extent.CountStripeFrames(0, fill) * format.FrameBytes
-	needsParity := slices.ContainsFunc(rebuilt[extent.DataShards:], func(frames []byte) bool { return frames != nil })
-	for shard := range w.row {
-		w.required[shard] = rebuilt[shard] != nil || needsParity && shard < extent.DataShards
-		w.row[shard] = rebuilt[shard][len(rebuilt[shard]):]
-		if w.fills[shard] == nil {
-			continue
-		}
-		frameCount := extent.CountStripeFrames(shard, fill)
-		for index := range int64(frameCount) {
-			if w.getFill(shard, firstRow+index) != fill {
-				return false
-			}
-		}
-		cell := w.frames[shard][(firstRow-w.firstRow)*format.FrameBytes:][:frameCount*format.FrameBytes]
-		w.row[shard] = append(slices.Clip(cell), make([]byte, cellBytes-len(cell))...)
-	}
-	if extent.code.ReconstructSome(w.row, w.required) != nil {
-		return false
-	}
-	for shard, frames := range rebuilt {
-		if frames == nil {
-			continue
-		}
-		cell := w.row[shard][:extent.CountStripeFrames(shard, fill)*format.FrameBytes]
-		for index := range len(cell) / format.FrameBytes {
-			extent.getShardID(shard).SealFrame(cell[index*format.FrameBytes:], firstRow+int64(index), fill)
-		}
-		rebuilt[shard] = append(frames, cell...) // The decoder has normally written it in place.
 	}
 	return true
 }

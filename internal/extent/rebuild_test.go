@@ -2,10 +2,10 @@ package extent
 
 import (
 	"context"
-	"flag"
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,11 +18,8 @@ import (
 	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/extent/staging"
 	"github.com/poolstore/poolstore/internal/record"
-	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 	"github.com/poolstore/poolstore/internal/wait"
 )
-
-var seedCount = flag.Int("seeds", 20, "number of seeds of the random fault test")
 
 func TestRepairCompletesTheExtentsOfADeadWriterFromOneJournal(t *testing.T) {
 	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
@@ -44,9 +41,9 @@ func TestRepairCompletesTheExtentsOfADeadWriterFromOneJournal(t *testing.T) {
 
 func TestRepairUsesATailOnADriveOutsideANarrowExtent(t *testing.T) {
 	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-		set, err := c.writer.findSet(testSet)
+		set, err := c.writer.sets.findSet(testSet)
 		require.NoError(t, err)
-		set.markDown(0, protocol.ErrNoDrive, 0)
+		require.Error(t, set.recordFailure(0, protocol.ErrNoDrive))
 		narrow, err := set.openExtent(t.Context(), allSlots, extentOptions{})
 		require.NoError(t, err)
 		require.NotContains(t, narrow.Members, uint8(0))
@@ -65,7 +62,7 @@ func TestRepairUsesATailOnADriveOutsideANarrowExtent(t *testing.T) {
 		c.commitBody(data, record.Location{{Extent: narrow.id, Length: 300_000}})
 		stripes := newChunk(narrow, 0, 300_000)
 		stripes.appendData(data)
-		require.NoError(t, narrow.writeChunk(t.Context(), stripes, 0))
+		require.NoError(t, writeChunk(t.Context(), narrow, stripes, 0))
 		for _, member := range narrow.Members[:3] {
 			require.True(t, c.drives[member].FlipBit(format.GetShardPath(narrow.id), 0))
 		}
@@ -107,7 +104,7 @@ func TestRepairRewritesOnlyCorruptFrames(t *testing.T) {
 
 // storeBodyWithUnrecoverableStripe stores 1 MiB, empties members 0 and 1, corrupts the first
 // frame of member 2, and requires that a repair fails.
-func (c *testCluster) storeBodyWithUnrecoverableStripe() record.Location {
+func storeBodyWithUnrecoverableStripe(c *testCluster) record.Location {
 	location, err := c.streamBody(1<<20, nil)
 	require.NoError(c.test, err)
 	c.restartMember(0, drivetest.NewFS())
@@ -120,7 +117,7 @@ func (c *testCluster) storeBodyWithUnrecoverableStripe() record.Location {
 
 func TestRepairReportsALostStripeAndRebuildsTheOthers(t *testing.T) {
 	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-		location := c.storeBodyWithUnrecoverableStripe()
+		location := storeBodyWithUnrecoverableStripe(c)
 		_, err := c.reader.ReadBody(t.Context(), testSet, location)
 		require.ErrorIs(t, err, ErrUnrecoverable)
 
@@ -170,35 +167,6 @@ func TestRandomFaultsLoseNoCommittedBody(t *testing.T) {
 	}
 }
 
-func (c *testCluster) runRandomFaults(seed uint64, startWriters func(*testCluster, uint64) (stop func())) {
-	random := rand.New(rand.NewPCG(seed, 0))
-	c.SetConditions(
-		rpctest.Conditions{Jitter: 20 * time.Millisecond, DuplicateMessages: 0.1, DuplicateRequests: 0.01},
-	)
-	stopWriters := startWriters(c, seed)
-	for range 12 {
-		time.Sleep(time.Duration(random.IntN(300)) * time.Millisecond)
-		injectRandomFault(c, random)
-	}
-	stopWriters()
-	c.Crash(c.getWriterAddress())
-	c.SetConditions(rpctest.Conditions{})
-	for member := range c.drives {
-		c.cutPower(member, random)
-	}
-	for range 2 {
-		for _, member := range random.Perm(len(c.drives))[:2] {
-			c.restartEmpty(member)
-		}
-		awaitReconnection()
-		c.requireSoundInventory()
-		c.requireBodies(c.reader)
-		c.requireRepair(RepairEnds)
-		require.Zero(c.test, c.requireRepair(RepairAll), "a repair of the ends left damage")
-	}
-	require.NotEmpty(c.test, c.bodies)
-}
-
 func startRandomWriters(c *testCluster, seed uint64) (stop func()) {
 	ctx, cancel := context.WithCancel(c.test.Context())
 	var writers sync.WaitGroup
@@ -216,27 +184,6 @@ func startRandomWriters(c *testCluster, seed uint64) (stop func()) {
 		})
 	}
 	return func() { cancel(); writers.Wait() }
-}
-
-func injectRandomFault(c *testCluster, random *rand.Rand) {
-	defer c.Heal()
-	switch member := random.IntN(len(c.drives)); random.IntN(5) {
-	case 0:
-		c.cutPower(member, random)
-	case 1:
-		c.Pause(getAddress(member))
-		time.Sleep(time.Duration(random.IntN(1500)) * time.Millisecond)
-	case 2:
-		c.ResetConnections(c.getWriterAddress())
-	case 3:
-		// The writer's delayed appends reach a drive that repair could not fence.
-		c.Pause(c.getWriterAddress())
-		c.Block(getAddress(len(c.drives)+1), getAddress(member))
-		_, _ = c.repairExtents(RepairEnds)
-	case 4:
-		c.Pause(c.getWriterAddress())
-		_, _ = c.repairExtents(RepairEnds)
-	}
 }
 
 func TestEmptyDrivesGetTheOriginalShardsBack(t *testing.T) {
@@ -288,5 +235,72 @@ func TestDegradedReadReportsTheCorruptFramesOfOtherShards(t *testing.T) {
 				c.maintainer.GetStatuses(t.Context())[parity].Damaged,
 			)
 		}
+	})
+}
+
+func TestStripeAboveSixteenMiBIsRebuilt(t *testing.T) {
+	skipIfShort(t)
+	runCluster(t, 12, 4, func(t *testing.T, c *testCluster) {
+		body := c.writeBulk(20 << 20)
+		require.Equal(t, record.Location{{Extent: 1, Length: 20 << 20}}, body.location)
+		require.Greater(t, c.registry.listExtents()[0].Layout.GetStripeBytes(), int64(1<<24))
+		c.restartMember(0, drivetest.NewFS())
+		awaitReconnection()
+		c.requireRepair(RepairEnds)
+		c.requireBodiesWithout(1, 2, 3, 4)
+	})
+}
+
+func TestTailIsStagedAgainWhileDrivesAreFull(t *testing.T) {
+	skipIfShort(t)
+	for fullCount, bodyCount := range map[int]int{1: 20, 3: 320} {
+		t.Run(fmt.Sprint(fullCount), func(t *testing.T) {
+			runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+				const bodyBytes = 60_000
+				c.packBodies(bodyCount, bodyBytes, 1)
+				c.Crash(c.getWriterAddress())
+				repairWithFullDrives := func() {
+					for member := range fullCount {
+						c.failShardOperations(member, drivetest.OperationWrite)
+					}
+					_, err := c.repairExtents(RepairEnds)
+					require.ErrorIs(t, err, ErrNoSpace)
+				}
+				repairWithFullDrives()
+				for member := range c.ssds {
+					c.ssds[member] = drivetest.NewFS()
+					c.restartMember(member, c.drives[member])
+					awaitReconnection()
+					repairWithFullDrives()
+					var stagedBytes int64
+					for _, server := range c.servers {
+						stagedBytes += server.GetStagedBytes()
+					}
+					require.GreaterOrEqual(t, stagedBytes, int64(bodyCount*bodyBytes*6/4), "after the loss of SSD %d", member)
+				}
+				c.requireFullProtection()
+			})
+		})
+	}
+}
+
+func TestProtectionOfATailAfterAFailureWaitsForRepairBuffers(t *testing.T) {
+	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+		c.packBodies(20, 60_000, 1)
+		c.Crash(c.getWriterAddress())
+		descriptor, err := c.registry.CloseExtent(t.Context(), testSet, c.registry.listExtents()[0].ID, CloseAtReferencedLength)
+		require.NoError(t, err)
+		c.failShardOperations(0, drivetest.OperationWrite)
+		var isReleased atomic.Bool
+		_, err = c.maintainer.RepairExtent(t.Context(), descriptor, RepairEnds, func(ctx context.Context, _ int64) error {
+			buffers := c.maintainer.GetBuffers() // Other repairs take all of them after this one's only span.
+			time.AfterFunc(time.Hour, func() {
+				isReleased.Store(true)
+				buffers.Release(maxRepairBufferBytes)
+			})
+			return buffers.Acquire(ctx, maxRepairBufferBytes)
+		})
+		require.ErrorIs(t, err, ErrNoSpace)
+		require.True(t, isReleased.Load())
 	})
 }

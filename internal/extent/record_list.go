@@ -2,7 +2,6 @@ package extent
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,7 +9,6 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/extent/protocol"
-	"github.com/poolstore/poolstore/internal/record"
 )
 
 // An extent's record list is a chain of blocks among its logical bytes. The last one ends the extent:
@@ -33,9 +31,6 @@ type RecordHint struct {
 	Key    string
 }
 
-// GetDeadBytes returns the logical bytes that a rewrite of the extent would free.
-func (d *Descriptor) GetDeadBytes() int64 { return max(d.Length-d.ListBytes-d.LiveBytes, 0) }
-
 // recordList encodes the hints of one extent. The zero value is empty.
 type recordList struct {
 	block    []byte
@@ -44,6 +39,7 @@ type recordList struct {
 	storedBytes, storedEnd int64
 }
 
+// addHint adds hint to the pending block, unless it repeats the previous one.
 func (l *recordList) addHint(hint RecordHint) {
 	if hint == l.previous && len(l.block) > 0 {
 		return
@@ -58,6 +54,9 @@ func (l *recordList) addHint(hint RecordHint) {
 	l.block = codec.AppendUvarint(codec.AppendUvarint(l.block, hint.Bucket), shared)
 	l.block, l.previous = codec.AppendString(l.block, hint.Key[shared:]), hint
 }
+
+// countPendingBytes returns the size of the block that is being filled, without its trailer.
+func (l *recordList) countPendingBytes() int { return len(l.block) }
 
 // finishBlock returns the bytes that must be stored at offset, which are none if the list needs no further block.
 func (l *recordList) finishBlock(offset int64) []byte {
@@ -89,18 +88,9 @@ func appendDecodedHints(hints []RecordHint, block []byte) ([]RecordHint, error) 
 	return hints, reader.Finish()
 }
 
-// ReadRecordHints returns the sorted, distinct hints of a closed extent. It returns none for an extent
-// without a list: one of release 0.1.0, or one whose writer failed. The hints are complete if the ranges of the
-// records that they lead to add up to the extent's live bytes.
-func (c *Client) ReadRecordHints(
-	ctx context.Context,
-	set clustermap.SetID,
-	descriptor Descriptor,
-) ([]RecordHint, error) {
+// readRecordList returns the sorted, distinct hints of a closed extent. readSuffix returns its length bytes before the offset end.
+func readRecordList(descriptor Descriptor, readSuffix func(end, length int64) ([]byte, error)) ([]RecordHint, error) {
 	var hints []RecordHint
-	readSuffix := func(end, length int64) ([]byte, error) {
-		return c.ReadBody(ctx, set, record.Location{{Extent: descriptor.ID, Offset: end - length, Length: length}})
-	}
 	for end, remaining := descriptor.Length, descriptor.ListBytes; remaining > 0; {
 		block, err := readSuffix(end, min(remaining, end, listReadBytes))
 		if err != nil {
@@ -126,16 +116,4 @@ func (c *Client) ReadRecordHints(
 		return cmp.Or(cmp.Compare(a.Bucket, b.Bucket), strings.Compare(a.Key, b.Key))
 	})
 	return slices.Compact(hints), nil
-}
-
-// AddRecordHint lists an object whose body is in the stream. Call it before Finish, at best before the first Write.
-func (w *Writer) AddRecordHint(hint RecordHint) {
-	previousBytes := len(w.list.block)
-	w.list.addHint(hint)
-	if w.sizeHint > 0 {
-		w.sizeHint += int64(len(w.list.block) - previousBytes)
-	}
-	if w.sizeHint > 0 && previousBytes == 0 {
-		w.sizeHint += listTrailerBytes
-	}
 }

@@ -43,7 +43,7 @@ var reservationQueue = queuewait.NewQueue("append_reservation")
 // reserveAtMember returns the first of candidates to have room for body. isFound is false if all fail.
 // The caller must call release after the append, or after an error.
 func (p *Packer) reserveAtMember(
-	ctx context.Context, set *setClient, candidates []uint8, body Body,
+	ctx context.Context, set *setState, candidates []uint8, body Body,
 ) (member uint8, isFound bool, release func(), err error) {
 	defer reservationQueue.ObserveSince(time.Now())
 	results := make(chan reservationResult, 2*len(candidates))
@@ -91,7 +91,7 @@ type reservationResult struct {
 
 // startReservation sends up to two results: that of the grant, and that of the reservation's end.
 func (p *Packer) startReservation(
-	ctx context.Context, set *setClient, member uint8, byteCount int, waitStart time.Time, results chan<- reservationResult,
+	ctx context.Context, set *setState, member uint8, byteCount int, waitStart time.Time, results chan<- reservationResult,
 ) context.CancelFunc {
 	ctx, cancel := context.WithCancel(ctx)
 	id := rand.Int64()
@@ -99,7 +99,7 @@ func (p *Packer) startReservation(
 	go func() {
 		defer p.grantCallbacks.Delete(id)
 		request := protocol.EncodeIntegers(int64(set.id), id, int64(byteCount), int64(max(time.Since(waitStart), 0)))
-		_, err := set.callPacker(ctx, member, rpc.ClassInteractive, protocol.MethodReserveAppend, request)
+		_, err := callPacker(ctx, set.setClient, member, rpc.ClassInteractive, protocol.MethodReserveAppend, request)
 		results <- reservationResult{member, err}
 	}()
 	return cancel
@@ -114,7 +114,7 @@ func (p *Packer) handleReserveAppend(ctx context.Context, gateway clustermap.Nod
 	if byteCount > MaxPackedBytes {
 		return nil, fmt.Errorf("%w: reservation of %d bytes, more than %d", codec.ErrMalformed, byteCount, MaxPackedBytes)
 	}
-	set, err := p.client.awaitSet(ctx, clustermap.SetID(setID))
+	set, err := p.awaitSet(ctx, clustermap.SetID(setID))
 	if err != nil {
 		return nil, err
 	}

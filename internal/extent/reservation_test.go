@@ -1,7 +1,6 @@
 package extent
 
 import (
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,26 +12,12 @@ import (
 	"github.com/poolstore/poolstore/internal/extent/protocol"
 )
 
-func (c *testCluster) getWindow(packer *Packer) *appendWindow {
-	set, err := packer.client.findSet(testSet)
-	require.NoError(c.test, err)
-	return &set.appendWindow
-}
-
-func (c *testCluster) fillWindow(packer *Packer) (release func()) {
-	release, err := c.getWindow(packer).acquire(c.test.Context(), minWindowBytes, time.Now())
-	require.NoError(c.test, err)
-	return release
-}
-
-func (c *testCluster) requireEmptyWindows(packers []*Packer) {
+func requireEmptyWindows(c *testCluster, packers []*Packer) {
 	synctest.Wait()
 	for member, packer := range packers {
-		window := c.getWindow(packer)
-		window.mutex.Lock()
-		assert.Zero(c.test, window.usedBytes, "member %d", member)
-		assert.Empty(c.test, window.waiters, "member %d", member)
-		window.mutex.Unlock()
+		usedBytes, waiterCount := packer.GetWindowUsage(c.test, testSet)
+		assert.Zero(c.test, usedBytes, "member %d", member)
+		assert.Zero(c.test, waiterCount, "member %d", member)
 	}
 }
 
@@ -44,7 +29,7 @@ func TestLongBodyIsSentOnceToTheFirstMemberWithRoom(t *testing.T) {
 		require.Equal(t, []string{getAddress(group)}, requests[protocol.MethodReserveAppend])
 		require.Equal(t, []string{getAddress(group)}, requests[protocol.MethodAppendBody])
 
-		release := c.fillWindow(packers[group])
+		release := packers[group].FillWindow(t, testSet)
 		requests = c.recordRequests(func() { c.packAtMember(group, maxUnreservedBytes+1) })
 		require.Len(t, requests[protocol.MethodReserveAppend], 2)
 		require.Equal(t, requests[protocol.MethodReserveAppend][1:], requests[protocol.MethodAppendBody])
@@ -52,7 +37,7 @@ func TestLongBodyIsSentOnceToTheFirstMemberWithRoom(t *testing.T) {
 		requests = c.recordRequests(func() { c.packAtMember(group, maxUnreservedBytes) })
 		require.Empty(t, requests[protocol.MethodReserveAppend])
 		release()
-		c.requireEmptyWindows(packers)
+		requireEmptyWindows(c, packers)
 		c.requireBodies(c.reader)
 	})
 }
@@ -62,7 +47,7 @@ func TestBodyWithoutRoomIsRefusedAtItsDeadlineAndNeverSent(t *testing.T) {
 		packers := c.startMemberPackers()
 		var releases []func()
 		for _, packer := range packers {
-			releases = append(releases, c.fillWindow(packer))
+			releases = append(releases, packer.FillWindow(t, testSet))
 		}
 		body := Body{Data: c.generateData(2 << 20), StartDeadline: time.Now().Add(10 * time.Second)}
 		requests := c.recordRequests(func() {
@@ -75,54 +60,19 @@ func TestBodyWithoutRoomIsRefusedAtItsDeadlineAndNeverSent(t *testing.T) {
 		for _, release := range releases {
 			release()
 		}
-		c.requireEmptyWindows(packers)
+		requireEmptyWindows(c, packers)
 	})
 }
 
 func TestRoomOfAPausedGatewayIsFreed(t *testing.T) {
 	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
 		const member = 1
-		packers, results := c.startMemberPackers(), make(chan reservationResult, 2)
-		defer c.packer.startReservation(t.Context(), c.getWriterSet(), member, MaxPackedBytes, time.Now(), results)()
-		require.NoError(t, (<-results).err)
-		window := c.getWindow(packers[member])
-		window.mutex.Lock()
-		assert.EqualValues(t, MaxPackedBytes, window.usedBytes)
-		window.mutex.Unlock()
+		packers := c.startMemberPackers()
+		defer c.packer.ReserveRoom(t, testSet, member, MaxPackedBytes)()
+		usedBytes, _ := packers[member].GetWindowUsage(t, testSet)
+		assert.EqualValues(t, MaxPackedBytes, usedBytes)
 		time.Sleep(maxReservationTime)
-		c.requireEmptyWindows(packers)
-	})
-}
-
-func TestWindowAdmitsTheOldestBodiesAtTheRateOfAcknowledgements(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var window appendWindow
-		var bodies sync.WaitGroup
-		admitted, finish := make(chan int, 16), make(chan struct{})
-		for age := range 16 {
-			bodies.Go(func() {
-				release, err := window.acquire(t.Context(), MaxPackedBytes, time.Now().Add(-time.Duration(age)*time.Second))
-				defer release()
-				assert.NoError(t, err)
-				admitted <- age
-				<-finish
-			})
-			synctest.Wait()
-		}
-		finishOne := func() (ages []int) {
-			finish <- struct{}{}
-			for synctest.Wait(); len(admitted) > 0; {
-				ages = append(ages, <-admitted)
-			}
-			return ages
-		}
-		require.Equal(t, []int{0, 1, 15}, finishOne())
-		window.recordAcknowledged(4 * MaxPackedBytes)
-		require.ElementsMatch(t, []int{14, 13, 12}, finishOne())
-		time.Sleep(windowTime)
-		require.Empty(t, finishOne())
-		close(finish)
-		bodies.Wait()
+		requireEmptyWindows(c, packers)
 	})
 }
 
@@ -141,11 +91,7 @@ func TestMemberThatIsBehindWithItsStripesGetsOnlyShortBodies(t *testing.T) {
 		for range 3 { // One write is due.
 			c.packAtMember(group, 12<<20)
 		}
-		busy := packers[group].setPackers[packerKey{set: testSet}]
-		busy.events <- func() {
-			busy.taskCount++
-			busy.unwrittenBytes += maxBacklogBytes - maxSetPendingBytes // Storing them would take 600 MB.
-		}
+		packers[group].AddBacklog(testSet, maxBacklogBytes-maxSetPendingBytes) // Storing them would take 600 MB.
 		requests := c.recordRequests(func() { c.packAtMember(group, 100_000) })
 		require.Equal(t, []string{getAddress(group)}, requests[protocol.MethodAppendBody])
 		requests = c.recordRequests(func() { c.packAtMember(group, 2<<20) })

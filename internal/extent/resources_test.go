@@ -1,29 +1,16 @@
 package extent
 
 import (
-	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/extent/drivestore"
-	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/fault"
-	"github.com/poolstore/poolstore/internal/record"
-	"github.com/poolstore/poolstore/internal/rpc"
 )
-
-func (c *testCluster) setFaultHooks(hook drivetest.FaultHook) {
-	for _, disk := range c.drives {
-		disk.SetFaultHook(hook)
-	}
-}
 
 func TestExhaustedResourceIsNoVerdictOnData(t *testing.T) {
 	for name, failure := range map[string]struct {
@@ -136,94 +123,4 @@ func TestFullDriveIsWrittenAroundAndNamed(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestReadsStopWaitingForAHungDrive(t *testing.T) {
-	skipIfShort(t)
-	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-		_, err := c.streamBody(2<<20, nil)
-		require.NoError(t, err)
-		resumed := make(chan struct{})
-		defer close(resumed)
-		var blockedCount atomic.Int64
-		c.drives[c.registry.listExtents()[0].Layout.Members[0]].SetFaultHook(func(drivetest.Operation, string) error {
-			blockedCount.Add(1)
-			<-resumed
-			return nil
-		})
-		for startTime := time.Now(); time.Since(startTime) < 10*time.Second; time.Sleep(100 * time.Millisecond) {
-			c.requireBodies(c.reader)
-		}
-		startTime, countBefore := time.Now(), blockedCount.Load()
-		c.requireBodies(c.reader)
-		require.Zero(t, time.Since(startTime))
-		require.Equal(t, countBefore, blockedCount.Load())
-	})
-}
-
-func TestOneSetTakesAtMostItsShareOfThePackersMemory(t *testing.T) {
-	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-		resumed := make(chan struct{})
-		c.setFaultHooks(func(drivetest.Operation, string) error { <-resumed; return nil })
-		var pending sync.WaitGroup
-		var refusedCount atomic.Int64
-		body := make([]byte, MaxPackedBytes)
-		for range maxPendingBytes / MaxPackedBytes {
-			pending.Add(1)
-			c.packer.AppendAsync(testSet, Body{Data: body}, func(_ record.Location, err error) {
-				if protocol.MatchesAny(err, rpc.ErrOverloaded) {
-					refusedCount.Add(1)
-				}
-				pending.Done()
-			})
-		}
-		const freeBytes = maxPendingBytes - maxSetPendingBytes
-		require.True(t, c.packer.appendMemory.TryAcquire(freeBytes))
-		c.packer.appendMemory.Release(freeBytes)
-		require.Positive(t, refusedCount.Load())
-		c.setFaultHooks(func(drivetest.Operation, string) error { return syscall.EIO })
-		close(resumed)
-		pending.Wait()
-	})
-}
-
-func TestUploadClaimsItsSpaceBeforeItsFirstByte(t *testing.T) {
-	skipIfShort(t)
-	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-		for _, disk := range c.drives {
-			disk.SetCapacity(12 << 20)
-		}
-		const size = 8 << 20
-		c.writeBulk(24 << 20)
-		first := c.writer.NewWriter(t.Context(), testSet, clustermap.SlotRange{}, size)
-		defer first.Close()
-		require.NoError(t, first.ClaimSpace())
-		time.Sleep(time.Second)
-		second := c.writer.NewWriter(t.Context(), testSet, clustermap.SlotRange{}, size)
-		defer second.Close()
-		require.ErrorIs(t, second.ClaimSpace(), ErrNoSpace)
-
-		data := c.generateData(size)
-		_, err := first.Write(data)
-		require.NoError(t, err)
-		location, err := first.Finish()
-		require.NoError(t, err)
-		c.commitBody(data, location)
-		c.requireBodiesWithout(0, 1)
-	})
-}
-
-func TestUploadsThatNeverArriveHoldLittleSpace(t *testing.T) {
-	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-		const capacity = 10 << 30
-		c.drives[0].SetCapacity(capacity)
-		for range 100 {
-			writer := c.writer.NewWriter(t.Context(), testSet, clustermap.SlotRange{}, 1<<30)
-			defer writer.Close()
-			require.NoError(t, writer.ClaimSpace())
-		}
-		usage, err := c.drives[0].GetUsage()
-		require.NoError(t, err)
-		require.LessOrEqual(t, capacity-usage.AvailableBytes, int64(512<<20))
-	})
 }

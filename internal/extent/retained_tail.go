@@ -14,9 +14,9 @@ const retainedTailWindowBytes = 4 << 20
 
 // ProtectTail stages the pieces of an extent without a writer again, as far as members hold
 // too few of them. It needs no descriptor, so it serves the extents that a catalog has lost.
-func (m *Maintainer) ProtectTail(ctx context.Context, members []uint8, id record.ExtentID) error {
+func (m *Maintainer) ProtectTail(ctx context.Context, sources []uint8, id record.ExtentID) error {
 	var tailStarts []int64
-	for _, member := range members {
+	for _, member := range sources {
 		tailStart, err := m.retainTail(ctx, int(member), id)
 		if err != nil {
 			return err
@@ -32,7 +32,7 @@ func (m *Maintainer) ProtectTail(ctx context.Context, members []uint8, id record
 		offset = max(offset, tailStart)
 		for hasPieces := true; hasPieces; offset += retainedTailWindowBytes {
 			stored := newWindow(extent, windowSpan{start: offset, end: offset + retainedTailWindowBytes})
-			err := stored.load(ctx, members, func() bool { return false })
+			err := stored.load(ctx, sources, func() bool { return false })
 			if err == nil {
 				err = stored.restageFragments(ctx)
 			}

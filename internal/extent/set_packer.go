@@ -29,7 +29,7 @@ const (
 // owns all fields but queue, and never waits for I/O: tasks do, and report through events.
 type setPacker struct {
 	*Packer
-	set    *setClient
+	set    *setState
 	policy packingPolicy
 	wake   chan struct{}
 	events chan func()
@@ -67,13 +67,13 @@ type setPacker struct {
 	pacer      wait.Pacer
 }
 
-func newSetPacker(packer *Packer, set *setClient, isSmall bool) *setPacker {
+func newSetPacker(packer *Packer, set *setState, isSmall bool) *setPacker {
 	return &setPacker{
 		Packer: packer, set: set, policy: choosePackingPolicy(packer.isStaged, isSmall),
 		wake: make(chan struct{}, 1), events: make(chan func(), 16),
 		open:       map[clustermap.SlotRange]*sharedExtent{},
 		flushes:    map[*sharedExtent]context.CancelFunc{},
-		replicator: newTailReplicator(set),
+		replicator: newTailReplicator(set.setClient),
 	}
 }
 
@@ -180,7 +180,7 @@ func (p *setPacker) hasBacklog(limit int64) bool {
 // getBacklogBytes returns the unwritten bytes beyond one write for each open extent. The tails that a seal has
 // retired count as open, because they do not grow.
 func (p *setPacker) getBacklogBytes() int64 {
-	writeBytes := int64(len(p.set.health)-p.set.parityShards) * stagedIOFactor * ShardReadBytes
+	writeBytes := int64(p.set.countDataShards()) * stagedIOFactor * ShardReadBytes
 	return p.unwrittenBytes - int64(len(p.open)+p.sealedCount)*writeBytes
 }
 
@@ -212,7 +212,7 @@ func (p *setPacker) requeueRequests(requests []*appendRequest, cause error) {
 // getStagingWait returns how long a body waits for room in the journals. A member that is down or has just restarted, this
 // node included, may have left tails in them, which only repair drains, after an election and the end of their leases.
 func (p *setPacker) getStagingWait(refusalTime time.Time) time.Duration {
-	restartTime := time.Unix(0, max(p.startTime.UnixNano(), p.set.memberReturnTime.Load()))
+	restartTime := time.Unix(0, max(p.startTime.UnixNano(), p.set.getMemberReturnTime()))
 	if p.set.countDownMembers() > 0 || refusalTime.Sub(restartTime) < degradedStagingWait {
 		return degradedStagingWait
 	}
@@ -327,13 +327,13 @@ func (p *setPacker) openExtent(group clustermap.SlotRange, failovers int) *share
 		awaitFailoverDelay(p.ctx, failovers)
 		if isFirst { // No write of stripes would reveal a dead or full member until much is staged for it.
 			runConcurrently(
-				len(p.set.health),
-				len(p.set.health),
+				p.set.countMembers(),
+				p.set.countMembers(),
 				func(member int) { p.set.refreshHealth(p.ctx, uint8(member)) },
 			)
 		}
 		options := extentOptions{
-			maxCellFrames: min(p.policy.maxCellFrames, p.set.getCellFrameLimit()),
+			maxCellFrames: min(p.policy.maxCellFrames, getCellFrameLimit(p.set.setClient)),
 			journalIndex:  &journalIndex{isCoded: p.policy.isStaged && !p.policy.isSmall},
 		}
 		if p.policy.isStaged {

@@ -140,7 +140,7 @@ func (e *sharedExtent) addBody(request *appendRequest) {
 	if request.hint != (RecordHint{}) {
 		e.list.addHint(request.hint)
 	}
-	if len(e.list.block) >= listBlockBytes {
+	if e.list.countPendingBytes() >= listBlockBytes {
 		e.addRequest(&appendRequest{body: e.list.finishBlock(e.length), isBodyOwned: true})
 	}
 }

@@ -122,9 +122,9 @@ func (e *sharedExtent) startSpan(span *stagedSpan) {
 	e.packer.startTask(func() func() {
 		var err error
 		if span.hasCells {
-			span.dataPieces, span.hasCells, err = e.stageStripe(e.packer.ctx, span.fragments)
+			span.dataPieces, span.hasCells, err = stageStripe(e.packer.ctx, e.extentHandle, span.fragments)
 		} else {
-			span.dataPieces, err = e.set.stageFragments(e.packer.ctx, e.id, span.fragments)
+			span.dataPieces, err = stageFragments(e.packer.ctx, e.set, e.id, span.fragments)
 		}
 		return func() {
 			e.stagingCount--

@@ -15,7 +15,7 @@ import (
 )
 
 // stageBodies leaves count bodies of one extent in the journals alone.
-func (c *testCluster) stageBodies(count, size int) {
+func stageBodies(c *testCluster, count, size int) {
 	for range count {
 		require.NoError(c.test, c.packBody(0, size))
 	}
@@ -24,7 +24,7 @@ func (c *testCluster) stageBodies(count, size int) {
 }
 
 // repairPrefix repairs the only extent as a catalog does that knows its first bodyCount bodies.
-func (c *testCluster) repairPrefix(bodyCount int, keepsExcess bool) error {
+func repairPrefix(c *testCluster, bodyCount int, keepsExcess bool) error {
 	task := RepairTask{Extent: c.registry.listExtents()[0], KeepsExcess: keepsExcess}
 	task.Extent.Closed, task.Extent.Length = true, c.bodies[bodyCount-1].location[0].End()
 	_, errs := c.maintainer.RepairExtents(c.test.Context(), []RepairTask{task}, skipRepairPause)
@@ -35,13 +35,13 @@ func TestPaddingOfAShortStripeIsNeverReadAsData(t *testing.T) {
 	for _, size := range []int{100, 2000, 60_000} {
 		t.Run(fmt.Sprint(size, " bytes"), func(t *testing.T) {
 			runStagedCluster(t, 2, 1, func(t *testing.T, c *testCluster) {
-				c.stageBodies(24, size)
+				stageBodies(c, 24, size)
 				c.startMemberPackers() // They answer the lookups of the open extent's tail.
 				var originals []*drivetest.FS
 				for _, ssd := range c.ssds {
 					originals = append(originals, ssd.CrashClone(nil))
 				}
-				require.NoError(t, c.repairPrefix(21, false))
+				require.NoError(t, repairPrefix(c, 21, false))
 				awaitReconnection()
 				excess := c.bodies[21]
 				_, err := c.reader.ReadBody(t.Context(), testSet, excess.location.Slice(0, 1))
@@ -65,13 +65,13 @@ func TestRepairThatKeepsExcessReleasesNoPieceOfIt(t *testing.T) {
 	for _, size := range []int{2000, 60_000, 700_000} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			runStagedCluster(t, 2, 1, func(t *testing.T, c *testCluster) {
-				c.stageBodies(14, size)
+				stageBodies(c, 14, size)
 				for range 2 {
-					require.NoError(t, c.repairPrefix(10, true))
+					require.NoError(t, repairPrefix(c, 10, true))
 					awaitReconnection()
 					c.requireBodies(c.reader)
 				}
-				require.NoError(t, c.repairPrefix(14, true))
+				require.NoError(t, repairPrefix(c, 14, true))
 				require.Zero(t, sumFileBytes(t, c.ssds, stagingName))
 				c.requireBodiesWithout(0)
 			})
@@ -80,7 +80,7 @@ func TestRepairThatKeepsExcessReleasesNoPieceOfIt(t *testing.T) {
 }
 
 // writeExtent stores data in an extent of its own.
-func (c *testCluster) writeExtent(data []byte) record.Location {
+func writeExtent(c *testCluster, data []byte) record.Location {
 	c.startMemberPackers()
 	writer := c.writer.NewWriter(c.test.Context(), testSet, allSlots, int64(len(data)))
 	defer writer.Close()
@@ -100,20 +100,9 @@ func TestPaddingBeforeStaleFramesIsNeverReadAsData(t *testing.T) {
 func requirePaddingIsNotRead(t *testing.T, closedLength, start int64) {
 	runCluster(t, 2, 1, func(t *testing.T, c *testCluster) {
 		data := c.generateData(60_000)
-		location := c.writeExtent(data)
-		descriptor := c.registry.listExtents()[0]
-		extent, err := c.maintainer.set.newHandle(descriptor.ID, descriptor.Layout)
-		require.NoError(t, err)
-
+		location := writeExtent(c, data)
 		// A repair that encodes the stripe from the journals overwrites only the frames of the short version.
-		repair := &rebuild{extent: extent, length: closedLength, memberErrors: make([]error, 3), shards: make([]rebuiltShard, 3)}
-		repair.fenceShards(t.Context(), 0)
-		stripe := newChunk(extent, 0, closedLength)
-		defer stripe.release()
-		stripe.appendData(data[:closedLength])
-		require.NoError(t, stripe.encode())
-		require.NoError(t, repair.writeFrames(t.Context(), 0, 0, stripe.getFrames(0)))
-
+		c.maintainer.WriteFirstShard(t, c.registry.listExtents()[0], data[:closedLength])
 		c.requireSlice(storedBody{data, location}, int(start), 3*format.PayloadBytes)
 	})
 }
@@ -146,7 +135,7 @@ func TestRepairThatKeepsExcessStopsIfItCannotReadTheLastStripe(t *testing.T) {
 				return nil
 			})
 		}
-		require.Error(t, c.repairPrefix(2, true))
+		require.Error(t, repairPrefix(c, 2, true))
 		isFailing.Store(false)
 		awaitReconnection()
 		c.requireBodiesWithout(int(members[1]))

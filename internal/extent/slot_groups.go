@@ -10,15 +10,18 @@ func GetSlotGroup(clusterMap *clustermap.Map, set clustermap.SetID, slot cluster
 	return alignSlot(slot, chooseSlotGroupWidth(clusterMap, set))
 }
 
+// chooseSlotGroupWidth returns the number of slots in each slot group of set.
 func chooseSlotGroupWidth(clusterMap *clustermap.Map, set clustermap.SetID) int {
 	return clustermap.ChooseSlotGroupWidth(countOwnedSlots(clusterMap, set, clustermap.SlotRange{Last: clustermap.SlotCount - 1}))
 }
 
+// alignSlot returns the group of width slots that contains slot. width is a power of two.
 func alignSlot(slot clustermap.Slot, width int) clustermap.SlotRange {
 	mask := clustermap.Slot(width - 1)
 	return clustermap.SlotRange{First: slot &^ mask, Last: slot | mask}
 }
 
+// countOwnedSlots returns how many of slots set owns.
 func countOwnedSlots(clusterMap *clustermap.Map, set clustermap.SetID, slots clustermap.SlotRange) (count int) {
 	for _, assignment := range clusterMap.Assignments {
 		if assignment.Owner == set {

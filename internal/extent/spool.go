@@ -51,7 +51,7 @@ type SpoolFile struct {
 }
 
 // NewSpoolFile returns an empty file for up to size bytes, or nil if the node has no working SSD or too little room on it.
-func (c *Client) NewSpoolFile(size int64) *SpoolFile {
+func (c *WriteClient) NewSpoolFile(size int64) *SpoolFile {
 	s := &c.spool
 	if !s.isWorking() {
 		return nil

@@ -14,9 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
-	"github.com/poolstore/poolstore/internal/extent/format"
 	"github.com/poolstore/poolstore/internal/extent/protocol"
-	"github.com/poolstore/poolstore/internal/extent/staging"
 	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/wait"
 )
@@ -29,13 +27,13 @@ func runCellCluster(t *testing.T, scenario func(*testing.T, *testCluster)) {
 	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
 		for member := range c.ssds {
 			c.restartMember(member, c.drives[member])
-			c.failSSDWrites(member, func() bool { return false })
+			failSSDWrites(c, member, func() bool { return false })
 		}
 		scenario(t, c)
 	})
 }
 
-func (c *testCluster) failSSDWrites(member int, shouldFail func() bool) {
+func failSSDWrites(c *testCluster, member int, shouldFail func() bool) {
 	c.ssds[member].SetFaultHook(func(operation drivetest.Operation, _ string) error {
 		if operation == drivetest.OperationSync {
 			time.Sleep(10 * time.Millisecond)
@@ -47,11 +45,11 @@ func (c *testCluster) failSSDWrites(member int, shouldFail func() bool) {
 }
 
 // uploadParts appends partCount parts to one extent, concurrency at a time.
-func (c *testCluster) uploadParts(partCount, concurrency int) {
+func uploadParts(c *testCluster, partCount, concurrency int) {
 	runConcurrently(partCount, concurrency, func(int) { assert.NoError(c.test, c.packBody(0, testPartBytes)) })
 }
 
-func (c *testCluster) closePackedExtents() {
+func closePackedExtents(c *testCluster) {
 	c.packer.CloseExtents(testSet, 0, protocol.EndOfExtent)
 	time.Sleep(5 * maintenanceInterval)
 }
@@ -67,13 +65,13 @@ func TestConcurrentPartsCrossTheNetworkOnceAndGiveTheUsualShards(t *testing.T) {
 			sentBytes += len(payload)
 			assert.NotEqual(t, protocol.MethodReadWindow, method)
 		})
-		c.uploadParts(partCount, 6)
+		uploadParts(c, partCount, 6)
 		time.Sleep(time.Second)
 		c.SetRequestObserver(nil)
 		require.Less(t, float64(sentBytes)/(partCount*testPartBytes), 1.5*1.25, "coding twice sends 3 bytes for each")
 		c.requireBodies(c.reader)
 
-		c.closePackedExtents()
+		closePackedExtents(c)
 		require.Zero(t, sumFileBytes(t, c.ssds, stagingName))
 		descriptor := c.registry.listExtents()[0]
 		result, err := c.maintainer.RepairExtent(t.Context(), descriptor, RepairAll, skipRepairPause)
@@ -86,7 +84,7 @@ func TestConcurrentPartsCrossTheNetworkOnceAndGiveTheUsualShards(t *testing.T) {
 func TestStagedCellsSurviveTheLossOfParityManySSDs(t *testing.T) {
 	runCellCluster(t, func(t *testing.T, c *testCluster) {
 		c.packBodies(1, 100_000, 1)
-		c.uploadParts(5, 5) // The second stripe is not full, and no write is due.
+		uploadParts(c, 5, 5) // The second stripe is not full, and no write is due.
 		require.Empty(t, c.recordRequests(func() { time.Sleep(time.Second) })[protocol.MethodWriteCells])
 		for member := range c.drives {
 			c.cutPower(member, nil)
@@ -99,12 +97,12 @@ func TestStagedCellsSurviveTheLossOfParityManySSDs(t *testing.T) {
 
 func TestStripeIsCodedAgainWithoutAMemberWhoseSSDFails(t *testing.T) {
 	runCellCluster(t, func(t *testing.T, c *testCluster) {
-		c.uploadParts(8, 8)
-		c.failSSDWrites(2, func() bool { return true })
-		c.uploadParts(8, 8)
+		uploadParts(c, 8, 8)
+		failSSDWrites(c, 2, func() bool { return true })
+		uploadParts(c, 8, 8)
 		require.Len(t, c.registry.listExtents(), 1)
 		c.requireBodiesWithout(0, 1)
-		c.closePackedExtents()
+		closePackedExtents(c)
 		c.requireBodiesWithout(0, 1)
 	})
 }
@@ -122,7 +120,7 @@ func TestExtentThatEndsWithinAStagedStripeIsCompleted(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 		for member := range c.ssds {
-			c.failSSDWrites(member, func() bool { return true })
+			failSSDWrites(c, member, func() bool { return true })
 		}
 		parts.Wait()
 		require.EqualValues(t, 5*testPartBytes, c.registry.listExtents()[0].Length)
@@ -138,7 +136,7 @@ func TestExtentThatEndsWithinAStagedStripeIsCompleted(t *testing.T) {
 func TestCorruptCellIsLeftToRepair(t *testing.T) {
 	runCellCluster(t, func(t *testing.T, c *testCluster) {
 		c.packBodies(1, testPartBytes, 1)
-		c.uploadParts(5, 5)
+		uploadParts(c, 5, 5)
 		for _, path := range c.ssds[1].ListFiles(stagingName) {
 			content, err := readTestFile(c.ssds[1], path)
 			require.NoError(t, err)
@@ -146,7 +144,7 @@ func TestCorruptCellIsLeftToRepair(t *testing.T) {
 				require.True(t, c.ssds[1].FlipBit(path, int64(offset)))
 			}
 		}
-		require.NotEmpty(t, c.recordRequests(c.closePackedExtents)[protocol.MethodWriteCells])
+		require.NotEmpty(t, c.recordRequests(func() { closePackedExtents(c) })[protocol.MethodWriteCells])
 		require.NotZero(t, sumFileBytes(t, c.ssds[:1], stagingName), "no piece may be released")
 		require.NotZero(t, c.requireRepair(RepairEnds))
 		require.Zero(t, c.requireRepair(RepairAll))
@@ -156,7 +154,7 @@ func TestCorruptCellIsLeftToRepair(t *testing.T) {
 
 func TestCellsAreWrittenSoonAfterTheLastPart(t *testing.T) {
 	runCellCluster(t, func(t *testing.T, c *testCluster) {
-		c.uploadParts(6, 6)
+		uploadParts(c, 6, 6)
 		requests := c.recordRequests(func() { time.Sleep(maxCellAge + 2*maintenanceInterval) })
 		require.Len(t, requests[protocol.MethodWriteCells], 6)
 		require.False(t, c.registry.listExtents()[0].Closed)
@@ -164,37 +162,9 @@ func TestCellsAreWrittenSoonAfterTheLastPart(t *testing.T) {
 	})
 }
 
-func TestStripeAfterAShortFragmentIsRestagedAtTheCodeRate(t *testing.T) {
-	runStagedCluster(t, 12, 4, func(t *testing.T, c *testCluster) {
-		skipIfShort(t)
-		set := c.getWriterSet()
-		extent, err := set.openExtent(t.Context(), allSlots, extentOptions{maxCellFrames: format.LargeCellFrames})
-		require.NoError(t, err)
-		stripe := staging.Fragment{Offset: extent.GetStripeBytes(), Data: c.generateData(int(extent.GetStripeBytes()))}
-		short, err := set.stageFragments(t.Context(), extent.id, staging.Fragments{{Offset: stripe.Offset - 1000, Data: c.generateData(1000)}})
-		require.NoError(t, err)
-		_, _, err = extent.stageStripe(t.Context(), staging.Fragments{stripe})
-		require.NoError(t, err)
-		c.Crash(getAddress(short[0].journals.ListMembers()[0]))
-
-		loadTail := func() (*window, int) {
-			loaded := newWindow(extent, windowSpan{start: stripe.Offset - 1, end: stripe.GetEnd()})
-			require.Error(t, loaded.load(t.Context(), set.listMembers(), func() bool { return false }))
-			return loaded, len(loaded.staged.ListUnderprotected())
-		}
-		loaded, count := loadTail()
-		require.Equal(t, 2, count)
-		storedBytes := sumFileBytes(t, c.ssds, stagingName)
-		require.NoError(t, loaded.restageFragments(t.Context()))
-		require.Less(t, sumFileBytes(t, c.ssds, stagingName)-storedBytes, int64(len(stripe.Data))*3/2)
-		_, count = loadTail()
-		require.Zero(t, count)
-	})
-}
-
 func TestSequentialPartsAreRarelyHeld(t *testing.T) {
 	runCellCluster(t, func(t *testing.T, c *testCluster) {
-		c.uploadParts(1, 1)
+		uploadParts(c, 1, 1)
 		var sentBytes atomic.Int64
 		c.SetRequestObserver(func(_ string, method rpc.Method, payload []byte) {
 			if method == protocol.MethodAppendTails {
@@ -205,7 +175,7 @@ func TestSequentialPartsAreRarelyHeld(t *testing.T) {
 		for range 30 { // These fill 11 stripes.
 			var part sync.WaitGroup
 			sentBytes.Store(0)
-			part.Go(func() { c.uploadParts(1, 1) })
+			part.Go(func() { uploadParts(c, 1, 1) })
 			if synctest.Wait(); sentBytes.Load() < testPartBytes*3/2 {
 				heldCount++
 			}

@@ -9,47 +9,9 @@ import (
 )
 
 const (
-	// maxStagedSpanBytes keeps a reply below the transport's limit, even if one member has plain copies of the whole
-	// span.
-	maxStagedSpanBytes = 12 << 20
 	// maxStagedGapBytes is the longest unrequested gap that is fetched to save a round of requests.
 	maxStagedGapBytes = 16 << 10
 )
-
-// visitStaged passes the journals' fragments from start to end to visit, and reports whether they cover
-// that span. It reads no shard file. The fragments are valid only during the call.
-func (e *extentHandle) visitStaged(
-	ctx context.Context,
-	start, end int64,
-	source stagedSource,
-	visit func(staging.Fragments),
-) bool {
-	// The first attempt asks for data pieces alone: source, or all members if the journals are unknown.
-	var members, spares []uint8
-	for _, member := range e.set.listMembers() {
-		switch isDown := e.set.isDown(member); {
-		case isDown && e.set.isUnresponsive(member):
-		case !isDown && (source.members == 0 || source.members.Contains(int(member))):
-			members = append(members, member)
-			e.set.hedges.recordRead()
-		default:
-			spares = append(spares, member)
-		}
-	}
-	span := windowSpan{start: start, end: end, isDataOnly: source.members == 0 || !source.hasCopies}
-	if span.isDataOnly {
-		spares = append(spares, members...) // They have parity too.
-	}
-	loaded := newWindow(e, span)
-	defer loaded.release()
-	var readable staging.Fragments
-	_ = loaded.loadWithSpares(ctx, members, spares, func() bool { // The caller has other sources, or retries.
-		readable = loaded.staged.GetReadable()
-		return readable.Covers(start, end)
-	})
-	visit(readable)
-	return readable.Covers(start, end)
-}
 
 // readStaged fills the pieces that are probably still in the journals, and adds the others to missed.
 func (r *rangeRead) readStaged(ctx context.Context) {
@@ -69,7 +31,7 @@ func (r *rangeRead) readStaged(ctx context.Context) {
 	runConcurrently(len(groups), maxConcurrentRequests, func(index int) {
 		pieces := groups[index]
 		extent, start, end := pieces[0].extent, pieces[0].offset, ends[index]
-		extent.visitStaged(ctx, start, end, r.findStagedSource(extent, start, end), func(fragments staging.Fragments) {
+		visitStaged(ctx, extent, start, end, r.findStagedSource(extent, start, end), func(fragments staging.Fragments) {
 			pieces = slices.DeleteFunc(
 				pieces,
 				func(staged piece) bool { return fragments.ReadAt(staged.dst, staged.offset) },

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
-	"time"
 
 	"github.com/poolstore/poolstore/internal/extent/format"
 	"github.com/poolstore/poolstore/internal/extent/protocol"
@@ -14,62 +12,27 @@ import (
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
-const (
-	// stagingPenalty is how long a member whose SSD has refused or stalled a write gets no pieces.
-	stagingPenalty = 5 * time.Second
-)
-
 // The suffixes of MethodAppendTails. A reader first asks for primary copies alone.
-var primaryCopy, furtherCopy = []byte{0}, []byte{1}
-
-// canStage reports whether member is up, and its SSD has not refused or stalled a write lately.
-func (s *setClient) canStage(member uint8) bool {
-	if time.Now().UnixNano() < s.health[member].stagingRetryTime.Load() {
-		s.startProbe(member)
-		return false
-	}
-	return !s.isDown(member)
-}
-
-// hasStagingSpace reports whether member's drive and journal have room, and keeps probing it while they have not.
-func (s *setClient) hasStagingSpace(member uint8) bool {
-	if protocol.JournalFill(s.health[member].journalFill.Load()) == protocol.JournalFull {
-		s.startProbe(member)
-		return false
-	}
-	return s.isWritable(member)
-}
-
-// selectStagingMembers bypasses up to m members that lack room. Beyond that hasSpace
-// is false, and it includes them: fewer members would each have to store more.
-func (s *setClient) selectStagingMembers() (members []uint8, hasSpace bool) {
-	working := slices.DeleteFunc(s.listMembers(), func(member uint8) bool { return !s.canStage(member) })
-	members = slices.DeleteFunc(slices.Clone(working), func(member uint8) bool { return !s.hasStagingSpace(member) })
-	switch {
-	case len(working) <= s.parityShards:
-		return s.listMembers(), false
-	case len(members) < len(working) && !s.isWideEnough(len(members)):
-		return working, false
-	default:
-		return members, true
-	}
-}
+var (
+	primaryCopy = []byte{0}
+	furtherCopy = []byte{1}
+)
 
 // stageFragments returns when the fragments would survive the loss of any m members.
 // If a member fails, it codes them again for the others. It returns who has the data pieces.
-func (s *setClient) stageFragments(
-	ctx context.Context,
+func stageFragments(
+	ctx context.Context, set *setClient,
 	id record.ExtentID,
 	fragments staging.Fragments,
 ) (dataPieces []journalSpan, err error) {
 	var noSpaceErr error // It explains more than a journal that the earlier attempts have filled.
 	for failures := 0; failures <= maxFailovers; failures++ {
 		awaitFailoverDelay(ctx, failures)
-		members, hasSpace := s.selectStagingMembers()
+		members, hasSpace := set.selectStagingMembers()
 		if !hasSpace && err != nil {
 			break
 		}
-		dataPieces, err = s.sendPieces(ctx, id, fragments, members)
+		dataPieces, err = sendPieces(ctx, set, id, fragments, members)
 		if errors.Is(err, ErrNoSpace) {
 			noSpaceErr = err
 		}
@@ -80,20 +43,20 @@ func (s *setClient) stageFragments(
 	return nil, cmp.Or(noSpaceErr, err)
 }
 
-func (s *setClient) sendPieces(
-	ctx context.Context,
+func sendPieces(
+	ctx context.Context, set *setClient,
 	id record.ExtentID,
 	fragments staging.Fragments,
 	members []uint8,
 ) ([]journalSpan, error) {
-	dataPieces := staging.ChooseDataPieces(len(fragments[0].Data), len(members)-s.parityShards)
+	dataPieces := staging.ChooseDataPieces(len(fragments[0].Data), len(members)-set.parityShards)
 	// The rotation spreads the pieces of short bodies, and the reads of data pieces, over the members. A leader
 	// gets a piece only if the body needs every other member too, and then parity, which is normally never read.
 	rotation := int(uint64(fragments[0].Offset+int64(id)) * 0x9e3779b97f4a7c15 >> 33)
 	// The body waits for every piece, so slow nodes come last too.
-	members = moveMembersLast(rotateMembers(members, rotation), s.getAvoidedMembers())
-	members = moveMembersLast(members, s.getAvoidedLeaders())[:dataPieces+s.parityShards]
-	buffers, err := staging.EncodePieces(id, fragments, dataPieces, s.parityShards)
+	members = moveMembersLast(rotateMembers(members, rotation), set.getAvoidedMembers())
+	members = moveMembersLast(members, set.getAvoidedLeaders())[:dataPieces+set.parityShards]
+	buffers, err := staging.EncodePieces(id, fragments, dataPieces, set.parityShards)
 	if err != nil {
 		return nil, err
 	}
@@ -104,37 +67,37 @@ func (s *setClient) sendPieces(
 			runs = append(runs, journalSpan{min(fragment.Offset+int64((index+1)*pieceBytes), fragment.GetEnd()), 1 << member})
 		}
 	}
-	return runs, s.appendPieces(ctx, members, buffers)
+	return runs, appendPieces(ctx, set, members, buffers)
 }
 
 // appendPieces sends each member its pooled buffer, and releases those.
-func (s *setClient) appendPieces(ctx context.Context, members []uint8, buffers [][]byte) error {
-	return s.runOnShards(ctx, members, journalWritePolicy, func(ctx context.Context, index int) error {
+func appendPieces(ctx context.Context, set *setClient, recipients []uint8, buffers [][]byte) error {
+	return set.runOnShards(ctx, recipients, journalWritePolicy, func(ctx context.Context, index int) error {
 		defer rpc.ReleaseBuffer(buffers[index])
 		class := chooseClass(len(buffers[index]))
 		if class == rpc.ClassBulk {
 			class = rpc.ClassPieces
 		}
-		return s.callUntilAdmitted(ctx, members[index], applyWorkClass(ctx, class), protocol.MethodAppendTails, buffers[index], primaryCopy)
+		return set.callUntilAdmitted(ctx, recipients[index], applyWorkClass(ctx, class), protocol.MethodAppendTails, buffers[index], primaryCopy)
 	})
 }
 
 // stageStripe is stageFragments for the parts of a whole stripe. hasCells reports that each member of the layout has its own cell.
-func (e *extentHandle) stageStripe(ctx context.Context, parts staging.Fragments) (dataPieces []journalSpan, hasCells bool, err error) {
-	buffers, err := staging.EncodeStripe(e.id, parts, e.DataShards, e.ParityShards)
+func stageStripe(ctx context.Context, extent *extentHandle, parts staging.Fragments) (dataPieces []journalSpan, hasCells bool, err error) {
+	buffers, err := staging.EncodeStripe(extent.id, parts, extent.DataShards, extent.ParityShards)
 	if err == nil {
-		err = e.set.appendPieces(ctx, e.Members, buffers)
+		err = appendPieces(ctx, extent.set, extent.Members, buffers)
 	}
 	if protocol.MatchesAny(err, ErrUnavailable, ErrNoSpace) && !errors.Is(err, context.DeadlineExceeded) {
 		// Some journals have the fragment now, and refuse one that overlaps it.
-		stripe := staging.Fragment{Offset: parts[0].Offset, Data: rpc.GetBuffer(int(e.GetStripeBytes()))}
+		stripe := staging.Fragment{Offset: parts[0].Offset, Data: rpc.GetBuffer(int(extent.GetStripeBytes()))}
 		defer rpc.ReleaseBuffer(stripe.Data)
 		parts.ReadAt(stripe.Data, stripe.Offset)
-		dataPieces, err = e.set.stageFragments(ctx, e.id, staging.Fragments{stripe})
+		dataPieces, err = stageFragments(ctx, extent.set, extent.id, staging.Fragments{stripe})
 		return dataPieces, false, err
 	}
-	for shard, member := range e.Members[:e.DataShards] {
-		dataPieces = append(dataPieces, journalSpan{parts[0].Offset + int64((shard+1)*e.CellBytes), 1 << member})
+	for shard, member := range extent.Members[:extent.DataShards] {
+		dataPieces = append(dataPieces, journalSpan{parts[0].Offset + int64((shard+1)*extent.CellBytes), 1 << member})
 	}
 	return dataPieces, true, err
 }
@@ -150,7 +113,7 @@ func (w *window) restageFragments(ctx context.Context) error {
 			len(fragments[count].Data) <= staging.CodedFragmentBytes; count++ {
 			size += len(fragments[count].Data) + staging.MaxWireOverheadBytes
 		}
-		if _, err := w.extent.set.stageFragments(ctx, w.extent.id, fragments[:count]); err != nil {
+		if _, err := stageFragments(ctx, w.extent.set, w.extent.id, fragments[:count]); err != nil {
 			return err
 		}
 		fragments = fragments[count:]

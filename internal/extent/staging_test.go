@@ -1,7 +1,6 @@
 package extent
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -25,10 +24,6 @@ import (
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
-func awaitStagedIdleClose() {
-	time.Sleep(choosePackingPolicy(true, true).maxIdleTime + 3*maintenanceInterval)
-}
-
 // countOperations counts the given operation on the files below directory.
 func countOperations(disks []*drivetest.FS, counted drivetest.Operation, directory string) *atomic.Int64 {
 	var count atomic.Int64
@@ -43,7 +38,7 @@ func countOperations(disks []*drivetest.FS, counted drivetest.Operation, directo
 	return &count
 }
 
-func (c *testCluster) packMixedBodies() {
+func packMixedBodies(c *testCluster) {
 	c.packBodies(300, 1024, 2)
 	c.packBodies(4, 70_000, 2)
 	c.packBodies(3, 700_000, 2)
@@ -53,7 +48,7 @@ func (c *testCluster) packMixedBodies() {
 func TestStagedBodiesAreFullyProtectedWithoutAHardDisk(t *testing.T) {
 	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
 		writeCount := countOperations(c.drives, drivetest.OperationWrite, "")
-		c.packMixedBodies()
+		packMixedBodies(c)
 		require.Zero(t, writeCount.Load())
 		c.requireBodies(c.writer)
 		c.Crash(c.getWriterAddress())
@@ -170,11 +165,11 @@ func TestStagingKeepsFullProtectionWhenAMemberFails(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-				c.packMixedBodies()
+				packMixedBodies(c)
 				time.Sleep(time.Second)
 				injectFault(c)
 				startTime := time.Now()
-				c.packMixedBodies()
+				packMixedBodies(c)
 				require.Less(t, time.Since(startTime), time.Second, "simulated time")
 				c.requireBodies(c.writer)
 				c.Crash(c.getWriterAddress())
@@ -205,7 +200,7 @@ func TestFailedSSDIsNamedAndItsDriveStaysInService(t *testing.T) {
 func TestStagedBytesRegainFullProtectionWhileAHolderStaysDown(t *testing.T) {
 	skipIfShort(t)
 	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-		c.packMixedBodies()
+		packMixedBodies(c)
 		c.Crash(getAddress(0))
 		time.Sleep(maxUnresponsiveTime + 3*memberWatchInterval)
 		for _, descriptor := range c.registry.listExtents() {
@@ -234,10 +229,10 @@ func TestStagedBytesRegainFullProtectionWhileAHolderStaysDown(t *testing.T) {
 func TestRolledBackSSDsLoseNothing(t *testing.T) {
 	skipIfShort(t)
 	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-		c.packMixedBodies()
+		packMixedBodies(c)
 		earlier := []*drivetest.FS{c.ssds[0].CrashClone(nil), c.ssds[1].CrashClone(nil)}
 		awaitStagedIdleClose()
-		c.packMixedBodies()
+		packMixedBodies(c)
 		c.Crash(c.getWriterAddress())
 		for member, ssd := range earlier {
 			c.ssds[member] = ssd
@@ -253,7 +248,7 @@ func TestRolledBackSSDsLoseNothing(t *testing.T) {
 
 func TestJournalOnTheDriveIsServedAfterAnSSDIsAdded(t *testing.T) {
 	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-		c.packMixedBodies()
+		packMixedBodies(c)
 		c.Crash(c.getWriterAddress())
 		for member := range c.drives {
 			c.ssds[member] = drivetest.NewFS()
@@ -303,48 +298,6 @@ func TestFullStagingDrainsAndThenSlowsWritersDown(t *testing.T) {
 	})
 }
 
-func TestSpoolFileReplaysItsBytesAndDetectsCorruption(t *testing.T) {
-	runStagedCluster(t, 1, 0, func(t *testing.T, c *testCluster) {
-		data := c.generateData(2500)
-		file := c.writer.NewSpoolFile(int64(len(data)))
-		defer file.Close()
-		_, err := file.Write(data)
-		require.NoError(t, err)
-		var replayed []byte
-		visit := func(part []byte) error { replayed = append(replayed, part...); return nil }
-		require.NoError(t, file.Replay(visit, make([]byte, 1000), make([]byte, 300)))
-		require.Equal(t, data, replayed)
-
-		_, err = file.file.WriteAt([]byte{^data[5]}, 5)
-		require.NoError(t, err)
-		require.ErrorIs(t, file.Replay(visit, make([]byte, 1000)), ErrUnavailable)
-		require.Nil(t, c.writer.NewSpoolFile(1), "the client's retry bypasses the SSD")
-		require.Nil(t, c.reader.NewSpoolFile(1), "a node without an SSD has no spool")
-	})
-}
-
-func TestLargeUploadHasLargeCellsWithOrWithoutMemory(t *testing.T) {
-	skipIfShort(t)
-	for name, heldBytes := range map[string]int64{"memory": 0, "temporary files": maxStreamBufferBytes} {
-		t.Run(name, func(t *testing.T) {
-			runStagedCluster(t, 4, 1, func(t *testing.T, c *testCluster) {
-				require.True(t, c.writer.streamBuffers.TryAcquire(heldBytes))
-				location, err := c.streamBody(MinOwnedBytes+1<<20, func() { c.cutPower(1, nil) })
-				require.NoError(t, err)
-				descriptor, _, _ := c.registry.GetExtent(t.Context(), testSet, location[0].Extent)
-				require.Greater(t, descriptor.Layout.CellBytes, 1<<20)
-				require.True(
-					t,
-					c.writer.streamBuffers.TryAcquire(maxStreamBufferBytes-heldBytes),
-					"the upload leaked memory",
-				)
-				require.Zero(t, c.writer.spool.fileCount)
-				c.requireBodiesWithout(0)
-			})
-		})
-	}
-}
-
 func TestHardDiskWithoutAnSSDGetsAdvice(t *testing.T) {
 	runCluster(t, 2, 1, func(t *testing.T, c *testCluster) {
 		body := c.writeBulk(1 << 20)
@@ -375,25 +328,10 @@ func TestEverythingStagedFitsOnTheDrives(t *testing.T) {
 		require.ErrorIs(t, err, ErrNoSpace)
 		require.Greater(t, len(c.bodies), 60, "the bodies fill most of the room")
 		awaitStagedIdleClose()
-		require.Zero(t, testutil.ToFloat64(c.writer.metrics.failovers), "the writer has completed every extent")
+		require.Zero(t, testutil.ToFloat64(c.writer.sets.metrics.failovers), "the writer has completed every extent")
 		require.Zero(t, c.requireRepair(RepairEnds)) // It releases the pieces of refused bodies that arrived late.
 		require.Zero(t, sumFileBytes(t, c.ssds, stagingName))
 		c.requireBodiesWithout(0, 1)
-	})
-}
-
-func TestLargeUploadWaitsForADriveThatFlushesItsCache(t *testing.T) {
-	skipIfShort(t)
-	runStagedCluster(t, 2, 1, func(t *testing.T, c *testCluster) {
-		c.drives[0].SetFaultHook(func(operation drivetest.Operation, _ string) error {
-			if operation == drivetest.OperationSync {
-				time.Sleep(2 * minStallTime)
-			}
-			return nil
-		})
-		_, err := c.streamBody(MinOwnedBytes+1, nil)
-		require.NoError(t, err)
-		require.Len(t, c.registry.listExtents(), 1)
 	})
 }
 
@@ -413,7 +351,7 @@ func TestStagedStripesAreBackgroundWorkUntilWritersAreAhead(t *testing.T) {
 				classes = append(classes, class)
 			}
 		})
-		c.writer.config.Transport.GetLink().RecordClient()
+		c.writer.sets.config.Transport.GetLink().RecordClient()
 		c.packBodies(20, 1<<20, 1) // One write of 16 MB is due.
 		time.Sleep(3 * time.Second)
 		c.packBodies(20, 1<<20, 1)
@@ -440,59 +378,5 @@ func TestLongTailOfSmallBodiesInAWideSetIsReadAndRepaired(t *testing.T) {
 		c.requireRepair(RepairEnds)
 		require.Zero(t, sumFileBytes(t, c.ssds, stagingName))
 		c.requireBodiesWithout(0, 1)
-	})
-}
-
-func TestTailIsStagedAgainWhileDrivesAreFull(t *testing.T) {
-	skipIfShort(t)
-	for fullCount, bodyCount := range map[int]int{1: 20, 3: 320} {
-		t.Run(fmt.Sprint(fullCount), func(t *testing.T) {
-			runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-				const bodyBytes = 60_000
-				c.packBodies(bodyCount, bodyBytes, 1)
-				c.Crash(c.getWriterAddress())
-				repairWithFullDrives := func() {
-					for member := range fullCount {
-						c.failShardOperations(member, drivetest.OperationWrite)
-					}
-					_, err := c.repairExtents(RepairEnds)
-					require.ErrorIs(t, err, ErrNoSpace)
-				}
-				repairWithFullDrives()
-				for member := range c.ssds {
-					c.ssds[member] = drivetest.NewFS()
-					c.restartMember(member, c.drives[member])
-					awaitReconnection()
-					repairWithFullDrives()
-					var stagedBytes int64
-					for _, server := range c.servers {
-						stagedBytes += server.GetStagedBytes()
-					}
-					require.GreaterOrEqual(t, stagedBytes, int64(bodyCount*bodyBytes*6/4), "after the loss of SSD %d", member)
-				}
-				c.requireFullProtection()
-			})
-		})
-	}
-}
-
-func TestProtectionOfATailAfterAFailureWaitsForRepairBuffers(t *testing.T) {
-	runStagedCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-		c.packBodies(20, 60_000, 1)
-		c.Crash(c.getWriterAddress())
-		descriptor, err := c.registry.CloseExtent(t.Context(), testSet, c.registry.listExtents()[0].ID, CloseAtReferencedLength)
-		require.NoError(t, err)
-		c.failShardOperations(0, drivetest.OperationWrite)
-		var isReleased atomic.Bool
-		_, err = c.maintainer.RepairExtent(t.Context(), descriptor, RepairEnds, func(ctx context.Context, _ int64) error {
-			buffers := c.maintainer.set.client.repairBuffers // Other repairs take all of them after this one's only span.
-			time.AfterFunc(time.Hour, func() {
-				isReleased.Store(true)
-				buffers.Release(maxRepairBufferBytes)
-			})
-			return buffers.Acquire(ctx, maxRepairBufferBytes)
-		})
-		require.ErrorIs(t, err, ErrNoSpace)
-		require.True(t, isReleased.Load())
 	})
 }

@@ -19,7 +19,7 @@ const (
 	longStallTime = 5 * time.Second
 	// A drive is slow only if it also takes stallFactor times as long as the other drives needed.
 	stallFactor = 4
-	// A slow drive gets no new extents for minSlowPenalty. Only a client's write can show whether
+	// minSlowPenalty is how long a slow drive gets no new extents. Only a client's write can show whether
 	// it has recovered, so the penalty doubles while the drive stalls soon after each.
 	minSlowPenalty = 10 * time.Second
 	maxSlowPenalty = 5 * time.Minute
@@ -36,10 +36,12 @@ type stragglerPolicy struct {
 }
 
 var (
-	shortWritePolicy   = stragglerPolicy{stallTime: minStallTime}
+	shortWritePolicy = stragglerPolicy{stallTime: minStallTime}
+	// journalWritePolicy is for pieces.
 	journalWritePolicy = stragglerPolicy{stallTime: minStallTime, isJournalWrite: true}
-	longWritePolicy    = stragglerPolicy{stallTime: longStallTime}
-	// No client waits for staged stripes, and giving up makes repair read and write the whole tail.
+	// longWritePolicy is for a stream with large cells.
+	longWritePolicy = stragglerPolicy{stallTime: longStallTime}
+	// stagedStripePolicy waits longest. No client waits for staged stripes, and giving up makes repair read and write the whole tail.
 	stagedStripePolicy = stragglerPolicy{stallTime: longStallTime, maxIdleTime: longStallTime}
 )
 
@@ -132,7 +134,7 @@ func (s *setClient) reportSlowMember(member uint8) {
 
 // handleReportSlowMember allows for a reporter that is itself the faulty one. Reports cost at most one member, and
 // never prolong a penalty, so a probe ends it after minSlowPenalty. The reporter's next try comes ever later.
-func (c *Client) handleReportSlowMember(reporter clustermap.NodeID, message []byte) {
+func (c *memberClient) handleReportSlowMember(reporter clustermap.NodeID, message []byte) {
 	reader := codec.NewReader(message)
 	id, member := clustermap.SetID(reader.Uvarint()), reader.Size()
 	if reader.Finish() != nil {
@@ -169,6 +171,7 @@ func (h *memberHealth) chooseSlowPenalty() time.Duration {
 	return h.slowPenalty
 }
 
+// countDownMembers returns how many members are avoided as unresponsive or slow.
 func (s *setClient) countDownMembers() (count int) {
 	for member := range s.health {
 		if s.health[member].isDown.Load() {

@@ -75,7 +75,7 @@ func (p *Packer) writeStripes(ctx context.Context, extent *extentHandle, write s
 		if end = len(extent.Members); link.IsLimited(admission.GetClass(stepContext)) {
 			end = min(end, first+max(maxBackgroundStepBytes/max(len(stripes.getFrames(0)), 1), 1))
 		}
-		err = extent.writeShards(stepContext, stripes, write.flags, first, end)
+		err = writeShards(stepContext, extent, stripes, write.flags, first, end)
 	}
 	return err
 }
@@ -110,7 +110,7 @@ func (w *stripeWrite) appendStaged(ctx context.Context, dst *chunk, end int64) e
 		}
 		spanEnd := min(start+maxStagedSpanBytes, end, source.end)
 		appendSpan := func(fragments staging.Fragments) { dst.appendFragments(fragments, spanEnd) }
-		if !dst.extent.visitStaged(w.getStepContext(ctx), start, spanEnd, source.stagedSource, appendSpan) {
+		if !visitStaged(w.getStepContext(ctx), dst.extent, start, spanEnd, source.stagedSource, appendSpan) {
 			cause := fmt.Errorf("the journals that respond lack bytes of %v between %d and %d", dst.extent, start, spanEnd)
 			return classifyFailure(ctx, cause)
 		}
@@ -122,12 +122,12 @@ func (w *stripeWrite) appendStaged(ctx context.Context, dst *chunk, end int64) e
 // The requests of a delegate that is cut off are as harmless as those of a writer that is: repair fences them out.
 func (p *Packer) writeOrDelegateStripes(ctx context.Context, extent *extentHandle, write stripeWrite) error {
 	set, leaders := extent.set, extent.set.getAvoidedLeaders()
-	if delegate, isFound := extent.selectDelegate(write); isFound {
+	if delegate, isFound := selectDelegate(extent, write); isFound {
 		write.sources = extent.journalIndex.planSources(write.start, write.stagedEnd, 1<<delegate, leaders)
 		request := write.appendTo(codec.AppendUvarint(nil, extent.id))
 		err := set.runOnMember(ctx, delegate, delegatedWriteTimeout, func(ctx context.Context) error {
-			defer context.AfterFunc(write.untilPromoted, func() { extent.forwardPromotion(ctx, delegate) })()
-			_, err := set.callPacker(ctx, delegate, chooseClass(len(request)), protocol.MethodWriteStripes,
+			defer context.AfterFunc(write.untilPromoted, func() { forwardPromotion(ctx, extent, delegate) })()
+			_, err := callPacker(ctx, set, delegate, chooseClass(len(request)), protocol.MethodWriteStripes,
 				request, set.getRequestSuffix(ctx))
 			return err
 		})
@@ -143,37 +143,35 @@ func (p *Packer) writeOrDelegateStripes(ctx context.Context, extent *extentHandl
 }
 
 // forwardPromotion repeats its request until the write ends, because the first one may overtake the write.
-func (e *extentHandle) forwardPromotion(ctx context.Context, delegate uint8) {
+func forwardPromotion(ctx context.Context, extent *extentHandle, delegate uint8) {
 	for ; protocol.IsBackground(ctx) && ctx.Err() == nil; _ = wait.Sleep(ctx, watchInterval) {
-		_, _ = e.set.callPacker(ctx, delegate, rpc.ClassInteractive, protocol.MethodPromoteStripes,
-			protocol.EncodeIntegers(int64(e.id)), e.set.requestSuffix)
+		_, _ = callPacker(ctx, extent.set, delegate, rpc.ClassInteractive, protocol.MethodPromoteStripes,
+			protocol.EncodeIntegers(int64(extent.id)), extent.set.requestSuffix)
 	}
 }
 
-func handlePromoteStripes(_ context.Context, set *setClient, reader *codec.Reader) ([]byte, error) {
-	if extent := set.findCachedExtent(protocol.ReadExtentID(reader)); extent != nil {
-		if promote := extent.promoteDelegated.Load(); promote != nil {
-			(*promote)()
-		}
+func handlePromoteStripes(_ context.Context, set *setState, reader *codec.Reader) ([]byte, error) {
+	if promote, isFound := set.promotions.Load(protocol.ReadExtentID(reader)); isFound {
+		(*promote.(*context.CancelFunc))()
 	}
 	return nil, reader.Finish()
 }
 
 // selectDelegate returns a member that has the staged bytes of write and leads no set, if this node does lead one.
-func (e *extentHandle) selectDelegate(write stripeWrite) (delegate uint8, isFound bool) {
-	leaders := e.set.getAvoidedLeaders()
-	if leaders&e.set.getLocalMemberSet() == 0 || write.cellBytes > 0 {
+func selectDelegate(extent *extentHandle, write stripeWrite) (delegate uint8, isFound bool) {
+	leaders := extent.set.getAvoidedLeaders()
+	if leaders&extent.set.getLocalMemberSet() == 0 || write.cellBytes > 0 {
 		return 0, false
 	}
 	var journals MemberSet
-	for _, run := range e.journalIndex.listRuns(write.start, write.stagedEnd) {
+	for _, run := range extent.journalIndex.listRuns(write.start, write.stagedEnd) {
 		journals |= run.journals &^ leaders
 	}
-	candidates := slices.DeleteFunc(journals.ListMembers(), func(member int) bool { return e.set.isDown(uint8(member)) })
+	candidates := slices.DeleteFunc(journals.ListMembers(), func(member int) bool { return extent.set.isDown(uint8(member)) })
 	if len(candidates) == 0 {
 		return 0, false
 	}
-	return uint8(candidates[uint64(e.id)%uint64(len(candidates))]), true
+	return uint8(candidates[uint64(extent.id)%uint64(len(candidates))]), true
 }
 
 func (w stripeWrite) appendTo(dst []byte) []byte {
@@ -198,7 +196,7 @@ func readStripeWrite(reader *codec.Reader) (write stripeWrite) {
 	return write
 }
 
-func (p *Packer) handleWriteStripes(ctx context.Context, set *setClient, reader *codec.Reader) ([]byte, error) {
+func (p *Packer) handleWriteStripes(ctx context.Context, set *setState, reader *codec.Reader) ([]byte, error) {
 	id, write := protocol.ReadExtentID(reader), readStripeWrite(reader)
 	if err := reader.Finish(); err != nil {
 		return nil, err
@@ -213,7 +211,8 @@ func (p *Packer) handleWriteStripes(ctx context.Context, set *setClient, reader 
 	}
 	untilPromoted, promote := context.WithCancel(ctx)
 	defer promote()
-	extent.promoteDelegated.Store(&promote)
+	set.promotions.Store(id, &promote)
+	defer set.promotions.CompareAndDelete(id, &promote)
 	write.untilPromoted, write.cache = untilPromoted, &bodyCache{}
 	return nil, p.writeStripes(ctx, extent, write)
 }

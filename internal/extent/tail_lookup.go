@@ -2,7 +2,6 @@ package extent
 
 import (
 	"context"
-	"slices"
 
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/extent/protocol"
@@ -25,7 +24,7 @@ type tailLookup struct {
 }
 
 // getProbableWriter returns the member whose Packer writes the extent, if any does. See openExtent.
-func (e *extentHandle) getProbableWriter() uint8 { return e.Members[len(e.Members)-1] }
+func getProbableWriter(extent *extentHandle) uint8 { return extent.Members[len(extent.Members)-1] }
 
 // lookUpTails fills lookups, for the ranges that may be in the tail of another node's Packer.
 func (r *rangeRead) lookUpTails(ctx context.Context, extents []*extentHandle, ranges []record.Range) {
@@ -50,7 +49,7 @@ func (r *rangeRead) lookUpTails(ctx context.Context, extents []*extentHandle, ra
 
 func (l *tailLookup) askWriter(ctx context.Context) {
 	request := protocol.EncodeIntegers(int64(l.extent.id), l.start, l.end)
-	reply := l.extent.set.callRead(ctx, l.extent.getProbableWriter(), rpc.ClassInteractive, protocol.MethodLookUpTail, request)
+	reply := l.extent.set.callRead(ctx, getProbableWriter(l.extent), rpc.ClassInteractive, protocol.MethodLookUpTail, request)
 	reader := codec.NewReader(reply)
 	tailStart, source, suffix := int64(reader.Uint64()), readStagedSource(reader), reader.Rest()
 	if reader.Finish() != nil {
@@ -59,39 +58,4 @@ func (l *tailLookup) askWriter(ctx context.Context) {
 	l.tailStart, l.source = tailStart, source
 	l.suffix = staging.Fragments{{Offset: l.end - int64(len(suffix)), Data: suffix}}
 	l.extent.tailStart.Store(tailStart) // An older answer that overwrites a newer one costs one more lookup.
-}
-
-func (p *Packer) handleLookUpTail(ctx context.Context, set *setClient, reader *codec.Reader) ([]byte, error) {
-	id, start, end := protocol.ReadExtentID(reader), reader.Size(), reader.Size()
-	if err := reader.Finish(); err != nil {
-		return nil, err
-	}
-	tailStart, source, local := int64(protocol.EndOfExtent), stagedSource{}, set.getLocalMemberSet()
-	if extent := set.findCachedExtent(id); extent != nil && extent.journalIndex != nil {
-		tailStart = extent.tailStart.Load()
-		start = max(start, tailStart)
-		if end-start > maxInteractiveBytes {
-			local = 0 // The caller fetches a long span itself, and not from a leader.
-		}
-		source = extent.journalIndex.selectSource(start, end, local, set.getAvoidedLeaders())
-	}
-	reply := source.appendTo(codec.AppendUint64(nil, uint64(tailStart)))
-	if source.members == 0 || source.members != local {
-		return reply, nil
-	}
-	withSuffix := slices.Grow(reply, int(end-start))[:len(reply)+int(end-start)]
-	span := record.Location{{Extent: id, Offset: start, Length: end - start}}
-	// The caller would attribute an error to this member, although it may be about another. It reads the span itself.
-	if errs := p.client.ReadRanges(ctx, set.id, span, withSuffix[len(reply):]); len(errs) > 0 {
-		return reply, nil
-	}
-	return withSuffix, nil
-}
-
-func (s stagedSource) appendTo(dst []byte) []byte {
-	return codec.AppendBool(codec.AppendUvarint(dst, s.members), s.hasCopies)
-}
-
-func readStagedSource(reader *codec.Reader) stagedSource {
-	return stagedSource{MemberSet(reader.Uvarint()), reader.Bool()}
 }

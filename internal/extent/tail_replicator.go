@@ -40,11 +40,12 @@ type journalResult struct {
 	err     error
 }
 
+// newTailReplicator returns a replicator that prefers this node's member.
 func newTailReplicator(set *setClient) *tailReplicator {
 	local := set.findLocalMember()
 	return &tailReplicator{
 		set: set, localMember: local, order: rotateMembers(set.listMembers(), max(local, 0)),
-		slowScores: make([]int, len(set.health)),
+		slowScores: make([]int, set.countMembers()),
 	}
 }
 
@@ -85,7 +86,7 @@ func (r *tailReplicator) replicateBatch(ctx context.Context, batch []byte) (reci
 			outstanding--
 			if result.err == nil {
 				journals = append(journals, result.member)
-				r.set.health[result.member].replyCount.Add(1)
+				r.set.recordReply(result.member)
 				if int(result.member) != r.localMember {
 					r.latency.addSample(result.latency)
 					remoteResults = append(remoteResults, result)

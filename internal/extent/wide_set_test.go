@@ -13,7 +13,7 @@ func TestStagedBodiesOfAWideSetKeepTheirProtection(t *testing.T) {
 			c.restartMember(member, disk) // It then has the Packer that readers ask.
 		}
 		c.packBodies(300, 60_000, 1)
-		c.uploadParts(12, 12) // more than a stripe
+		uploadParts(c, 12, 12) // more than a stripe
 		lostFirst, lostLater := []int{0, 1, 2, 3, 4, 5}, []int{6, 7, 8, 9, 10, 11}
 		c.Crash(c.getWriterAddress())
 		c.requireBodiesWithout(lostFirst...)

@@ -14,6 +14,12 @@ import (
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
+const (
+	// maxStagedSpanBytes keeps a reply below the transport's limit, even if one member has plain copies of the whole
+	// span.
+	maxStagedSpanBytes = 12 << 20
+)
+
 // windowSpan selects rows of an extent, and the logical span to look for in the
 // tail journals. A row is the frames that have the same index in every shard.
 type windowSpan struct {
@@ -23,6 +29,7 @@ type windowSpan struct {
 	isDataOnly bool
 }
 
+// getClass returns the connection for each member's reply.
 func (s windowSpan) getClass() rpc.Class {
 	if s.endRow == s.firstRow {
 		const journalCount = 8 // A span that is long enough to matter is coded over at least so many members.
@@ -54,6 +61,7 @@ type windowReply struct {
 
 var zeroFrame [format.FrameBytes]byte
 
+// newWindow returns an empty window. The caller must call release.
 func newWindow(extent *extentHandle, span windowSpan) *window {
 	shardCount := len(extent.Members)
 	return &window{
@@ -63,6 +71,7 @@ func newWindow(extent *extentHandle, span windowSpan) *window {
 	}
 }
 
+// release recycles the replies, which the frames and fragments refer to.
 func (w *window) release() {
 	for _, reply := range w.replies {
 		rpc.ReleaseBuffer(reply)
@@ -75,18 +84,18 @@ func (w *window) load(ctx context.Context, members []uint8, isComplete func() bo
 	return w.loadWithSpares(ctx, members, nil, isComplete)
 }
 
-// loadWithSpares is load, and also asks spares once members have proved insufficient, or one of them fails or is late.
+// loadWithSpares is load, and also asks spares once sources have proved insufficient, or one of them fails or is late.
 func (w *window) loadWithSpares(
 	ctx context.Context,
-	members, spares []uint8,
+	sources, spares []uint8,
 	isComplete func() bool,
 ) (unreachable error) {
 	// Background work waits for clients, so it is late only at a member that does not respond.
 	set, isBackground := w.extent.set, protocol.IsBackground(ctx)
 	ctx, cancel := context.WithTimeout(ctx, getOperationTimeout(ctx))
 	defer cancel()
-	replies := make(chan windowReply, len(members)+len(spares))
-	outstanding := w.sendRequests(ctx, nil, members, w.isDataOnly, replies)
+	replies := make(chan windowReply, len(sources)+len(spares))
+	outstanding := w.sendRequests(ctx, nil, sources, w.isDataOnly, replies)
 	hedge := time.NewTimer(set.getHedgeDelay(w.getClass()))
 	defer hedge.Stop()
 	ticker := time.NewTicker(probeTimeout)
@@ -108,7 +117,7 @@ func (w *window) loadWithSpares(
 				return unreachable
 			}
 		case <-hedge.C:
-			isLate = isLate || !isBackground && len(spares) > 0 && set.hedges.tryHedge()
+			isLate = isLate || !isBackground && len(spares) > 0 && set.tryHedge()
 		case <-ticker.C:
 			isAnyUp := false
 			for _, member := range outstanding {
@@ -124,14 +133,14 @@ func (w *window) loadWithSpares(
 	return unreachable
 }
 
-// sendRequests asks members for the window, and appends them to outstanding.
+// sendRequests asks sources for the window, and appends them to outstanding.
 func (w *window) sendRequests(
 	ctx context.Context,
-	outstanding, members []uint8,
+	outstanding, sources []uint8,
 	isDataOnly bool,
 	replies chan<- windowReply,
 ) []uint8 {
-	for _, member := range members {
+	for _, member := range sources {
 		rowCount := w.endRow - w.firstRow
 		if !slices.Contains(w.extent.Members, member) {
 			rowCount = 0
@@ -145,7 +154,7 @@ func (w *window) sendRequests(
 			replies <- windowReply{member, data, err}
 		}()
 	}
-	return append(outstanding, members...)
+	return append(outstanding, sources...)
 }
 
 func (w *window) addReply(reply windowReply) error {
@@ -167,6 +176,9 @@ func (w *window) addReply(reply windowReply) error {
 	}
 	return nil
 }
+
+// hasReplied reports whether the member of shard has sent its frames, which may be none.
+func (w *window) hasReplied(shard int) bool { return w.fills[shard] != nil }
 
 // getFill returns the stripe fill of a frame, or 0 if the frame is missing or corrupt.
 func (w *window) getFill(shard int, row int64) int {
@@ -230,4 +242,39 @@ func (w *window) readCell(dst []byte, offset int64, fill int) bool {
 		dst, position = dst[copied:], position+int64(copied)
 	}
 	return true
+}
+
+// visitStaged passes the journals' fragments from start to end to visit, and reports whether they cover
+// that span. It reads no shard file. The fragments are valid only during the call.
+func visitStaged(
+	ctx context.Context, extent *extentHandle,
+	start, end int64,
+	source stagedSource,
+	visit func(staging.Fragments),
+) bool {
+	// The first attempt asks for data pieces alone: source, or all members if the journals are unknown.
+	var members, spares []uint8
+	for _, member := range extent.set.listMembers() {
+		switch isDown := extent.set.isDown(member); {
+		case isDown && extent.set.isUnresponsive(member):
+		case !isDown && (source.members == 0 || source.members.Contains(int(member))):
+			members = append(members, member)
+			extent.set.recordRead()
+		default:
+			spares = append(spares, member)
+		}
+	}
+	span := windowSpan{start: start, end: end, isDataOnly: source.members == 0 || !source.hasCopies}
+	if span.isDataOnly {
+		spares = append(spares, members...) // They have parity too.
+	}
+	loaded := newWindow(extent, span)
+	defer loaded.release()
+	var readable staging.Fragments
+	_ = loaded.loadWithSpares(ctx, members, spares, func() bool { // The caller has other sources, or retries.
+		readable = loaded.staged.GetReadable()
+		return readable.Covers(start, end)
+	})
+	visit(readable)
+	return readable.Covers(start, end)
 }

@@ -18,7 +18,7 @@ import (
 )
 
 // writeQueued stores data as a stream of a move does.
-func (c *testCluster) writeQueued(data []byte) error {
+func writeQueued(c *testCluster, data []byte) error {
 	writer := c.writer.NewWriter(admission.WithClass(c.test.Context(), admission.ClassMove), testSet, allSlots,
 		int64(len(data)))
 	defer writer.Close()
@@ -60,7 +60,7 @@ func TestQueueJoinsTheWritesOfEachStreamWithinItsLimit(t *testing.T) {
 		var streams sync.WaitGroup
 		for range streamCount {
 			data := c.generateData(limitBytes)
-			streams.Go(func() { require.NoError(t, c.writeQueued(data)) })
+			streams.Go(func() { require.NoError(t, writeQueued(c, data)) })
 		}
 		streams.Wait()
 		require.Less(t, seekCount, writeCount/4)
@@ -83,10 +83,10 @@ func TestFailureOfAnAcknowledgedWriteFailsItsStream(t *testing.T) {
 					}
 					return nil
 				})
-				err := c.writeQueued(c.generateData(24 << 20))
+				err := writeQueued(c, c.generateData(24<<20))
 				require.Error(t, err)
 				require.NotErrorIs(t, err, ErrVerificationFailed)
-				require.NoError(t, c.writeQueued(c.generateData(24<<20)))
+				require.NoError(t, writeQueued(c, c.generateData(24<<20)))
 			})
 		})
 	}

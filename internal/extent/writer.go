@@ -9,22 +9,35 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/extent/format"
 	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/record"
-	"github.com/poolstore/poolstore/internal/rpc"
 )
 
 const (
 	// syncIntervalBytes bounds what a Writer copies to a new extent after a drive failure.
 	// For background work it applies to each shard, because a sync costs a hard disk several seeks.
 	syncIntervalBytes = 64 << 20
-	// maxFailovers bounds the extents that a writer may leave without making progress.
-	maxFailovers = 6
 	// maxVerifiedFrames bounds one verification request to a sixth of a second on a hard disk, of which it seeks 4%.
 	maxVerifiedFrames = 25 * format.IOFrames
 )
+
+// WriteClient holds what the Writers and temporary files of a node share. A node has one.
+type WriteClient struct {
+	client        *memberClient
+	reads         *ReadClient
+	buffers       *streamBuffers
+	replayBuffers *semaphore.Weighted
+	spool         spool
+}
+
+// newWriteClient returns a WriteClient. Its copies and failovers read through reads.
+func newWriteClient(client *memberClient, reads *ReadClient, buffers *streamBuffers) *WriteClient {
+	return &WriteClient{
+		client: client, reads: reads, buffers: buffers,
+		replayBuffers: semaphore.NewWeighted(maxReplayBytes), spool: spool{fs: client.config.SSD},
+	}
+}
 
 // Writer streams bytes into extents of its own. It is not safe for concurrent use.
 //
@@ -32,7 +45,8 @@ const (
 // location; then Close.
 type Writer struct {
 	ctx      context.Context
-	client   *Client
+	client   *memberClient
+	writes   *WriteClient
 	setID    clustermap.SetID
 	slots    clustermap.SlotRange
 	sizeHint int64
@@ -80,13 +94,13 @@ type writerChunk struct {
 // NewWriter returns a Writer of bodies that belong to slots. It does no I/O.
 // sizeHint is the expected total size, or 0 if that is unknown. A stream of known size is taken for
 // background work, and favours throughput over latency, if ctx has a background admission.Class or it has several slots.
-func (c *Client) NewWriter(
+func (c *WriteClient) NewWriter(
 	ctx context.Context,
 	set clustermap.SetID,
 	slots clustermap.SlotRange,
 	sizeHint int64,
 ) *Writer {
-	return &Writer{ctx: ctx, client: c, setID: set, slots: slots, sizeHint: sizeHint}
+	return &Writer{ctx: ctx, client: c.client, writes: c, setID: set, slots: slots, sizeHint: sizeHint}
 }
 
 // AllowReservedSpace lets the Writer continue on a nearly full drive. It is for
@@ -102,6 +116,18 @@ func (w *Writer) SetVerificationPace(pace Pace) { w.paceVerification = pace }
 func (w *Writer) UseLargeIO() { w.flags |= protocol.WriteQueued }
 
 func (w *Writer) usesLargeIO() bool { return w.flags&protocol.WriteQueued != 0 }
+
+// AddRecordHint lists an object whose body is in the stream. Call it before Finish, at best before the first Write.
+func (w *Writer) AddRecordHint(hint RecordHint) {
+	previousBytes := w.list.countPendingBytes()
+	w.list.addHint(hint)
+	if w.sizeHint > 0 {
+		w.sizeHint += int64(w.list.countPendingBytes() - previousBytes)
+	}
+	if w.sizeHint > 0 && previousBytes == 0 {
+		w.sizeHint += listTrailerBytes
+	}
+}
 
 // Write implements io.Writer.
 func (w *Writer) Write(data []byte) (written int, err error) {
@@ -185,8 +211,8 @@ func (w *Writer) verifySegment(s *writerSegment) error {
 			extent.Members,
 			extent.stragglers,
 			func(ctx context.Context, shard int) error {
-				digest, err := extent.verifyFrames(
-					ctx,
+				digest, err := verifyFrames(
+					ctx, extent,
 					shard,
 					firstFrame,
 					min(extent.CountFrames(shard, s.synced)-firstFrame, maxVerifiedFrames),
@@ -223,47 +249,6 @@ func (w *Writer) getVerificationIOFactor() int64 {
 		return format.MaxIOFactor
 	}
 	return 1
-}
-
-// verifyFrames has a drive check a span of its frames, and returns their digest.
-func (e *extentHandle) verifyFrames(
-	ctx context.Context,
-	shard int,
-	firstFrame, frameCount, ioFactor int64,
-) (uint64, error) {
-	if frameCount <= 0 {
-		return 0, nil
-	}
-	request := protocol.EncodeIntegers(int64(e.id), int64(shard), firstFrame, frameCount, ioFactor)
-	reply, err := e.set.callMember(ctx, e.Members[shard], rpc.ClassInteractive, protocol.MethodVerify, nil, request)
-	if err != nil {
-		return 0, err
-	}
-	reader := codec.NewReader(reply)
-	intactCount, digest, isAbsent := reader.Size(), reader.Uint64(), reader.Bool()
-	if err := reader.Finish(); err != nil {
-		return 0, err
-	}
-	if isAbsent {
-		return 0, fmt.Errorf(
-			"%w: frame %d of shard %d of %v: %w",
-			ErrVerificationFailed,
-			firstFrame+intactCount,
-			shard,
-			e,
-			ErrShardLost,
-		)
-	}
-	if intactCount != frameCount {
-		return 0, fmt.Errorf(
-			"%w: frame %d of shard %d of %v is missing or corrupt",
-			ErrVerificationFailed,
-			firstFrame+intactCount,
-			shard,
-			e,
-		)
-	}
-	return digest, nil
 }
 
 // Close releases the Writer, and closes its extents in the background. An extent
@@ -303,12 +288,7 @@ func (w *Writer) openSegment() error {
 		return err
 	}
 	var options extentOptions
-	segment, dataShards := &writerSegment{
-		syncInterval: syncIntervalBytes,
-		flags:        w.flags,
-	}, int64(
-		len(set.health)-set.parityShards,
-	)
+	segment, dataShards := &writerSegment{syncInterval: syncIntervalBytes, flags: w.flags}, int64(set.countDataShards())
 	switch {
 	case w.isBackground():
 		options = extentOptions{
@@ -317,7 +297,7 @@ func (w *Writer) openSegment() error {
 			stragglers:    longWritePolicy,
 		}
 		segment.syncInterval *= dataShards
-	case w.sizeHint > MinOwnedBytes && !w.needsSmallCells && w.client.canSpool(dataShards):
+	case w.sizeHint > MinOwnedBytes && !w.needsSmallCells && w.writes.canSpool(dataShards):
 		options = extentOptions{maxCellFrames: format.LargeCellFrames, streamBytes: w.sizeHint, stragglers: longWritePolicy}
 		segment.syncInterval, segment.flags = largeUploadSyncBytes*dataShards, w.flags|protocol.WriteQueued
 	}
@@ -339,13 +319,13 @@ func (w *Writer) startChunk() error {
 	extent := w.current.extent
 	capacity := extent.GetMaxChunkBytes()
 	if !w.isBackground() && w.current.submitted >= longUploadBytes &&
-		w.client.hasSpareBuffers(extent.GetChunkMemory(uploadIOFactor*capacity)) {
+		w.writes.buffers.hasSpareBytes(extent.GetChunkMemory(uploadIOFactor*capacity)) {
 		capacity = extent.GetChunkBytes(uploadIOFactor)
 	}
 	if remaining := w.sizeHint - w.current.submitted; remaining > 0 {
 		capacity = min(capacity, remaining)
 	}
-	budget, reservedBytes := w.client.getStreamBuffers(w.ctx), extent.GetChunkMemory(capacity)
+	budget, reservedBytes := w.writes.buffers.getBudget(w.ctx), extent.GetChunkMemory(capacity)
 	switch {
 	case w.usesLargeIO():
 		reservedBytes = 0
@@ -391,7 +371,7 @@ func (w *Writer) submitChunk(flags protocol.WriteFlags) error {
 		ctx, cancel := context.WithCancel(w.ctx)
 		defer cancel()
 		defer context.AfterFunc(w.client.ctx, cancel)()
-		submitted.result <- segment.extent.writeChunk(ctx, submitted.chunk, submitted.flags)
+		submitted.result <- writeChunk(ctx, segment.extent, submitted.chunk, submitted.flags)
 	}) {
 		return ErrClosed
 	}
@@ -465,10 +445,10 @@ func (w *Writer) leaveSegment(writtenLength int64) error {
 	w.sizeHint -= segment.synced
 	defer w.closeEmptySegment(segment)
 	if segment.flags&protocol.WriteQueued != 0 && writtenLength > segment.synced {
-		segment.extent.awaitQueuedWrites(w.ctx)
+		awaitQueuedWrites(w.ctx, segment.extent)
 	}
 	unsynced := record.Range{Extent: segment.extent.id, Offset: segment.synced, Length: writtenLength - segment.synced}
-	reader := w.client.NewReader(w.ctx, w.setID, record.Location{unsynced})
+	reader := w.writes.reads.NewReader(w.ctx, w.setID, record.Location{unsynced})
 	_, err := reader.WriteTo(w)
 	if err = errors.Join(err, reader.Close()); err != nil {
 		return fmt.Errorf("copy the unsynced bytes of %v: %w", segment.extent, err)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/extent/format"
-	"github.com/poolstore/poolstore/internal/record"
 )
 
 func TestWriterRoundTripsEverySizeAndCode(t *testing.T) {
@@ -60,22 +59,6 @@ func TestBatchExtentHasLargeCellsAndCanBeRebuilt(t *testing.T) {
 		c.requireRepair(RepairEnds)
 		c.requireBodiesWithout(1, 2)
 	})
-}
-
-func stallWrites(operation drivetest.Operation, _ string) error {
-	if operation == drivetest.OperationWrite {
-		time.Sleep(5 * time.Second)
-	}
-	return nil
-}
-
-// driveFaults are the ways in which member 1 can fail.
-var driveFaults = map[string]func(*testCluster){
-	"crash":      func(c *testCluster) { c.Crash(getAddress(1)) },
-	"pause":      func(c *testCluster) { c.Pause(getAddress(1)) },
-	"power loss": func(c *testCluster) { c.cutPower(1, nil) },
-	"I/O error":  func(c *testCluster) { c.drives[1].FailOperations() },
-	"slow disk":  func(c *testCluster) { c.drives[1].SetFaultHook(stallWrites) },
 }
 
 func TestWriterKeepsFullParityWhenADriveFails(t *testing.T) {
@@ -138,7 +121,7 @@ func TestVerifyDetectsDamageInEveryShard(t *testing.T) {
 		}
 
 		// A frame with other content fails even if its own checksum is valid.
-		extent, frame := writer.current.extent, make([]byte, format.FrameBytes)
+		extent, frame := writer.GetCurrentExtent(), make([]byte, format.FrameBytes)
 		extent.getShardID(0).SealFrame(frame, 0, int(extent.GetStripeBytes()))
 		file, err := c.drives[extent.Members[0]].Open(path, 0)
 		require.NoError(t, err)
@@ -168,56 +151,37 @@ func TestStreamsContinueWithoutBufferBudget(t *testing.T) {
 		_, err := c.streamBody(9<<20, func() { c.Crash(getAddress(2)) })
 		require.NoError(t, err)
 		c.requireBodies(c.writer)
-		require.True(t, c.writer.streamBuffers.TryAcquire(maxStreamBufferBytes), "a stream leaked buffer budget")
+		require.True(t, c.writer.buffers.getBudget(t.Context()).TryAcquire(maxStreamBufferBytes), "a stream leaked buffer budget")
 		_, err = c.streamBody(9<<20, nil)
 		require.NoError(t, err)
 		c.requireBodies(c.writer)
 	})
 }
 
-func TestReadErrorsNameTheirCause(t *testing.T) {
-	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-		location, err := c.streamBody(1<<20, nil)
-		require.NoError(t, err)
-		id, members := location[0].Extent, c.registry.listExtents()[0].Layout.Members
-		ranges, dst := []record.Range{
-			{Extent: id, Length: 10},
-			{Extent: id, Offset: 500_000, Length: 10},
-		}, make(
-			[]byte,
-			20,
-		)
+func TestWriterListsItsRecords(t *testing.T) {
+	for _, count := range []int{0, 1, 10_000} {
+		t.Run(fmt.Sprint(count), func(t *testing.T) {
+			runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
+				writer, data := c.writer.NewWriter(t.Context(), testSet, allSlots, 1<<20), c.generateData(1<<20)
+				for _, hint := range generateHints(count) {
+					writer.AddRecordHint(hint)
+				}
+				_, err := writer.Write(data)
+				require.NoError(t, err)
+				location, err := writer.Finish()
+				require.NoError(t, err)
+				require.NoError(t, writer.Verify())
+				c.commitBody(data, location)
+				writer.Close()
+				time.Sleep(time.Second)
 
-		for _, member := range members[:3] {
-			require.True(t, c.drives[member].FlipBit(format.GetShardPath(id), 5))
-		}
-		errs := c.reader.ReadRanges(t.Context(), testSet, ranges, dst)
-		require.ErrorIs(t, errs[0], ErrUnrecoverable)
-		require.NoError(t, errs[1])
-		require.Equal(t, c.bodies[0].data[500_000:500_010], dst[10:])
-
-		c.Pause(getAddress(int(members[0])))
-		require.ErrorIs(t, c.reader.ReadRanges(t.Context(), testSet, ranges, dst)[0], ErrUnavailable)
-
-		c.registry.dropExtent(id)
-		c.maintainer.DeleteShards(t.Context(), []record.ExtentID{id}, true)
-		_, err = c.reader.ReadBody(t.Context(), testSet, location)
-		require.ErrorIs(t, err, ErrDropped)
-	})
-}
-
-func TestSmallReadIsHedgedAroundAPausedDrive(t *testing.T) {
-	runCluster(t, 4, 2, func(t *testing.T, c *testCluster) {
-		_, err := c.streamBody(1024, nil)
-		require.NoError(t, err)
-		c.Pause(getAddress(int(c.registry.listExtents()[0].Layout.Members[0])))
-		startTime := time.Now()
-		c.requireBodies(c.reader)
-		require.LessOrEqual(t, time.Since(startTime), 2*minInteractiveHedge, "simulated time of two reads")
-
-		time.Sleep(time.Second)
-		startTime = time.Now()
-		c.requireBodies(c.reader)
-		require.Zero(t, time.Since(startTime), "a drive that is known to be down is not waited for")
-	})
+				descriptor := c.registry.listExtents()[0]
+				require.EqualValues(t, len(data), descriptor.Length-descriptor.ListBytes)
+				hints, err := c.reader.ReadRecordHints(t.Context(), testSet, descriptor)
+				require.NoError(t, err)
+				require.Equal(t, generateHints(count), hints)
+				c.requireBodiesWithout(0, 1)
+			})
+		})
+	}
 }

@@ -34,7 +34,7 @@ func (w *Writer) ClaimSpace() error {
 			break
 		}
 		extent := w.current.extent
-		err := extent.claimShards(w.ctx, w.sizeHint)
+		err := claimShards(w.ctx, extent, w.sizeHint)
 		if err == nil {
 			w.failovers = 0
 			break
@@ -49,25 +49,25 @@ func (w *Writer) ClaimSpace() error {
 	return w.err
 }
 
-func (e *extentHandle) claimShards(ctx context.Context, length int64) error {
-	return e.set.runOnShards(ctx, e.Members, e.stragglers, func(ctx context.Context, shard int) error {
-		shardBytes := e.GetShardBytes(shard, length)
+func claimShards(ctx context.Context, extent *extentHandle, length int64) error {
+	return extent.set.runOnShards(ctx, extent.Members, extent.stragglers, func(ctx context.Context, shard int) error {
+		shardBytes := extent.GetShardBytes(shard, length)
 		if shardBytes == 0 {
 			return nil
 		}
-		return e.set.callUntilAdmitted(
+		return extent.set.callUntilAdmitted(
 			ctx,
-			e.Members[shard],
+			extent.Members[shard],
 			rpc.ClassInteractive,
 			protocol.MethodClaimShard,
 			nil,
-			protocol.EncodeIntegers(int64(e.id), shardBytes),
+			protocol.EncodeIntegers(int64(extent.id), shardBytes),
 		)
 	})
 }
 
 // canSpool reports whether an upload would now get a temporary file. Without one, it takes small cells.
-func (c *Client) canSpool(dataShards int64) bool {
+func (c *WriteClient) canSpool(dataShards int64) bool {
 	file := c.NewSpoolFile(dataShards * format.LargeCellFrames * format.FrameBytes)
 	if file != nil {
 		file.Close()
@@ -78,7 +78,7 @@ func (c *Client) canSpool(dataShards int64) bool {
 // startSpooling collects the next capacity bytes in a temporary file, and reports whether it could.
 // No chunk is in flight meanwhile, so a failover never has to repeat the file's bytes.
 func (w *Writer) startSpooling(capacity int64) bool {
-	w.spooled, w.spoolCapacity = w.client.NewSpoolFile(capacity), capacity
+	w.spooled, w.spoolCapacity = w.writes.NewSpoolFile(capacity), capacity
 	return w.spooled != nil
 }
 
@@ -88,7 +88,7 @@ func (w *Writer) submitSpooled(flags protocol.WriteFlags) error {
 	w.spooled = nil
 	defer file.Close()
 	memoryBytes := min(extent.GetChunkMemory(file.length), maxReplayBytes)
-	if err := w.client.replayBuffers.Acquire(w.ctx, memoryBytes); err != nil {
+	if err := w.writes.replayBuffers.Acquire(w.ctx, memoryBytes); err != nil {
 		return err
 	}
 	w.filling = &writerChunk{chunk: newChunk(extent, w.current.submitted, file.length)}
@@ -101,7 +101,7 @@ func (w *Writer) submitSpooled(flags protocol.WriteFlags) error {
 	if err == nil {
 		w.inFlight.result <- <-w.inFlight.result // The memory is released before a failover, which needs more.
 	}
-	w.client.replayBuffers.Release(memoryBytes)
+	w.writes.replayBuffers.Release(memoryBytes)
 	if err != nil {
 		return err
 	}
@@ -109,17 +109,17 @@ func (w *Writer) submitSpooled(flags protocol.WriteFlags) error {
 }
 
 // awaitQueuedWrites returns when the members that respond have written, or failed, what they had queued for the extent.
-func (e *extentHandle) awaitQueuedWrites(ctx context.Context) {
+func awaitQueuedWrites(ctx context.Context, extent *extentHandle) {
 	// A synced write is answered only in its turn. This one is then refused, because it does not continue the file.
 	parameters := protocol.WriteRequest{
-		Extent: e.id,
+		Extent: extent.id,
 		Offset: (protocol.EndOfExtent + 1) / 2,
 		Flags:  protocol.WriteSync,
 	}.EncodeSuffix()
-	runConcurrently(len(e.Members), len(e.Members), func(shard int) {
-		if member := e.Members[shard]; !e.set.isDown(member) {
-			_ = e.set.runOnMember(ctx, member, operationTimeout, func(ctx context.Context) error {
-				return e.set.callUntilAdmitted(ctx, member, rpc.ClassBulk, protocol.MethodQueueWrite, nil, parameters)
+	runConcurrently(len(extent.Members), len(extent.Members), func(shard int) {
+		if member := extent.Members[shard]; !extent.set.isDown(member) {
+			_ = extent.set.runOnMember(ctx, member, operationTimeout, func(ctx context.Context) error {
+				return extent.set.callUntilAdmitted(ctx, member, rpc.ClassBulk, protocol.MethodQueueWrite, nil, parameters)
 			}) // The read that follows reports a failure.
 		}
 	})

@@ -1,0 +1,3 @@
+package extent
+
+func (b *BulkRead) GetFirstRange() int { return b.firstRange }
