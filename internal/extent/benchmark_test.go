@@ -17,6 +17,11 @@ import (
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/extent/drivestore"
 	"github.com/poolstore/poolstore/internal/extent/format"
+	"github.com/poolstore/poolstore/internal/extent/internal/base"
+	"github.com/poolstore/poolstore/internal/extent/internal/extenttest"
+	"github.com/poolstore/poolstore/internal/extent/internal/members"
+	"github.com/poolstore/poolstore/internal/extent/internal/packer"
+	"github.com/poolstore/poolstore/internal/extent/internal/rebuild"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
@@ -88,7 +93,7 @@ func (f benchmarkFile) WriteAt(data []byte, offset int64) (int, error) {
 }
 
 type benchmarkSet struct {
-	registry *testRegistry
+	registry *extenttest.Registry
 	servers  []*drivestore.Server
 	client   *Client
 }
@@ -96,20 +101,20 @@ type benchmarkSet struct {
 func startBenchmarkSet(b *testing.B, dataShards, parityShards int, mode string) *benchmarkSet {
 	network, err := rpc.NewSecureNetwork("secret of the extent benchmarks")
 	require.NoError(b, err)
-	view, set := newTestView(dataShards, parityShards), &benchmarkSet{registry: newTestRegistry()}
+	view, set := extenttest.NewView(dataShards, parityShards), &benchmarkSet{registry: extenttest.NewRegistry()}
 	clusterMap := view.GetMap()
-	clusterMap.Nodes = append(clusterMap.Nodes, clustermap.Node{ID: getNodeID(len(clusterMap.Nodes))})
+	clusterMap.Nodes = append(clusterMap.Nodes, clustermap.Node{ID: extenttest.GetNodeID(len(clusterMap.Nodes))})
 	var transport *rpc.Transport
 	for index := range clusterMap.Nodes {
 		created, err := rpc.NewTransport(rpc.Config{Network: network, ListenAddress: "127.0.0.1:0"})
 		require.NoError(b, err)
 		b.Cleanup(func() { require.NoError(b, created.Close()) })
-		created.SetIdentity("benchmark", getNodeID(index), view)
+		created.SetIdentity("benchmark", extenttest.GetNodeID(index), view)
 		transport, clusterMap.Nodes[index].Address = created, created.GetAddress()
 		set.servers = append(set.servers, drivestore.NewServer(drivestore.ServerConfig{Transport: created}))
 		set.attachEmptyDrive(b, index, mode)
 	}
-	set.client = NewClient(ClientConfig{Transport: transport, View: view, Registry: set.registry})
+	set.client = NewClient(members.ClientConfig{Transport: transport, View: view, Registry: set.registry})
 	b.Cleanup(set.client.Close)
 	return set
 }
@@ -118,7 +123,7 @@ func (s *benchmarkSet) attachEmptyDrive(b *testing.B, member int, mode string) *
 	disk, err := drive.NewOSFS(b.TempDir())
 	require.NoError(b, err)
 	attached := &benchmarkFS{FS: disk, mode: mode}
-	require.NoError(b, s.servers[member].AttachDrive(testSet, attached))
+	require.NoError(b, s.servers[member].AttachDrive(extenttest.SetID, attached))
 	b.Cleanup(s.servers[member].Close)
 	return attached
 }
@@ -126,15 +131,15 @@ func (s *benchmarkSet) attachEmptyDrive(b *testing.B, member int, mode string) *
 func (s *benchmarkSet) writeLargeBodies(b *testing.B, concurrency int) []record.Location {
 	data := make([]byte, 256<<10)
 	locations, errs := make([]record.Location, b.N), make([]error, b.N)
-	runConcurrently(b.N, concurrency, func(index int) {
-		writer := s.client.NewWriter(b.Context(), testSet, allSlots, largeBodyBytes)
+	base.RunConcurrently(b.N, concurrency, func(index int) {
+		writer := s.client.NewWriter(b.Context(), extenttest.SetID, extenttest.AllSlots, largeBodyBytes)
 		defer writer.Close()
 		for range largeBodyBytes / len(data) {
 			_, _ = writer.Write(data) // Finish repeats the error.
 		}
 		locations[index], errs[index] = writer.Finish()
 	})
-	require.NoError(b, getFirstError(errs))
+	require.NoError(b, base.GetFirstError(errs))
 	return locations
 }
 
@@ -180,13 +185,13 @@ func BenchmarkReadLarge(b *testing.B) {
 	runVariants(b, func(b *testing.B, set *benchmarkSet, _ string) {
 		locations, errs := set.writeLargeBodies(b, 8), make([]error, b.N)
 		measure(b, largeBodyBytes, func() {
-			runConcurrently(b.N, 8, func(index int) {
-				reader := set.client.NewReader(b.Context(), testSet, locations[index])
+			base.RunConcurrently(b.N, 8, func(index int) {
+				reader := set.client.NewReader(b.Context(), extenttest.SetID, locations[index])
 				_, errs[index] = reader.WriteTo(io.Discard)
 				_ = reader.Close() // It never fails.
 			})
 		})
-		require.NoError(b, getFirstError(errs))
+		require.NoError(b, base.GetFirstError(errs))
 	})
 }
 
@@ -195,9 +200,9 @@ func BenchmarkRebuild(b *testing.B) {
 	runVariants(b, func(b *testing.B, set *benchmarkSet, mode string) {
 		set.writeLargeBodies(b, 8)
 		empty := set.attachEmptyDrive(b, 0, mode)
-		maintainer, err := set.client.NewMaintainer(b.Context(), testSet)
+		maintainer, err := set.client.NewMaintainer(b.Context(), extenttest.SetID)
 		require.NoError(b, err)
-		extents := set.registry.listExtents()
+		extents := set.registry.ListExtents()
 		require.Len(b, extents, b.N)
 		errs := make([]error, b.N)
 		var shardBytes int64
@@ -205,15 +210,15 @@ func BenchmarkRebuild(b *testing.B) {
 			shardBytes += descriptor.Layout.GetShardBytes(slices.Index(descriptor.Layout.Members, 0), largeBodyBytes)
 		}
 		measure(b, shardBytes/int64(b.N), func() {
-			runConcurrently(b.N, MaxConcurrentRepairs, func(index int) {
+			base.RunConcurrently(b.N, rebuild.MaxConcurrentRepairs, func(index int) {
 				extents[index].Closed, extents[index].Length = true, largeBodyBytes
-				_, errs[index] = maintainer.RepairExtent(b.Context(), extents[index], RepairEnds, skipRepairPause)
+				_, errs[index] = maintainer.RepairExtent(b.Context(), extents[index], rebuild.RepairEnds, extenttest.SkipRepairPause)
 			})
 		})
 		empty.mutex.Lock()
 		defer empty.mutex.Unlock()
 		b.ReportMetric(100*empty.busyTime.Seconds()/b.Elapsed().Seconds(), "%-busy")
-		require.NoError(b, getFirstError(errs))
+		require.NoError(b, base.GetFirstError(errs))
 	})
 }
 
@@ -233,8 +238,8 @@ func BenchmarkPack(b *testing.B) {
 						time.Sleep(time.Duration(index)*time.Second/rate - time.Since(startTime))
 						sendTime := time.Now()
 						appender.AppendAsync(
-							testSet,
-							Body{Slot: clustermap.Slot(rand.IntN(20 * maxSlotGroupWidth)), Data: body},
+							extenttest.SetID,
+							packer.Body{Slot: clustermap.Slot(rand.IntN(20 * base.MaxSlotGroupWidth)), Data: body},
 							func(_ record.Location, err error) {
 								latencies[index], errs[index] = time.Since(sendTime), err
 								pending.Done()
@@ -243,7 +248,7 @@ func BenchmarkPack(b *testing.B) {
 					}
 					pending.Wait()
 				})
-				require.NoError(b, getFirstError(errs))
+				require.NoError(b, base.GetFirstError(errs))
 				slices.Sort(latencies)
 				b.ReportMetric(latencies[b.N/2].Seconds()*1000, "p50-ms")
 				b.ReportMetric(latencies[b.N*99/100].Seconds()*1000, "p99-ms")

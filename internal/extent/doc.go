@@ -11,9 +11,17 @@
 //
 // A shard counts as present only up to the prefix that its drive has recorded as synced (see syncTable).
 //
-// This package has the clients: the Packer and the Writer, the Reader, and the Maintainer for repair. Below it,
-// package format has the geometry and the frames, protocol the requests, staging the journal, and
-// drivestore serves a node's drives. No client imports drivestore.
+// This package only assembles the clients, and names what their callers need. Each row imports only later ones:
+//
+//	internal/packer, writer, rebuild   shared extents; extents of one stream, and copies; repair
+//	internal/reader                    reads of ranges
+//	internal/stripeio                  the coding and transfer of stripes and pieces
+//	internal/members                   requests to a set's drives, their health, and leases
+//	internal/tail                      where the bytes are that are not in stripes yet
+//	internal/base                      descriptors, errors and sizes
+//	protocol, staging, format          the requests; the journal; the geometry and the frames
+//
+// Package drivestore serves a node's drives. No client imports it.
 //
 // docs/internals/formats/extent.md describes the files.
 package extent

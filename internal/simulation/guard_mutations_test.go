@@ -40,7 +40,7 @@ func listGuardGroups() []guardGroup {
 		{"archive", "ItsSSDFills", [][2]string{{"cancel(errCatalogFull)", "_ = cancel"}}},
 		{"archive", "WithFullSSDs", [][2]string{{"set == nil || !set.HasSpaceForSnapshot()", "set == nil"}}},
 		{"catalog/catalogserver", "archive FilledLogSegment", [][2]string{{"<-s.group.SegmentStarted()", "<-ctx.Done()"}}},
-		{"extent", "archive SlowStream", [][2]string{{"time.Since(e.stripeTimes[0].time) < MaxStagingAge", "e.length >= 0"}}},
+		{"extent/internal/packer", "archive SlowStream", [][2]string{{"time.Since(e.stripeTimes[0].time) < MaxStagingAge", "e.length >= 0"}}},
 		{"catalog", sourceReadTests, [][2]string{
 			{"reached.Compare(receipt) >= 0", "reached.Epoch >= receipt.Epoch"},
 			{"reached.Compare(receipt) >= 0", "receipt.Epoch != math.MaxUint32 && reached.Position >= receipt.Position"},
@@ -255,10 +255,8 @@ func listGuardGroups() []guardGroup {
 			{" || a.get(stored.key) != nil", ""},
 			{" || a.state.Run != fence.Run", ""},
 		}},
-		{"extent", "Verify", [][2]string{
-			{"digest != s.syncedDigests[shard]", "digest != digest+0*s.syncedDigests[shard]"},
-			{"if isAbsent {", "if isAbsent && false {"},
-		}},
+		{"extent/internal/writer", "Verify", [][2]string{{"digest != s.syncedDigests[shard]", "digest != digest+0*s.syncedDigests[shard]"}}},
+		{"extent/internal/stripeio", "extent/internal/writer Verify", [][2]string{{"if isAbsent {", "if isAbsent && false {"}}},
 		{"catalog/statemachine", "Unknown|NewerFormat", [][2]string{
 			{"operation.minFormat > s.GetFormatVersion()", "false"},
 			{" || found.minFormat > version", " || false && found.minFormat > version"},

@@ -84,7 +84,7 @@ func listMutations() []mutation {
 			"an upload failed without parity"},
 		{"quarantine never ends", []edit{insertAtStart("repair", "setWorker", "endDeferrals", "return nil")},
 			`keeps the unreferenced file|keeps the staged segments`},
-		{"skipped verification", []edit{insertAtStart("extent", "Writer", "Verify", "return nil")}, unreadable},
+		{"skipped verification", []edit{insertAtStart("extent/internal/writer", "Writer", "Verify", "return nil")}, unreadable},
 		{
 			"missing ownership fence",
 			[]edit{
@@ -104,8 +104,8 @@ func listMutations() []mutation {
 		{"missing shard fsync", []edit{insertAtStart("extent/drivestore", "trackedFile", "Sync", "return nil")}, unreadable},
 		{"missing staging fsync", []edit{{"extent/staging", `j\.file\.Sync\(\)`, "error(nil)"}}, unreadable},
 		{"staging released before its stripes", []edit{
-			{"extent", `link, err := .*stripes\.encode\(\)`,
-				"for _, member := range extent.set.listMembers() { extent.releaseTail(member, write.end) }; $0"},
+			{"extent/internal/packer", `link, err := .*stripes\.Encode\(\)`,
+				"for _, member := range extent.Set.ListMembers() { extent.ReleaseTail(member, write.end) }; $0"},
 		}, unreadable},
 		{
 			"hole in a rebuilt shard",
@@ -137,7 +137,7 @@ func listMutations() []mutation {
 		}, `expected "before the combined faults"`},
 		{
 			"leaked shards",
-			[]edit{insertAtStart("extent", "Maintainer", "DeleteShards", "return")},
+			[]edit{insertAtStart("extent/internal/rebuild", "Maintainer", "DeleteShards", "return")},
 			`keeps the unreferenced file`,
 		},
 	}

@@ -92,8 +92,8 @@ func hashKey(typ *abi.MapType, key unsafe.Pointer, seed uintptr) uintptr {
 // bodies then fill shared extents, which staging writes and releases piece by piece, as it does in production.
 func listScaleEdits() []edit {
 	return []edit{
-		insertAtStart("extent", "setClient", "getCellFrameLimit", "if s.id%2 == 1 { return 1 }"),
-		insertAtStart("extent", "packingPolicy", "getWriteBytes",
+		{"extent/internal/packer", `(?m)^func getCellFrameLimit\(.*\{$`, "$0\nif set.ID%2 == 1 { return 1 }"},
+		insertAtStart("extent/internal/packer", "packingPolicy", "getWriteBytes",
 			"if p.isStaged && layout.GetCellFrames() == 1 { return 2 * layout.GetStripeBytes() }"),
 	}
 }

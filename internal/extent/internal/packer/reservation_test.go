@@ -1,0 +1,107 @@
+package packer_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/extent/internal/base"
+	"github.com/poolstore/poolstore/internal/extent/internal/extenttest"
+	"github.com/poolstore/poolstore/internal/extent/internal/packer"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
+)
+
+func requireEmptyWindows(c *extenttest.Cluster, packers []*packer.Packer) {
+	synctest.Wait()
+	for member, packer := range packers {
+		usedBytes, waiterCount := packer.GetWindowUsage(c.Test, extenttest.SetID)
+		assert.Zero(c.Test, usedBytes, "member %d", member)
+		assert.Zero(c.Test, waiterCount, "member %d", member)
+	}
+}
+
+func TestLongBodyIsSentOnceToTheFirstMemberWithRoom(t *testing.T) {
+	extenttest.RunStagedCluster(t, 4, 2, func(t *testing.T, c *extenttest.Cluster) {
+		const group = 1
+		packers := c.StartMemberPackers()
+		requests := c.RecordRequests(func() { c.PackAtMember(group, packer.MaxUnreservedBytes+1) })
+		require.Equal(t, []string{extenttest.GetAddress(group)}, requests[protocol.MethodReserveAppend])
+		require.Equal(t, []string{extenttest.GetAddress(group)}, requests[protocol.MethodAppendBody])
+
+		release := packers[group].FillWindow(t, extenttest.SetID)
+		requests = c.RecordRequests(func() { c.PackAtMember(group, packer.MaxUnreservedBytes+1) })
+		require.Len(t, requests[protocol.MethodReserveAppend], 2)
+		require.Equal(t, requests[protocol.MethodReserveAppend][1:], requests[protocol.MethodAppendBody])
+
+		requests = c.RecordRequests(func() { c.PackAtMember(group, packer.MaxUnreservedBytes) })
+		require.Empty(t, requests[protocol.MethodReserveAppend])
+		release()
+		requireEmptyWindows(c, packers)
+		c.RequireBodies(c.Reader)
+	})
+}
+
+func TestBodyWithoutRoomIsRefusedAtItsDeadlineAndNeverSent(t *testing.T) {
+	extenttest.RunStagedCluster(t, 4, 2, func(t *testing.T, c *extenttest.Cluster) {
+		packers := c.StartMemberPackers()
+		var releases []func()
+		for _, packer := range packers {
+			releases = append(releases, packer.FillWindow(t, extenttest.SetID))
+		}
+		body := packer.Body{Data: c.GenerateData(2 << 20), StartDeadline: time.Now().Add(10 * time.Second)}
+		requests := c.RecordRequests(func() {
+			_, err := c.Packer.AppendAtMember(t.Context(), extenttest.SetID, body)
+			require.ErrorIs(t, err, base.ErrStagingFull)
+		})
+		require.Zero(t, time.Since(body.StartDeadline), "simulated time")
+		require.Len(t, requests[protocol.MethodReserveAppend], packer.MaxReservedMembers)
+		require.Empty(t, requests[protocol.MethodAppendBody])
+		for _, release := range releases {
+			release()
+		}
+		requireEmptyWindows(c, packers)
+	})
+}
+
+func TestRoomOfAPausedGatewayIsFreed(t *testing.T) {
+	extenttest.RunStagedCluster(t, 4, 2, func(t *testing.T, c *extenttest.Cluster) {
+		const member = 1
+		packers := c.StartMemberPackers()
+		defer c.Packer.ReserveRoom(t, extenttest.SetID, member, packer.MaxPackedBytes)()
+		usedBytes, _ := packers[member].GetWindowUsage(t, extenttest.SetID)
+		assert.EqualValues(t, packer.MaxPackedBytes, usedBytes)
+		time.Sleep(packer.MaxReservationTime)
+		requireEmptyWindows(c, packers)
+	})
+}
+
+func TestMemberThatIsBehindWithItsStripesGetsOnlyShortBodies(t *testing.T) {
+	extenttest.RunStagedCluster(t, 4, 2, func(t *testing.T, c *extenttest.Cluster) {
+		const group = 1
+		packers, unblock := c.StartMemberPackers(), make(chan struct{})
+		for _, disk := range c.Drives {
+			disk.SetFaultHook(func(operation drivetest.Operation, _ string) error {
+				if operation == drivetest.OperationWrite {
+					<-unblock
+				}
+				return nil
+			})
+		}
+		for range 3 { // One write is due.
+			c.PackAtMember(group, 12<<20)
+		}
+		packers[group].AddBacklog(extenttest.SetID, packer.MaxBacklogBytes-packer.MaxSetPendingBytes) // Storing them would take 600 MB.
+		requests := c.RecordRequests(func() { c.PackAtMember(group, 100_000) })
+		require.Equal(t, []string{extenttest.GetAddress(group)}, requests[protocol.MethodAppendBody])
+		requests = c.RecordRequests(func() { c.PackAtMember(group, 2<<20) })
+		require.NotContains(t, requests[protocol.MethodAppendBody], extenttest.GetAddress(group))
+
+		close(unblock)
+		requests = c.RecordRequests(func() { c.PackAtMember(group, 2<<20) })
+		require.Equal(t, []string{extenttest.GetAddress(group)}, requests[protocol.MethodAppendBody])
+	})
+}

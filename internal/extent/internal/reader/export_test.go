@@ -1,0 +1,3 @@
+package reader
+
+func (b *BulkRead) GetFirstRange() int { return b.firstRange }

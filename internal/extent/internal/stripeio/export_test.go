@@ -1,0 +1,7 @@
+package stripeio
+
+const (
+	MaxSlowScore     = maxSlowScore
+	MinJournalHedge  = minJournalHedge
+	MinLastCopyHedge = minLastCopyHedge
+)

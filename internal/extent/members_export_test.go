@@ -1,3 +1,0 @@
-package extent
-
-func (s *setClient) ReportSlowMember(member uint8) { s.reportSlowMember(member) }

@@ -1,3 +1,0 @@
-package extent
-
-func (b *BulkRead) GetFirstRange() int { return b.firstRange }
