@@ -50,7 +50,8 @@ The assertions in `invariants.go` are in every build, and stop only their replic
 
 ## Peers' health, a third pass
 
-`peer.Tracker` now holds every penalty that a job gives a node: relays (in `rpc.Forwarder`), the walk's workers, an import's steps, and the arbiters of quotas, which had added a fourth map.
+`peer.Tracker` now holds the penalties of relays (in `rpc.Forwarder`), the walk's workers and an import's steps. A search for maps of deadlines found three more,
+which use it too: the arbiters of quotas, the owners that an outbox asks, and the URLs of a second site. For the last two it has a type parameter.
 The rest of the six holds no such penalty:
 
 | State | Why it is no `Tracker` |

@@ -73,7 +73,7 @@ An earlier note said that the old relays must stay while a rolling upgrade from 
 
 | Mechanism | Needed for that upgrade | State |
 |---|---|---|
-| Methods 3 to 6: forwarding around a link | No. A node of f5cd6ea gets an error, as from a relay that has no link either. Only a failed link during the upgrade is affected. | deleted |
+| Methods 3 to 6: forwarding around a link | No. A node of f5cd6ea that sends one gets an error for the unknown method, so its request fails unapplied. That happens only if a link fails during the upgrade. | deleted |
 | Method 2: one relayed call | Its encoding is, in both directions. | stays in any case: it carries fan-in, and the probes that find a tunnel's relay |
 | A relay declines calls after a pause (`mayHoldAbandonedWrites`), and a gateway resolves a write that it abandons (`CountIndirectCalls`) | Yes. A leader at format 4 does not have late writes confirmed. | go with format 4 |
 

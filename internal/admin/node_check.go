@@ -89,7 +89,7 @@ func (h *Handler) listStopRefusals(
 	for _, set := range status.Sets {
 		isServing[set.ID] = set.State != control.Unavailable && set.VotersUp > set.VoterCount/2
 	}
-	isRelayed := map[clustermap.NodeID]bool{} // Consensus messages and shards are not relayed.
+	isRelayed := map[clustermap.NodeID]bool{} // Consensus messages are not relayed.
 	for _, node := range status.Nodes {
 		isRelayed[node.ID] = node.IsRelayed
 	}

@@ -35,7 +35,7 @@ type coordinator struct {
 	calls        sync.WaitGroup
 	results      chan stepResult
 	activities   chan activity
-	stepFailures peer.Tracker
+	stepFailures peer.Tracker[clustermap.NodeID]
 
 	meter         progress.Meter
 	receivedBytes int64

@@ -28,7 +28,7 @@ const (
 type workerPool struct {
 	mutex        sync.Mutex
 	workers      map[clustermap.NodeID]*workerState
-	failures     peer.Tracker
+	failures     peer.Tracker[clustermap.NodeID]
 	sourceCredit float64 // see chooseSourceSide
 }
 

@@ -83,10 +83,7 @@ func (r *runner) groupByOwner(records []catalog.OutboxRecord) (groups []ownerGro
 
 // checkAtOwner returns nil if the owner does not answer, or has recently not.
 func (r *runner) checkAtOwner(group ownerGroup) (arePending []bool) {
-	r.mutex.Lock()
-	isSkipped := time.Now().Before(r.failedOwners[group.owner])
-	r.mutex.Unlock()
-	if isSkipped {
+	if r.ownerFailures.GetRemainingPenalty(group.owner, time.Now()) > 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, checkTimeout)
@@ -94,9 +91,7 @@ func (r *runner) checkAtOwner(group ownerGroup) (arePending []bool) {
 	arePending, err := r.config.Catalog.CheckRecords(ctx, group.owner, group.records)
 	if err != nil {
 		r.config.Logger.Debug("cannot check outbox records at their owner", "set", r.set.ID(), "owner", group.owner, "error", err)
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		r.failedOwners[group.owner] = time.Now().Add(ownerRetryDelay)
+		r.ownerFailures.RecordFailure(group.owner, ownerRetryDelay)
 	}
 	return arePending
 }

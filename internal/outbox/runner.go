@@ -11,6 +11,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/peer"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
@@ -30,6 +31,7 @@ type runner struct {
 	metrics targetMetrics
 	// warningLimiter keeps a target that fails every other request from flooding the log.
 	warningLimiter *rate.Limiter
+	ownerFailures  peer.Tracker[clustermap.SetID]
 
 	// viewLock is held while a view of the database is read, and while the claims of finished
 	// records end. Otherwise a scan could claim a record that only its view still has.
@@ -48,7 +50,6 @@ type runner struct {
 	delivered       []catalog.OutboxRecord
 	unfinishedCount int
 	scan            scanState
-	failedOwners    map[clustermap.SetID]time.Time
 
 	requestCount int
 	// detachedCount is the number of records in the batches that have called FreeSlot.
@@ -78,7 +79,7 @@ func newRunner(o *setOutbox, id destination) *runner {
 	return &runner{
 		setOutbox: o, destination: id, sender: o.config.Senders[id.kind], metrics: o.metrics.getTargetMetrics(id.getLabel()),
 		viewLock: make(chan struct{}, 1), dispatchSignal: make(chan struct{}, 1), finishSignal: make(chan struct{}, 1),
-		claims: map[uint64]claim{}, failedOwners: map[clustermap.SetID]time.Time{},
+		claims:          map[uint64]claim{},
 		oldestUnclaimed: map[clustermap.BucketID]int64{}, oldestReleased: map[clustermap.BucketID]int64{},
 		warningLimiter: rate.NewLimiter(rate.Every(time.Minute), 1),
 		window:         maxWindow, backoff: wait.Backoff{Min: minRetryDelay, Max: maxRetryDelay},

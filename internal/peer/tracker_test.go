@@ -11,7 +11,7 @@ import (
 
 func TestPenaltyEndsByTimeOrByAProbe(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var tracker Tracker
+		var tracker Tracker[int]
 		probeCount, probeErr := 0, errors.New("no route")
 		isAvoided := func() bool {
 			defer synctest.Wait()

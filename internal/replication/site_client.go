@@ -14,6 +14,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/peer"
 	"github.com/poolstore/poolstore/internal/settings"
 	"github.com/poolstore/poolstore/internal/tier"
 )
@@ -29,11 +30,11 @@ type siteClient struct {
 	http    *http.Client
 	// transportErr says why the site must get no encrypted body, or is nil.
 	transportErr error
+	urlFailures  peer.Tracker[int] // by index in site.URLs
 
-	mutex       sync.Mutex
-	nextIndex   int
-	failedUntil []time.Time // for each URL
-	open        *messageRequest
+	mutex     sync.Mutex
+	nextIndex int
+	open      *messageRequest
 }
 
 // messageRequest collects the messages of one request.
@@ -49,7 +50,7 @@ type messageRequest struct {
 func (s *Service) newSiteClient(site *settings.Site) *siteClient {
 	return &siteClient{
 		service: s, site: site, transportErr: checkConfidential(site), signer: auth.NewSigner(site.AccessKey, site.SecretKey, "us-east-1"),
-		http: tier.NewHTTPClient(s.config.Transport, site.CACertificates, 2*maxStreams), failedUntil: make([]time.Time, len(site.URLs)),
+		http: tier.NewHTTPClient(s.config.Transport, site.CACertificates, 2*maxStreams),
 	}
 }
 
@@ -78,7 +79,7 @@ func (c *siteClient) selectURL() int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for range len(c.site.URLs) + 1 {
-		if c.nextIndex = (c.nextIndex + 1) % len(c.site.URLs); time.Now().After(c.failedUntil[c.nextIndex]) {
+		if c.nextIndex = (c.nextIndex + 1) % len(c.site.URLs); c.urlFailures.GetRemainingPenalty(c.nextIndex, time.Now()) == 0 {
 			break
 		}
 	}
@@ -101,9 +102,7 @@ func (c *siteClient) sendRequest(ctx context.Context, route string, body io.Read
 	c.signer.Sign(request, digest, c.service.config.Now())
 	reply, err := c.readResponse(c.http.Do(request))
 	if errors.Is(err, ErrSiteUnavailable) && ctx.Err() == nil {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.failedUntil[index] = time.Now().Add(failedURLDelay)
+		c.urlFailures.RecordFailure(index, failedURLDelay)
 	}
 	return reply, err
 }

@@ -47,7 +47,7 @@ type Forwarder struct {
 
 	current           atomic.Pointer[chosenRelay]
 	probes            singleflight.Group
-	failures          peer.Tracker
+	failures          peer.Tracker[clustermap.NodeID]
 	indirectCallCount atomic.Int64
 }
 

@@ -68,7 +68,7 @@ type Quotas struct {
 	sets         map[clustermap.SetID]*setCounters
 	isRefreshing bool
 
-	arbiterFailures peer.Tracker
+	arbiterFailures peer.Tracker[clustermap.NodeID]
 }
 
 // NewQuotas returns Quotas, and registers its handlers.

@@ -274,7 +274,7 @@ func (s *Snapshot) assessStatistics(set *SetHealth) {
 
 // NewSurvivalCheck returns a predicate for whether a drive works and holds all
 // its shards. No drive of a set that does not answer qualifies, unless the set is unformed and has no shards.
-// Nor does one of a relayed node, because consensus messages and shards are not relayed.
+// Nor does one of a relayed node, because consensus messages are not relayed.
 func (s *Snapshot) NewSurvivalCheck() func(clustermap.Member) bool {
 	survivors := map[clustermap.Member]bool{}
 	for _, set := range s.AssessSets() {
