@@ -22,6 +22,12 @@
 //   - Only a leader that has just completed a checkpoint deletes older blocks. It lists them before a read barrier,
 //     so a deposed leader never deletes a block of its successor.
 //
+// A set without space for its archive suspends it (suspension.go). It then deletes its own files and moves its records away
+// without waiting, so the stored archive is marked as truncated, if the drives take that, and a restore from it warns. Moves into
+// the set and its remote deletes still wait.
+//
+// A restore can also decrypt each body, because a new key is used only once every set has archived it (settings/encryption.go).
+//
 // Bodies that were only staged on the SSDs are lost with them. lost_versions.go lists their versions.
 // docs/internals/formats/archive.md describes the files.
 package archive

@@ -14,7 +14,11 @@
 //   - A key operation reads or changes the records of one object key at the key's
 //     owner. It sees the merge of the owner's records and those of the slot's sources.
 //
-// Invariants:
+// # Why this is safe
+//
+// A key's history is linearizable because one log at a time orders its changes, and each read sees that log's state merged with
+// sources that no longer change. A handoff passes the key to the next log: the new owner acquires a slot only after the old one has
+// sealed it, and at a higher epoch, so its versions rank above all earlier ones. No clock takes part. In detail:
 //
 //   - Only the owner of a slot changes its keys. Ownership, the run and the
 //     settings are checked at apply, never against a node's copy of the map.
@@ -22,6 +26,9 @@
 //     source's last removal is read again, so a record that moves meanwhile is seen at least once (models/sourceread).
 //     An unreachable source is an error, never "not found".
 //   - A tombstone stays until its slot has no sources.
-//   - A client request is applied at most once.
+//   - A client request is applied at most once. A gateway that lacks the reply resolves the request's ID, which
+//     also makes the set refuse a copy that is still on its way.
+//   - From format version 5, a write whose client has given up cannot undo a later one: the leader has the gateway
+//     confirm a write that another has overtaken (catalogserver/write_sequencer.go, models/latewrite).
 //   - A record references only extents of its own set that are not dropped.
 package catalog

@@ -17,16 +17,27 @@
 //	health       healthMonitor
 //	membership   the maintenance loop
 //
-// Invariants:
+// # Why this is safe
+//
+// A node's copy of the map and the settings only routes. Each set checks ownership, the run and the settings when it applies
+// an entry, so it suffices that this package never gives a slot two owners, and confirms no change that a set could still ignore.
 //
 //   - An operator's map change is logged as pending, and activated only after every
 //     member node has fsynced it. Otherwise it is aborted. Nothing routes by, seals
-//     for or walks under a pending map, so an abort has no effect anywhere.
+//     for or walks under a pending map, so an abort has no effect anywhere (models/acknowledgement).
+//     The cluster's own changes, such as diversions, wait for no node. They use the same handoffs.
 //   - A slot's new owner acquires it only with the logged output of the old owner's seal.
 //   - A change of ownership begins only when the previous one's handoffs are done.
 //   - A set learns a run's ID only after it has sealed the slots that it loses.
+//   - A change of the settings that the sets enforce is confirmed only once every set has applied it (pending_settings.go).
 //   - All progress is in the log, so a new leader continues from any point.
-//   - The data path never waits for this package, except to learn a newer map.
+//   - A leader changes neither the map nor the settings while a set reports an epoch or a revision that the log lacks (rollback.go).
+//
+// Three commands of last resort give up log entries, and with them the second rule. Each derives the handoffs from the sets' own
+// slot tables instead, and its file has the argument: recovery.go, slot_reconciliation.go and abandonment.go.
+//
+// A request for an object waits for this package only to learn a newer map or settings, to divert a full set's slots,
+// or for a set's cold start, of which the control group is a witness (package replica/recovery).
 package control
 
 import (

@@ -1,12 +1,24 @@
 // Package lifecycle applies the buckets' lifecycle rules and performs the tiering
 // work that is queued in the catalog: remote deletes, restores and their expiry.
 //
-// Each set's leader finds work among the records that the set stores, owned or
-// sealed. What it reads may be stale, its settings too, so every action is a conditional
-// write at the key's owner, and two sets that act on one key do no harm.
-//
+// Each set's leader finds work among the records that the set stores, owned or sealed.
 // Scans of the rules and polls of the queued tasks only find jobs. Executors run them: one for
 // each tier's transitions, restores and remote deletes, and two for the jobs that contact no tier.
+//
+// # Why this is safe
+//
+// What a leader reads may be stale, its settings too. So every action is a conditional write at the key's owner, and two
+// sets that act on one key do no harm. An action that the rules have selected names the version that it has seen, and the
+// revision of the settings in which its rule and tier exist (guard.go). The owner refuses any other revision.
+//
+//   - A transition logs an intent with a new object name, uploads and verifies the body, and then commits. Only the commit gives
+//     up the local body. It needs the intent, which an abandonment removes, so the two exclude each other.
+//   - A remote object is deleted only for a task that a linearizable read has confirmed. The entry that queued the task has
+//     removed the only pointer to the object, or has abandoned its intent, and no name is used twice.
+//   - That deletion waits until the archive has the entry, so that a restore brings back no pointer, and until no read has a lease on the object.
+//   - An expired intent is not abandoned while any set has lost log entries or does not answer, because its commit may be among them.
+//
+// An upload with an unknown outcome may create its object late, so its deletion is repeated after LateUploadWindow.
 package lifecycle
 
 import (

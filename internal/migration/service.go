@@ -36,12 +36,17 @@
 //   - Step 5 removes a record only if the owner's receipt shows a tombstone, or the
 //     same immutable part, no older mutable part, and a body in the owner's extents.
 //     The source refuses it unless the slots are still sealed at the batch's epoch,
-//     and its span still holds exactly the records that were verified.
+//     and its span still holds exactly the records that were verified. Its leader checks the span outside
+//     the log, so every replica refuses the entry if the span has changed since (models/unreadremoval).
 //   - The owner stops reading a source only after a scan has found the source empty.
 //
 // The sets check these conditions when they apply a log entry, so any step may be
 // repeated, delayed or run by two workers at once. The removal is also the
 // checkpoint: a new leader walks whatever is left.
+//
+// The invariant also survives the restore of either set from its archive. A source walks only once its seal is archived,
+// step 5 waits until the owner has archived the state of its receipts, and a source is released once it has archived
+// that it is empty. An owner that has lost that state refuses the wait, so the records stay on the source.
 //
 // # Failures
 //

@@ -5,7 +5,8 @@
 // # Why none is lost
 //
 //   - A record is written by the log entry of its change, and the walk moves it like any other.
-//   - It is removed only at its slot's owner, after its target has acknowledged it or an operator has dropped it.
+//   - It is removed only at its slot's owner, after its target has acknowledged it, or once the settings have dropped it:
+//     by an operator's command, or because its bucket has left the link to a second site (Sender.IsDropped).
 //   - A runner keeps nothing that it needs: whatever it forgets is still stored, and a survey finds it whenever
 //     the set's count exceeds what the runner holds.
 //

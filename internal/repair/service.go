@@ -2,9 +2,20 @@
 // unreferenced extents, rebuilds missing and corrupt shards, completes the extents
 // of failed writers, scrubs, and rewrites extents that are sparse, small or narrow.
 //
-// Every step may be repeated, or run by a deposed leader: only closed extents are
-// repaired, files are deleted only after the log has dropped their extent, and
-// records move only through a compare-and-swap.
+// # Why this is safe
+//
+// Repair destroys data in two ways, and each depends on an entry in the set's log, never on what the leader remembers. So every
+// step may be repeated, or run by a deposed leader.
+//
+//   - Files are deleted only by dropExtents, after an entry has found their extent closed and without a reference. No later
+//     entry can add one, and an ID is never assigned again. The deletion also waits until the archive has that entry.
+//   - A rewrite changes a record only after every shard of the copy is synced and read back. The entry compares the old
+//     location and checks the new one, so a record that has changed meanwhile is left alone. The old extent then goes as above.
+//   - Only closed extents are rebuilt. Their bytes never change, so a late write of a stripe is harmless (see package extent).
+//
+// "No reference" is evidence only if the catalog is complete. So nothing is dropped while the voters differ or a superseded
+// catalog is retained, and a catalog that may have lost entries keeps the files of its retained extents, until an operator or
+// a deadline releases them (retained_extents.go, deferred_deletions.go). An extent is not dropped while a read has a lease on it.
 package repair
 
 import (
