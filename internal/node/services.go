@@ -156,6 +156,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 		n.workers.Go(local.refillControlReserve)
 	}
 	n.workers.Go(n.sweepFormerDrives)
+	n.workers.Go(func() { s.Catalog.KeepLeadersConnected(n.ctx) })
 	logger.Info("joined the cluster", "cluster", view.GetMap().ClusterID, "node_id", id)
 	return control.Services{Replicas: s.Replicas, Catalog: s.Catalog.ControlClient, IsBucketEmpty: s.Catalog.IsBucketEmpty, IsTierInUse: s.Catalog.IsTierInUse,
 		WaitUntilArchived: s.Catalog.WaitUntilStateArchived,

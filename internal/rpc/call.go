@@ -196,12 +196,44 @@ func (t *Transport) startLocalCall(ctx context.Context, method Method, callback 
 	})
 }
 
+// loadInteractiveClient returns the last attempt at the connection that an interactive call to node would use, or nil.
+func (t *Transport) loadInteractiveClient(node clustermap.NodeID) *clientConn {
+	address, _ := t.identity.Load().resolveAddress(node) // An unknown node has no connection.
+	return t.loadClient(destination{address: address, node: node, tunnel: t.getTunnelRoute(address)})
+}
+
 // NeedsDial reports whether an interactive call to node would have to open a connection.
 func (t *Transport) NeedsDial(node clustermap.NodeID) bool {
-	self := t.identity.Load()
-	address, err := self.resolveAddress(node)
-	client := t.loadClient(destination{address: address, node: node, tunnel: t.getTunnelRoute(address)})
-	return node != self.node && (err != nil || client == nil || client.failure.Load() != nil)
+	client := t.loadInteractiveClient(node)
+	return node != t.GetNodeID() && (client == nil || client.failure.Load() != nil)
+}
+
+// IsConnected reports whether an interactive call to node would wait for no dial.
+func (t *Transport) IsConnected(node clustermap.NodeID) bool {
+	client := t.loadInteractiveClient(node)
+	return node == t.GetNodeID() || client != nil && client.settledTime.Load() != nil && client.failure.Load() == nil
+}
+
+// IsDialSlow reports whether the dial of an interactive connection to node is in progress, or has just taken long to fail.
+// After a success it stays true for the dial's duration, because the first replies may be as slow.
+func (t *Transport) IsDialSlow(node clustermap.NodeID) bool {
+	client := t.loadInteractiveClient(node)
+	if client == nil {
+		return false
+	}
+	if failure := client.failure.Load(); failure != nil {
+		return failure.timedOut
+	}
+	settledTime := client.settledTime.Load()
+	return settledTime == nil || time.Now().Before(*settledTime)
+}
+
+// KeepConnected dials node unless it is connected, and does not block. The direct interactive
+// connection is not closed as idle while it is called once a minute. A failure causes no search for a relay.
+func (t *Transport) KeepConnected(node clustermap.NodeID) {
+	if client, _ := t.connectNode(destination{node: node}, methodProbe); client != nil && client.isNearIdleLimit() {
+		t.CallAsync(node, ClassInteractive, methodProbe, func([]byte, error) {})
+	}
 }
 
 // connectNode returns the connection to the node of target, or nil if that is this node.

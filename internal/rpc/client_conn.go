@@ -44,6 +44,9 @@ type clientConn struct {
 	mayTunnel     atomic.Bool                 // it has had a call that a tunnel could carry. Probes alone must not cause further probes.
 	used          atomic.Bool                 // a frame was queued since the last monitor tick
 
+	// settledTime is nil until the handshake succeeds, and then as long after that as the dial has taken.
+	settledTime atomic.Pointer[time.Time]
+
 	callMutex  sync.Mutex
 	lastCallID uint64
 	pending    map[uint64]Callback
@@ -78,6 +81,7 @@ func (c *clientConn) runConnection() {
 		return
 	}
 	c.unreachable.Store(nil)
+	c.settledTime.Store(new(time.Now().Add(time.Since(start))))
 	c.metrics.connections.Inc()
 	defer c.metrics.connections.Dec()
 	c.transport.goroutines.Go(c.runWriteLoop)
@@ -263,6 +267,12 @@ func (c *clientConn) takeCall(id uint64) Callback {
 	callback := c.pending[id]
 	delete(c.pending, id)
 	return callback
+}
+
+func (c *clientConn) isNearIdleLimit() bool {
+	c.callMutex.Lock()
+	defer c.callMutex.Unlock()
+	return c.idleTicks >= maxIdleTicks/3
 }
 
 // checkLiveness closes a dead or idle connection. A live peer sends a frame in

@@ -89,12 +89,10 @@ func (l *Link) updateSlowHint() {
 // IsSlow reports whether node's round trips took much longer than its peers' at its last interactive reply, as when
 // its host withholds its cores. Work that another node can do should avoid it, and keep probing it.
 func (t *Transport) IsSlow(node clustermap.NodeID) bool {
-	self := t.identity.Load()
-	if node == self.node {
+	if node == t.GetNodeID() {
 		return t.link.isSlow.Load()
 	}
-	address, _ := self.resolveAddress(node) // An unknown node has no connection.
-	client := t.loadClient(destination{address: address, node: node, tunnel: t.getTunnelRoute(address)})
+	client := t.loadInteractiveClient(node)
 	return client != nil && client.isSlow.Load()
 }
 

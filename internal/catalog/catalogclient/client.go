@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/listing"
@@ -85,6 +86,8 @@ type router struct {
 	routes    sync.Map // of *route by clustermap.SetID
 	leaders   clustermap.LeaderCache
 
+	slowDialSearches *rate.Limiter // see listAskableVoters
+
 	reportedRevision atomic.Uint64 // the highest settings revision in any set's reply
 
 	keyHedge, listHedge hedgeEstimator // for the sealed reads of one key, and of a page
@@ -106,6 +109,8 @@ func NewClient(config ClientConfig) *Client {
 		transport: config.Transport,
 		view:      config.View,
 		logger:    config.Logger,
+
+		slowDialSearches: rate.NewLimiter(slowDialSearchRate, slowDialSearchBurst),
 		retries: catalog.NewCounter(config.Registerer, "retries_total",
 			"Catalog requests sent again after a transient failure."),
 		resolvedRequests: catalog.NewCounter(config.Registerer, "resolved_requests_total",

@@ -66,6 +66,7 @@ type route struct {
 	replyCount          atomic.Int64 // since the last tick
 	isWatched           atomic.Bool
 	isUnresponsive      atomic.Bool // the hinted leader did not answer the last probe
+	mayDialVoters       atomic.Bool // until a leader answers; see listAskableVoters
 	// isStalled is set when a probe finds no leader or the pending calls get no reply, and stays set until one is answered.
 	isStalled   atomic.Bool
 	silentNodes atomic.Pointer[[]clustermap.NodeID] // see areAllSilent
@@ -280,7 +281,7 @@ func (r *route) findLeader() {
 			ask(hint)
 			answerCount++
 			if answerCount == len(asked) {
-				ask(voters...)
+				ask(r.listAskableVoters(previous.node, voters)...)
 			}
 			if answered = append(answered, result.node); hasAnswered(result.err) {
 				reached = append(reached, result.node)
@@ -296,13 +297,13 @@ func (r *route) findLeader() {
 			}
 		case <-hedge:
 			r.isUnresponsive.Store(true)
-			ask(voters...)
+			ask(r.listAskableVoters(previous.node, voters)...)
 		case <-timeout:
 			hasTimedOut = true
 		}
 	}
 	r.markStalled()
-	go r.findSilentNodes(startTime, slices.DeleteFunc(asked, func(node clustermap.NodeID) bool { return slices.Contains(reached, node) }),
+	go r.finishProbe(startTime, slices.DeleteFunc(asked, func(node clustermap.NodeID) bool { return slices.Contains(reached, node) }),
 		results, len(asked)-len(answered))
 }
 
@@ -364,6 +365,7 @@ func (r *route) setLeader(previous *leaderHint, node clustermap.NodeID, position
 	r.peerRestartCount.Store(r.client.transport.CountPeerRestarts())
 	r.isPositionStale.Store(false)
 	r.isUnresponsive.Store(false)
+	r.mayDialVoters.Store(false)
 	r.unansweredIntervals.Store(0)
 	r.silentNodes.Store(nil)
 	if node != previous.node || r.pendingCalls.Load() == 0 { // a leader can answer probes and nothing else

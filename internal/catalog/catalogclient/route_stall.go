@@ -103,21 +103,31 @@ func hasAnswered(err error) bool {
 	return !matchesAny(err, rpc.ErrNotSent, rpc.ErrConnectionLost) || errors.Is(err, rpc.ErrOverloaded)
 }
 
-// findSilentNodes completes a probe that began at startTime and has found no leader. That probe may have
-// ended early, so each of candidates gets the whole probeTimeout for one of the pendingCount results.
-func (r *route) findSilentNodes(startTime time.Time, candidates []clustermap.NodeID, results <-chan callResult, pendingCount int) {
-	timeout := time.After(time.Until(startTime.Add(probeTimeout)))
-	for ; pendingCount > 0; pendingCount-- {
-		select {
-		case result := <-results:
-			candidates = slices.DeleteFunc(candidates, func(node clustermap.NodeID) bool { return node == result.node && hasAnswered(result.err) })
-		case <-timeout:
-			pendingCount = 0
+// finishProbe takes the pendingCount late results of a probe that began at startTime and has found no leader. That probe may
+// have ended early, so each of candidates is silent only after the whole probeTimeout. A leader's answer counts at any time,
+// because a node whose round trips exceed probeTimeout would otherwise never learn of a new leader.
+func (r *route) finishProbe(startTime time.Time, candidates []clustermap.NodeID, results <-chan callResult, pendingCount int) {
+	hasLeaderAnswered := func() bool { return r.getPositionAge() < time.Since(startTime) }
+	takeResults := func(timeout <-chan time.Time) {
+		for ; pendingCount > 0; pendingCount-- {
+			select {
+			case result := <-results:
+				candidates = slices.DeleteFunc(slices.Clone(candidates), func(node clustermap.NodeID) bool {
+					return node == result.node && hasAnswered(result.err)
+				})
+				if isLeader, _, position := r.readProbeReply(result.reply); isLeader && !hasLeaderAnswered() {
+					r.setLeader(r.leader.Load(), result.node, position)
+				}
+			case <-timeout:
+				return
+			}
 		}
 	}
-	if r.getPositionAge() >= time.Since(startTime) { // no leader has answered since
-		r.silentNodes.Store(&candidates)
+	takeResults(time.After(time.Until(startTime.Add(probeTimeout))))
+	if !hasLeaderAnswered() {
+		r.silentNodes.Store(new(candidates))
 	}
+	takeResults(nil) // The transport ends every call.
 }
 
 // areAllSilent reports whether the last probe has found no leader, and has had an answer from none of nodes.

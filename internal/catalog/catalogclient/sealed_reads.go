@@ -84,8 +84,11 @@ func (r *route) getReplicaOrder() *replicaOrder {
 	}
 	first := (int(r.client.transport.GetNodeID()) + int(r.set)) % max(1, len(followers))
 	nodes := slices.Concat(followers[first:], followers[:first], leaders)
+	isConnected := r.client.transport.IsConnected
 	if previous == nil || time.Since(previous.expiry) > rareReadInterval {
-		nodes = moveToFront(nodes, func(node clustermap.NodeID) bool { return !r.client.transport.NeedsDial(node) })
+		nodes = moveToFront(nodes, isConnected)
+	} else if len(nodes) > 0 && !isConnected(nodes[0]) { // A slow dial must not cause a dial to each further replica.
+		nodes = slices.Concat(nodes[:1], moveToFront(nodes[1:], isConnected))
 	}
 	order := &replicaOrder{nodes, clusterMap, time.Now().Add(replicaOrderLifetime)}
 	r.replicaOrder.Store(order)
