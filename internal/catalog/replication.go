@@ -15,7 +15,7 @@ const (
 	OpReadHistory Opcode = 247 + iota
 	// OpReadPending reads a key's undelivered changes at a primary.
 	OpReadPending
-	// OpQueueResync adds the record that makes a primary send a whole key. Its payload is the link(8).
+	// OpQueueResync adds the record that makes a primary send a key's history. Its payload is the link(8) and, unless it is zero, Change.Version.
 	OpQueueResync
 	// OpMirrorVersions applies MirrorVersions at a replica. Its reply is the number of versions that the replica now has.
 	OpMirrorVersions
@@ -53,7 +53,7 @@ const (
 	ChangeCreated ChangeType = iota // a version or a marker
 	ChangeUpdated                   // its tags or its lock
 	ChangeDeleted                   // permanently
-	ChangeResync                    // unknown; any version of the key may differ
+	ChangeResync                    // unknown; any version from Change.Version on may differ
 )
 
 const changeVersion = 1
@@ -79,6 +79,14 @@ func DecodeChange(payload []byte) (Change, error) {
 	r.ExpectVersion("replicated change", changeVersion)
 	change := Change{r.Uint64(), r.Uvarint(), codec.ReadEnum(r, "change type", ChangeResync), record.ReadSequence(r), r.String()}
 	return change, r.Finish()
+}
+
+// EncodeResync returns the payload of OpQueueResync.
+func EncodeResync(link uint64, oldest record.Sequence) []byte {
+	if oldest.IsZero() {
+		return codec.AppendUint64(nil, link)
+	}
+	return record.AppendSequence(codec.AppendUint64(nil, link), oldest)
 }
 
 // HistoryRequest reads up to Limit versions of a key, from the one with the sequence From, or else the next older, down.

@@ -234,7 +234,7 @@ func (s *Service) scanKeyRange(ctx context.Context, bucket *clustermap.Bucket, p
 			quarantinedCounts[index], err = pair.quarantineExtraVersions(ctx, key, link)
 		}
 		for backoff := (wait.Backoff{Min: 100 * time.Millisecond, Max: time.Second}); err == nil; err = backoff.Sleep(ctx) {
-			if err = s.config.Catalog.QueueResync(ctx, catalog.Target{Bucket: bucket.ID, Key: key}, link); !matchesAny(err, catalog.ErrBacklogFull, catalog.ErrOverloaded) {
+			if err = s.config.Catalog.QueueResync(ctx, catalog.Target{Bucket: bucket.ID, Key: key}, link, record.Sequence{}); !matchesAny(err, catalog.ErrBacklogFull, catalog.ErrOverloaded) {
 				break
 			}
 		}

@@ -7,13 +7,14 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/checksum"
-	"github.com/poolstore/poolstore/internal/objects"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -35,14 +36,10 @@ type keyTransfer struct {
 	link   uint64
 	// created has the new versions, which the replica probably lacks. Their bodies are sent before it asks.
 	created map[record.Sequence]bool
-}
-
-// span is a range of a key's versions, by their sequences at the primary.
-type span struct {
-	newest   record.Sequence // zero is the latest
-	oldest   record.Sequence
-	count    int  // an estimate of its versions
-	isUpdate bool // as in catalog.MirrorVersions
+	// known is what earlier transfers of the key have delivered, and sent is the last adjacent pages of this one.
+	known, sent versionRange
+	// hasSentOlder means that sent may have versions whose records are yet to come.
+	hasSentOlder bool
 }
 
 // sendChanges returns the error of each of changes.
@@ -60,32 +57,55 @@ func (s *Service) sendChanges(id keyWorkerID, bucketName string, w *keyWorker, c
 			byType[change.Type] = append(byType[change.Type], index)
 		}
 	}
-	setErrors := func(indexes []int, err error) {
+	if err != nil {
+		return errs
+	}
+	t.known = s.getDeliveredRange(deliveredRangeID{id, t.link})
+	// Versions go first. After a delete, the replica could briefly show an older version than the primary ever had as its latest.
+	if indexes := byType[catalog.ChangeResync]; len(indexes) > 0 {
+		versions := listVersions(changes, indexes)
+		err := t.sendResync(versions[len(versions)-1])
 		for _, index := range indexes {
 			errs[index] = err
 		}
 	}
-	// Versions go first. After a delete, the replica could briefly show an older version than the primary ever had as its latest.
-	if covered := slices.Concat(byType[:catalog.ChangeDeleted]...); len(byType[catalog.ChangeResync]) > 0 {
-		t.ctx = admission.WithClass(t.ctx, admission.ClassReplication)
-		setErrors(append(covered, byType[catalog.ChangeResync]...), t.sendSpan(span{count: 1}))
-	} else {
-		if indexes := byType[catalog.ChangeCreated]; len(indexes) > 0 {
-			setErrors(indexes, t.sendCreated(changes, indexes))
-		}
-		results := map[record.Sequence]error{}
-		for _, index := range byType[catalog.ChangeUpdated] {
-			version := changes[index].Version
-			if _, isSent := results[version]; !isSent {
-				results[version] = t.sendUpdate(version)
+	if indexes := byType[catalog.ChangeCreated]; len(indexes) > 0 {
+		versions := listVersions(changes, indexes)
+		unsent, err := t.sendCreated(versions)
+		for _, index := range indexes {
+			if err != nil && changes[index].Version.Compare(unsent) <= 0 {
+				errs[index] = err
 			}
-			errs[index] = results[version]
+		}
+	}
+	if merged, isAdjacent := t.known.merge(t.sent); isAdjacent {
+		s.setDeliveredRange(deliveredRangeID{id, t.link}, merged)
+	} else if t.hasSentOlder && !t.sent.isEmpty() {
+		s.setDeliveredRange(deliveredRangeID{id, t.link}, t.sent)
+	}
+	if indexes := byType[catalog.ChangeUpdated]; len(indexes) > 0 {
+		results := t.sendUpdates(listVersions(changes, indexes))
+		for _, index := range indexes {
+			errs[index] = results[changes[index].Version]
 		}
 	}
 	for indexes := range slices.Chunk(byType[catalog.ChangeDeleted], catalog.MaxMirroredVersions) {
-		setErrors(indexes, t.sendDeletes(changes, indexes))
+		err := t.sendDeletes(changes, indexes)
+		for _, index := range indexes {
+			errs[index] = err
+		}
 	}
 	return errs
+}
+
+// listVersions returns the distinct versions of the changes at indexes, newest first.
+func listVersions(changes []keyChange, indexes []int) []record.Sequence {
+	versions := make([]record.Sequence, len(indexes))
+	for position, index := range indexes {
+		versions[position] = changes[index].Version
+	}
+	slices.SortFunc(versions, func(a, b record.Sequence) int { return b.Compare(a) })
+	return slices.Compact(versions)
 }
 
 func (s *Service) newKeyTransfer(id keyWorkerID, bucketName string, w *keyWorker) (*keyTransfer, error) {
@@ -100,32 +120,103 @@ func (s *Service) newKeyTransfer(id keyWorkerID, bucketName string, w *keyWorker
 	}, err
 }
 
-func (t *keyTransfer) sendCreated(changes []keyChange, indexes []int) error {
-	first := changes[indexes[0]].Version
-	covering := span{newest: first, oldest: first, count: len(indexes)}
-	t.created = make(map[record.Sequence]bool, len(indexes))
-	for _, index := range indexes {
-		version := changes[index].Version
-		if t.created[version] = true; version.Compare(covering.newest) > 0 {
-			covering.newest = version
-		} else if version.Compare(covering.oldest) < 0 {
-			covering.oldest = version
+// sendCreated sends versions, which are sorted newest first, and no page without one of them that the replica has.
+// After an error, those above unsent are delivered.
+func (t *keyTransfer) sendCreated(versions []record.Sequence) (unsent record.Sequence, err error) {
+	defer func() { t.created = nil }()
+	t.created = make(map[record.Sequence]bool, len(versions))
+	for _, version := range versions {
+		t.created[version] = true
+	}
+	for {
+		if versions = slices.DeleteFunc(versions, func(version record.Sequence) bool { return t.known.contains(version) || t.sent.contains(version) }); len(versions) == 0 {
+			return unsent, nil
+		}
+		newest := page{from: versions[0], limit: min(len(versions), catalog.MaxMirroredVersions), selected: versions}
+		if err = t.sendPages(newest); errors.Is(err, errUnreadableBody) && len(t.created) > 0 { // the replica may have it, from before this site lost it
+			clear(t.created)
+		} else if err != nil {
+			return versions[0], err
 		}
 	}
-	err := t.sendSpan(covering)
-	if clear(t.created); errors.Is(err, errUnreadableBody) { // the replica may have it, from before this site lost it
-		err = t.sendSpan(covering)
-	}
-	return err
 }
 
-func (t *keyTransfer) sendUpdate(version record.Sequence) error {
-	err := t.sendSpan(span{newest: version, oldest: version, count: 1, isUpdate: true})
-	if errors.Is(err, errVersionMissing) {
-		// The newer versions have to follow it again. A repetition of this change would end once the replica has the one version.
-		return t.config.Catalog.QueueResync(t.ctx, t.source, t.link)
+// sendResync sends the versions from oldest on. A long one replaces itself by a resync of the remaining versions, which survives a failure.
+func (t *keyTransfer) sendResync(oldest record.Sequence) error {
+	defer func(ctx context.Context) { t.ctx = ctx }(t.ctx)
+	t.ctx = admission.WithClass(t.ctx, admission.ClassReplication)
+	startTime := time.Now()
+	var deadline time.Time
+	queueRemainder := func() error {
+		return t.config.Catalog.QueueResync(t.ctx, t.source, t.link, getSuccessor(t.sent.newest))
 	}
-	return err
+	for stack := []page{{oldest: oldest, limit: 1, isResync: true}}; len(stack) > 0; {
+		var err error
+		if stack, err = t.sendTopPage(stack); err != nil {
+			if !t.sent.isEmpty() && queueRemainder() == nil { // its delivery reports an error that persists
+				return nil
+			}
+			return err
+		}
+		switch {
+		case t.sent.isEmpty():
+			deadline = time.Now().Add(max(checkpointInterval, resyncWorkRatio*time.Since(startTime)))
+		case len(stack) > 0 && time.Now().After(deadline) && queueRemainder() == nil:
+			return nil
+		}
+	}
+	t.hasSentOlder = t.hasSentOlder || !oldest.IsZero()
+	return nil
+}
+
+// sendUpdates sends the tags and locks of versions in one round trip, and returns the errors. Its messages may overtake
+// each other, so all have the position of the earliest read, which is above each of their changes.
+func (t *keyTransfer) sendUpdates(versions []record.Sequence) map[record.Sequence]error {
+	results := make(map[record.Sequence]error, len(versions))
+	var missing []record.Sequence
+	for attemptCount := 0; attemptCount < maxPageAttempts && len(versions) > 0; attemptCount++ {
+		reads, errs := make([]*pageRead, len(versions)), make([]error, len(versions))
+		var readers errgroup.Group
+		readers.SetLimit(maxBodyReads)
+		for index, version := range versions {
+			readers.Go(func() error {
+				reads[index], errs[index] = t.readPage(&page{from: version, oldest: version, limit: 1})
+				return nil
+			})
+		}
+		_ = readers.Wait() // the errors are in errs
+		var position record.Sequence
+		for _, read := range reads {
+			if read != nil && (position.IsZero() || read.position.Compare(position) < 0) {
+				position = read.position
+			}
+		}
+		var senders sync.WaitGroup
+		for index, read := range reads {
+			if read != nil {
+				read.position = position
+				senders.Go(func() { errs[index] = t.sendPage(read, true, false) })
+			}
+		}
+		senders.Wait()
+		var stale []record.Sequence
+		for index, version := range versions {
+			if results[version] = errs[index]; errors.Is(errs[index], catalog.ErrStaleMessage) {
+				stale = append(stale, version)
+			} else if matchesAny(errs[index], errVersionMissing, catalog.ErrAnchorMissing) {
+				missing = append(missing, version)
+			}
+		}
+		versions = stale
+	}
+	if len(missing) > 0 {
+		// The newer versions have to follow it again. A repetition of this change would end once the replica has the one version.
+		err := t.config.Catalog.QueueResync(t.ctx, t.source, t.link, slices.MinFunc(missing, record.Sequence.Compare))
+		for _, version := range missing {
+			results[version] = err
+		}
+	}
+	return results
 }
 
 // sendDeletes needs no read. Each read that had one of the versions has a position at or below that of its delete.
@@ -150,93 +241,15 @@ func getSuccessor(sequence record.Sequence) record.Sequence {
 	return record.Sequence{Epoch: sequence.Epoch, Position: sequence.Position + 1}
 }
 
-// page is a part of a span that one read returns. A history can only be read downwards and applied upwards, so pages wait on a stack.
-type page struct {
-	from, oldest record.Sequence
-	limit        int
-	isBelowSpan  bool // so its older versions are sent only if the replica lacks the anchor
-	// followsMissing means that the replica has lacked the anchor, and so needs every body of the page.
-	followsMissing bool
-	attemptCount   int
-}
-
-// sendSpan sends the span's present versions, and before them each older one down to a version that the replica has.
-func (t *keyTransfer) sendSpan(s span) error {
-	stack := []page{{from: s.newest, oldest: s.oldest, limit: min(s.count, catalog.MaxMirroredVersions)}}
-	for len(stack) > 0 {
-		top := &stack[len(stack)-1]
-		read, err := t.readPage(top)
-		if err != nil {
-			return err
-		}
-		older := page{limit: min(8*top.limit, catalog.MaxMirroredVersions)}
-		if read.anchor != nil {
-			older.from = read.anchor.Sequence
-		}
-		if read.anchor != nil && !top.isBelowSpan && read.anchor.Sequence.Compare(top.oldest) >= 0 {
-			// The next read of top has every version above the older page, also those that are written meanwhile.
-			// The replica may hold any of them already, below those that the older page has moved up.
-			older.oldest, top.oldest, top.limit = top.oldest, getSuccessor(read.anchor.Sequence), older.limit
-			stack = append(stack, older)
-			continue
-		}
-		err = t.sendPage(read, s.isUpdate, top.followsMissing)
-		isAnchorMissing := errors.Is(err, catalog.ErrAnchorMissing) && read.anchor != nil
-		switch top.attemptCount++; {
-		case err == nil:
-			stack = stack[:len(stack)-1]
-		case isAnchorMissing && s.isUpdate:
-			return errVersionMissing
-		case top.attemptCount == maxPageAttempts:
-			return err
-		case isAnchorMissing:
-			older.isBelowSpan, top.followsMissing = true, true
-			stack = append(stack, older)
-		case !matchesAny(err, catalog.ErrAnchorMissing, catalog.ErrStaleMessage, objects.ErrDeletedDuringRead):
-			return err
-		}
-	}
-	return nil
-}
-
 func matchesAny(err error, targets ...error) bool {
 	return slices.ContainsFunc(targets, func(target error) bool { return errors.Is(err, target) })
 }
 
-// pageRead is one read of a page.
-type pageRead struct {
-	position record.Sequence
-	readTime int64
-	versions []catalog.Version // oldest first
-	anchor   *catalog.Version  // the one before them, or nil if the key has none
-}
-
-func (t *keyTransfer) readPage(p *page) (*pageRead, error) {
-	read := &pageRead{readTime: t.config.Now().UnixNano()}
-	history, err := t.config.Catalog.ReadHistory(t.ctx, &catalog.HistoryRequest{Target: t.source, From: p.from, Limit: p.limit + 1, WithBody: t.created[p.from]})
-	if err != nil {
-		return nil, err
-	}
-	count := slices.IndexFunc(history.Versions, func(version catalog.Version) bool { return version.Sequence.Compare(p.oldest) < 0 })
-	if count < 0 && history.IsEnd {
-		count = len(history.Versions)
-	} else if count < 0 {
-		count = len(history.Versions) - 1
-	}
-	if count < len(history.Versions) {
-		read.anchor = &history.Versions[count]
-	}
-	if len(history.Placeholders) > 0 && history.Placeholders[0] < count {
-		return nil, fmt.Errorf("version %s: %w; delete it, so that the newer ones can be replicated",
-			history.Versions[history.Placeholders[0]].VersionID(), record.ErrCorrupt)
-	}
-	read.position, read.versions = history.Position, history.Versions[:count]
-	slices.Reverse(read.versions)
-	return read, nil
-}
-
 // sendPage sends the records of a page, and then the bodies from the first version that the replica lacks.
 func (t *keyTransfer) sendPage(read *pageRead, isUpdate, areMissing bool) error {
+	if read.unreadableErr != nil {
+		return read.unreadableErr
+	}
 	request := catalog.MirrorVersions{Link: t.link, Position: read.position, ReadTime: read.readTime, IsUpdate: isUpdate}
 	if read.anchor != nil {
 		request.Anchor = read.anchor.VersionID()
@@ -339,7 +352,7 @@ func describeReadError(version *catalog.Version, err error) error {
 }
 
 func (t *keyTransfer) streamVersion(m *message, version *catalog.Version) (int, error) {
-	t.worker.isStreaming.Store(true)
+	t.worker.isLongTransfer.Store(true)
 	if err := t.streamSlots.Acquire(t.ctx, 1); err != nil {
 		return 0, err
 	}

@@ -48,8 +48,8 @@ type keyWorkerID struct {
 // keyWorker sends one key's changes, one exchange at a time. Those that arrive meanwhile share the next,
 // so a key that changes a thousand times a second needs no more round trips than any other.
 type keyWorker struct {
-	waiting     []keyChange // guarded by Service.mutex
-	isStreaming atomic.Bool
+	waiting        []keyChange // guarded by Service.mutex
+	isLongTransfer atomic.Bool // it streams a body, or sends several pages
 }
 
 // keyChange is one record of a batch.
@@ -93,15 +93,15 @@ func (s sender) Send(ctx context.Context, batch *outbox.Batch) (err error) {
 				batch.Acknowledge(result.index)
 			}
 		case <-ticker.C:
-			stragglerCount = len(batch.Records)/stragglerRatio + countStreaming(remainingCounts)
+			stragglerCount = len(batch.Records)/stragglerRatio + countLongTransfers(remainingCounts)
 		}
 	}
 	return err
 }
 
-func countStreaming(workers map[*keyWorker]int) (count int) {
+func countLongTransfers(workers map[*keyWorker]int) (count int) {
 	for w := range workers {
-		if w.isStreaming.Load() {
+		if w.isLongTransfer.Load() {
 			count++
 		}
 	}
@@ -143,7 +143,7 @@ func (s *Service) runKeyWorker(id keyWorkerID, bucketName string, w *keyWorker) 
 			return
 		}
 		s.mutex.Unlock()
-		w.isStreaming.Store(false)
+		w.isLongTransfer.Store(false)
 		errs := s.sendChanges(id, bucketName, w, changes)
 		for index, change := range changes {
 			if errs[index] != nil {

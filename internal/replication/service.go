@@ -68,6 +68,7 @@ type Service struct {
 	mutex       sync.Mutex
 	clients     map[string]*siteClient // by cluster ID
 	keyWorkers  map[keyWorkerID]*keyWorker
+	delivered   map[deliveredRangeID]versionRange
 	quarantines map[quarantineID]*quarantineJob
 }
 
@@ -81,7 +82,7 @@ func New(config Config) *Service {
 		config: config, verifier: auth.NewVerifier(auth.Config{GetSettings: config.Agent.GetSettings, Now: config.Now}), tasks: wait.NewGate(),
 		sentBytes: semaphore.NewWeighted(maxBufferedBytes), receivedBytes: semaphore.NewWeighted(maxBufferedBytes),
 		streamSlots: semaphore.NewWeighted(maxStreams), clients: map[string]*siteClient{},
-		keyWorkers: map[keyWorkerID]*keyWorker{}, quarantines: map[quarantineID]*quarantineJob{},
+		keyWorkers: map[keyWorkerID]*keyWorker{}, delivered: map[deliveredRangeID]versionRange{}, quarantines: map[quarantineID]*quarantineJob{},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.routes = s.newSiteRoutes()

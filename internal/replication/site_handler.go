@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -223,13 +224,34 @@ func (s *Service) applyMessage(ctx context.Context, m *message, keyID string, bo
 		if err != nil || deletes.IsQuarantined {
 			return 0, cmp.Or(err, errLocalFlag)
 		}
-		return 0, s.config.Catalog.MirrorDeletes(ctx, target, &deletes)
+		for ids := range slices.Chunk(deletes.IDs, maxEntryVersions) {
+			deletes.IDs = ids
+			if err := s.config.Catalog.MirrorDeletes(ctx, target, &deletes); err != nil {
+				return 0, err
+			}
+		}
+		return 0, nil
 	}
 	request, err := catalog.DecodeMirrorVersions(m.payload)
 	if err != nil || request.IsLocal {
 		return 0, cmp.Or(err, errLocalFlag)
 	}
-	count, err = s.storeVersions(ctx, target, &request, body)
+	for len(request.Versions) > maxEntryVersions {
+		part := request
+		part.Versions, request.Versions = request.Versions[:maxEntryVersions], request.Versions[maxEntryVersions:]
+		partCount, err := s.applyVersions(ctx, target, part, io.LimitReader(body, part.CountBodyBytes()))
+		if count += partCount; err != nil || partCount < maxEntryVersions {
+			return count, err
+		}
+		request.Anchor = part.Versions[maxEntryVersions-1].GetID()
+	}
+	lastCount, err := s.applyVersions(ctx, target, request, body)
+	return count + lastCount, err
+}
+
+// applyVersions applies request with one log entry, and with a second one if it stops at a retained version.
+func (s *Service) applyVersions(ctx context.Context, target catalog.Target, request catalog.MirrorVersions, body io.Reader) (int, error) {
+	count, err := s.storeVersions(ctx, target, &request, body)
 	if err != nil || count >= len(request.Versions) || request.IsUpdate || !request.Versions[count].HasBody {
 		return count, err
 	}

@@ -25,6 +25,9 @@ const (
 	maxStreams = 32
 	// maxBodyReads bounds the parallel reads for one message.
 	maxBodyReads = 16
+	// maxEntryVersions bounds the part of a message that one log entry of the replica applies. During a move, that entry
+	// carries two pages of source records for each version.
+	maxEntryVersions = 256
 
 	// requestDelay lets the messages of many keys share a request, until it has maxRequestMessages or requestBytes.
 	requestDelay       = 4 * time.Millisecond
@@ -45,11 +48,18 @@ const (
 
 	// maxPageAttempts bounds the reads of one page of a key that is changing. The outbox then retries later.
 	maxPageAttempts = 5
-	// A batch frees its slot once it waits for at most one key in stragglerRatio of its records, apart from those that stream a body.
+	// A page below a missing anchor is pageGrowth times as long as the one above it, and a search probes pageGrowth times as many
+	// pages in each round trip. So it finds the end of a million missing versions in four.
+	pageGrowth = 8
+	// maxDeliveredRanges take about 10 MB. A key whose range is evicted sends the versions of its remaining records again.
+	maxDeliveredRanges = 1 << 16
+	// A resync runs resyncWorkRatio times as long as it took to find its first page before it stores its progress, and at least checkpointInterval.
+	resyncWorkRatio = 4
+	// A batch frees its slot once it waits for at most one key in stragglerRatio of its records, apart from those in a long transfer.
 	stragglerRatio = 4
 	// maxWaitingChanges fill a key's next message. Later ones are postponed, so that one key's backlog cannot take every slot.
 	maxWaitingChanges = catalog.MaxMirroredVersions
-	// slowCheckInterval is how soon a batch notices the keys that stream a body.
+	// slowCheckInterval is how soon a batch notices the keys that are in a long transfer.
 	slowCheckInterval = 100 * time.Millisecond
 
 	// probeInterval bounds how long an old primary takes writes after it can reach a promoted site. It grows beyond probedBuckets.
@@ -62,7 +72,7 @@ const (
 	listedVersions = 4000
 	// keyConcurrency is the number of keys that such a step reads at once.
 	keyConcurrency = 64
-	// checkpointInterval bounds the work that a new coordinator of a scan repeats.
+	// checkpointInterval bounds the work that a new leader repeats of a scan or of a resync.
 	checkpointInterval = 5 * time.Second
 	// quarantineWait is how long a request waits for the copy of a version, which continues afterwards.
 	quarantineWait = 10 * time.Second

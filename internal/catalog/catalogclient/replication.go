@@ -56,11 +56,9 @@ func (c *ReplicationClient) ReadPending(ctx context.Context, target catalog.Targ
 	return pending, err
 }
 
-// QueueResync makes the primary send all versions of a key that the replica lacks.
-func (c *ReplicationClient) QueueResync(ctx context.Context, target catalog.Target, link uint64) error {
-	_, err := c.callKey(ctx, &keyCall{
-		op: catalog.OpQueueResync, target: target, payload: codec.AppendUint64(nil, link), oldestEpoch: catalog.ReadsNoVersion,
-	})
+// QueueResync makes the primary send each version of a key that the replica lacks, from the sequence oldest on.
+func (c *ReplicationClient) QueueResync(ctx context.Context, target catalog.Target, link uint64, oldest record.Sequence) error {
+	_, err := c.callKey(ctx, &keyCall{op: catalog.OpQueueResync, target: target, payload: catalog.EncodeResync(link, oldest), oldestEpoch: catalog.ReadsNoVersion})
 	return err
 }
 

@@ -26,7 +26,7 @@ func getReplicationOperation(op catalog.Opcode) operation {
 	case catalog.OpReadPending:
 		found.keyRead = evaluateReadPending
 	case catalog.OpQueueResync:
-		found.keyWrite = newEntryHandler(decodeLink, evaluateQueueResync)
+		found.keyWrite = newEntryHandler(decodeResync, evaluateQueueResync)
 	case catalog.OpMirrorVersions:
 		found.keyWrite = newEntryHandler(catalog.DecodeMirrorVersions, evaluateMirrorVersions)
 	case catalog.OpMirrorDeletes:
@@ -97,17 +97,23 @@ func (k *keyContext) encodeChangeKey(kind record.Kind, sequence record.Sequence)
 	return identity.EncodeOutboxKey(k.bucket.Replication.BucketName)
 }
 
-func decodeLink(payload []byte) (uint64, error) {
+// decodeResync returns the payload of OpQueueResync as the change that it adds.
+func decodeResync(payload []byte) (catalog.Change, error) {
 	r := codec.NewReader(payload)
-	link := r.Uint64()
-	return link, r.Finish()
+	change := catalog.Change{Type: catalog.ChangeResync, Link: r.Uint64()}
+	if r.Len() > 0 {
+		if change.Version = record.ReadSequence(r); change.Version.IsZero() {
+			r.Failf("a resync ends with a zero sequence")
+		}
+	}
+	return change, r.Finish()
 }
 
-func evaluateQueueResync(k *keyContext, link uint64) ([]byte, error) {
-	if replication := k.bucket.Replication; replication == nil || !replication.Role.IsSending() || replication.Link != link {
+func evaluateQueueResync(k *keyContext, change catalog.Change) ([]byte, error) {
+	if replication := k.bucket.Replication; replication == nil || !replication.Role.IsSending() || replication.Link != change.Link {
 		return nil, catalog.ErrOtherLink
 	}
-	k.insertChange(record.KindResync, catalog.Change{Type: catalog.ChangeResync})
+	k.insertChange(record.KindResync, change)
 	return nil, nil
 }
 

@@ -3,6 +3,7 @@ package statemachine
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -114,10 +115,27 @@ func evaluateMirrorVersions(k *keyContext, message catalog.MirrorVersions) ([]by
 			location, offset = k.location.Slice(offset, version.Value.StoredSize()), offset+version.Value.StoredSize()
 		}
 		if previous, err = w.mirrorVersion(version, location, previous); err != nil || previous.IsZero() {
-			return codec.AppendUvarint(nil, index), err
+			later := message.Versions[index+1:]
+			return codec.AppendUvarint(nil, index), k.addSourceQueries(err, len(later), func(index int) string { return later[index].GetID() })
 		}
 	}
 	return codec.AppendUvarint(nil, len(message.Versions)), nil
+}
+
+// addSourceQueries returns err. If that asks for source records, it adds what the lookups of idCount further IDs will need.
+// A message would otherwise take one or two rounds of source reads for each of its versions.
+func (k *keyContext) addSourceQueries(err error, idCount int, getID func(index int) string) error {
+	missing, isMissing := errors.AsType[*missingSourceError](err)
+	if !isMissing || missing.isNullLookup || k.reader.batch != nil {
+		return err
+	}
+	for index := range idCount {
+		_, lookupErr := k.findVersionByID(getID(index))
+		if further, isMissing := errors.AsType[*missingSourceError](lookupErr); isMissing && !further.isNullLookup {
+			missing.further = append(missing.further, SourceQuery(*further))
+		}
+	}
+	return err
 }
 
 // mirrorVersion returns the version's local sequence, which is at least previous, or zero if it needs the body.
@@ -225,10 +243,11 @@ func evaluateMirrorDeletes(k *keyContext, message catalog.MirrorDeletes) ([]byte
 		return nil, err
 	}
 	var removed []record.Sequence // two IDs can lead to one placeholder
-	for _, id := range message.IDs {
+	for index, id := range message.IDs {
 		version, err := k.findVersionByID(id)
 		if err != nil {
-			return nil, err
+			later := message.IDs[index+1:]
+			return nil, k.addSourceQueries(err, len(later), func(index int) string { return later[index] })
 		}
 		if version == nil || slices.Contains(removed, version.key.Sequence()) {
 			continue

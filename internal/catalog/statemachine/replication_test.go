@@ -166,6 +166,7 @@ func FuzzDecodeReplication(f *testing.F) {
 	f.Add(record.AppendSequence(codec.AppendUint64(nil, 1), record.Sequence{Epoch: 1, Position: 2}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		requireRoundTrip(t, data, decodeDroppedBody, func(d *droppedBody) []byte { return record.AppendSequence(codec.AppendUint64(nil, d.link), d.version) })
+		requireRoundTrip(t, data, decodeResync, func(change *catalog.Change) []byte { return catalog.EncodeResync(change.Link, change.Version) })
 		requireRoundTrip(t, data, catalog.DecodeChange, func(change *catalog.Change) []byte { return change.AppendTo(nil) })
 		requireRoundTrip(t, data, catalog.DecodeMirrorDeletes, (*catalog.MirrorDeletes).Encode)
 		requireRoundTrip(t, data, catalog.DecodeMirrorVersions, (*catalog.MirrorVersions).Encode)

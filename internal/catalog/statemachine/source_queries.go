@@ -46,7 +46,7 @@ func (q *sourceRequest) encode() []byte {
 func decodeSourceRequest(payload []byte) (sourceRequest, error) {
 	r := codec.NewReader(payload)
 	q := sourceRequest{slot: clustermap.Slot(r.Uint16()), sealEpoch: clustermap.Epoch(r.Uvarint())}
-	q.SourceQuery = SourceQuery{r.Bytes(), r.Bytes(), int(r.Size()), r.Bool()}
+	q.SourceQuery = SourceQuery{lower: r.Bytes(), upper: r.Bytes(), limit: int(r.Size()), isNullLookup: r.Bool()}
 	for r.Len() > 0 && r.Err() == nil {
 		q.deleted = append(q.deleted, record.ReadSequence(r))
 	}
@@ -91,13 +91,24 @@ func (s *Store) FetchSourceRecords(
 			return err
 		}
 	}
-	replies := make([]sourceReply, len(state.Sources))
+	requests := make([]sourceRequest, 0, (1+len(query.further))*len(state.Sources))
+	addRequests := func(query SourceQuery, deleted []record.Sequence) {
+		for _, source := range state.Sources {
+			requests = append(requests, sourceRequest{query, q.Header.Slot, source.SealEpoch, deleted})
+		}
+	}
+	addRequests(query, deleted)
+	for _, further := range query.further {
+		addRequests(further, nil)
+	}
+	replies := make([]sourceReply, len(requests))
 	fetchReply := func(index int) {
-		source := state.Sources[index]
-		request := sourceRequest{query, q.Header.Slot, source.SealEpoch, deleted}
-		data, err := read(source.Set, request.encode())
-		replies[index] = decodeSourceReply(data, source.Set)
-		replies[index].err = cmp.Or(err, replies[index].err)
+		source := state.Sources[index%len(state.Sources)].Set
+		data, err := read(source, requests[index].encode())
+		replies[index] = decodeSourceReply(data, source)
+		if err = cmp.Or(err, replies[index].err); err != nil {
+			replies[index].err = fmt.Errorf("read source set %d: %w", source, err)
+		}
 	}
 	var others sync.WaitGroup
 	for index := 1; index < len(replies); index++ {
@@ -108,7 +119,7 @@ func (s *Store) FetchSourceRecords(
 	pages := make([]sourcePage, len(replies))
 	for index, reply := range replies {
 		if reply.err != nil {
-			return fmt.Errorf("read source set %d: %w", state.Sources[index].Set, reply.err)
+			return reply.err
 		}
 		if reply.highestReceipt.Compare(e.highestReceipt) > 0 {
 			e.highestReceipt = reply.highestReceipt
@@ -118,8 +129,10 @@ func (s *Store) FetchSourceRecords(
 	e.hasPassedBarrier = false
 	if query.isNullLookup {
 		e.addNullPages(pages)
-	} else {
-		e.pages = append(e.pages, combinePages(pages))
+		return nil
+	}
+	for rangePages := range slices.Chunk(pages, len(state.Sources)) {
+		e.pages = append(e.pages, combinePages(rangePages))
 	}
 	return nil
 }

@@ -55,6 +55,8 @@ type SourceQuery struct {
 	lower, upper []byte
 	limit        int  // the number of records that will probably be enough
 	isNullLookup bool // lower is a version prefix, and only its null version is needed
+	// further are other ranges that the operation will need. They are read in the same round. A null lookup neither has nor is one.
+	further []SourceQuery
 }
 
 func newRecordQuery(key record.Key) *SourceQuery {
