@@ -16,8 +16,10 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/admin"
 	"github.com/poolstore/poolstore/internal/bench"
 	"github.com/poolstore/poolstore/internal/devcluster"
+	"github.com/poolstore/poolstore/internal/display"
 	"github.com/poolstore/poolstore/internal/replication"
 	"github.com/poolstore/poolstore/test/harness"
 )
@@ -26,6 +28,9 @@ var (
 	replicatedRateFlag = flag.Float64("replicated-rate", 20_000, "PUTs a second in BenchmarkReplication")
 	existingCountFlag  = flag.Int64("existing-versions", 200_000, "versions that are stored before BenchmarkReplication pairs the sites")
 	siteRoundTripFlag  = flag.Duration("site-round-trip", 80*time.Millisecond, "round trip between the sites in BenchmarkReplication")
+	phaseCountFlag     = flag.Int("replicated-phases", 3, "phases with a replica in BenchmarkReplication")
+	outageFlag         = flag.Duration("site-outage", time.Minute, "duration of the link's outage in BenchmarkReplication, or 0 for none")
+	compareFlag        = flag.Bool("compare-sites", true, "end BenchmarkReplication with a comparison of all versions")
 )
 
 // siteLink delays the bytes of each direction, and limits no rate.
@@ -70,79 +75,127 @@ func (l *siteLink) copyDelayed(destination io.WriteCloser, source io.Reader) {
 	_ = destination.Close() // likewise
 }
 
-// BenchmarkReplication sends PUTs of 1 KiB to two sets of 4+2, whose replica has the same shape. The lag is the age of
-// the oldest undelivered change, sampled ten times a second.
-func BenchmarkReplication(b *testing.B) {
-	const bucket = "poolbench"
-	existingCount := *existingCountFlag
-	shape, link := devcluster.PoolShape{NodeCount: 12, DriveCount: 1, SetSize: 6, Parity: 2}, &siteLink{}
-	east := harness.StartConfiguredCluster(b, devcluster.Config{Directory: b.TempDir()}, 1, shape)
-	west := harness.StartConfiguredCluster(b, devcluster.Config{Directory: b.TempDir()}, 1, shape)
+// sitePair is two clusters of one shape, and the link from east to west.
+type sitePair struct {
+	east, west *harness.Cluster
+	link       siteLink
+}
+
+const replicatedBucket = "poolbench"
+
+func startSitePair(b *testing.B) *sitePair {
+	shape, p := devcluster.PoolShape{NodeCount: 12, DriveCount: 1, SetSize: 6, Parity: 2}, &sitePair{}
+	p.east = harness.StartConfiguredCluster(b, devcluster.Config{Directory: b.TempDir()}, 1, shape)
+	p.west = harness.StartConfiguredCluster(b, devcluster.Config{Directory: b.TempDir()}, 1, shape)
 	var urls []string
-	for _, node := range west.Nodes {
-		urls = append(urls, link.listen(b, node.Endpoint))
+	for _, node := range p.west.Nodes {
+		urls = append(urls, p.link.listen(b, node.Endpoint))
 	}
 	secretFile := filepath.Join(b.TempDir(), "secret")
-	require.NoError(b, os.WriteFile(secretFile, []byte(west.SecretKey), 0o600))
-	east.MustRunCLI("site", "add", "west", "--url", strings.Join(urls, ","), "--access-key", west.AccessKey, "--secret-key-file", secretFile)
-	_, err := west.ConnectS3(west.Nodes[0]).CreateBucket(b.Context(), &s3.CreateBucketInput{Bucket: new(bucket), ObjectLockEnabledForBucket: new(true)})
+	require.NoError(b, os.WriteFile(secretFile, []byte(p.west.SecretKey), 0o600))
+	p.east.MustRunCLI("site", "add", "west", "--url", strings.Join(urls, ","), "--access-key", p.west.AccessKey, "--secret-key-file", secretFile)
+	_, err := p.west.ConnectS3(p.west.Nodes[0]).CreateBucket(b.Context(), &s3.CreateBucketInput{Bucket: new(replicatedBucket), ObjectLockEnabledForBucket: new(true)})
 	require.NoError(b, err)
+	return p
+}
+
+func (p *sitePair) startReplication(b *testing.B) {
+	_, err := p.east.ConnectS3(p.east.Nodes[0]).PutBucketReplication(b.Context(), &s3.PutBucketReplicationInput{
+		Bucket: new(replicatedBucket), ReplicationConfiguration: &types.ReplicationConfiguration{
+			Role:  new("arn:aws:iam::000000000000:role/west"),
+			Rules: []types.ReplicationRule{{Status: types.ReplicationRuleStatusEnabled, Destination: &types.Destination{Bucket: new("arn:aws:s3:::" + replicatedBucket)}}},
+		},
+	})
+	require.NoError(b, err)
+}
+
+func (p *sitePair) getBacklog(b *testing.B, client *admin.Client) replication.Backlog {
+	status, err := client.GetReplicationStatus(b.Context(), replicatedBucket)
+	require.NoError(b, err)
+	require.NotEqual(b, replication.StateInterrupted, status.State, status.Problem)
+	return status.Backlog
+}
+
+// waitForReplica returns the time that it has waited.
+func (p *sitePair) waitForReplica(b *testing.B) time.Duration {
+	startTime := time.Now()
+	for client := p.east.ConnectAdmin(); ; {
+		if backlog := p.getBacklog(b, client); backlog.IsEmpty() {
+			return time.Since(startTime)
+		}
+	}
+}
+
+// BenchmarkReplication sends PUTs of 1 KiB to two sets of 4+2, whose replica has the same shape. The lag is the age of
+// the oldest undelivered change, sampled ten times a second. The PUTs continue during the catch-up after an outage.
+func BenchmarkReplication(b *testing.B) {
+	p := startSitePair(b)
+	east, west := p.east, p.west
 	workload := bench.Small()
 	workload.Mix = bench.Mix{bench.Put: 1}
-	session, client := east.LoadVersions(workload, existingCount), east.ConnectAdmin()
-	sendPuts := func(name string, observe func()) int64 {
-		eastSeconds, westSeconds := sumProcessSeconds(b, east.Nodes), sumProcessSeconds(b, west.Nodes)
+	session, client := east.LoadVersions(workload, *existingCountFlag), east.ConnectAdmin()
+	sendPuts := func(name string, duration time.Duration, observe func() (isDone bool)) int64 {
+		eastSeconds, westSeconds, startTime := sumProcessSeconds(b, east.Nodes), sumProcessSeconds(b, west.Nodes), time.Now()
 		traffic := session.StartTraffic(b.Context(), bench.TrafficOptions{Rate: *replicatedRateFlag})
-		for deadline := time.Now().Add(*putDurationFlag); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
-			observe()
+		for time.Since(startTime) < duration && !observe() {
+			time.Sleep(20 * time.Millisecond)
 		}
+		duration = time.Since(startTime)
 		result := traffic.Stop()
 		require.NoError(b, result.Err())
 		count := float64(result.RequestCount)
-		b.Logf("%s: %.0f PUTs/s, CPU of each %.0f µs at the primary and %.0f at the replica, PUT p99 %v", name, count/putDurationFlag.Seconds(),
+		b.Logf("%s: %.0f PUTs/s, CPU of each %.0f µs at the primary and %.0f at the replica, PUT p99 %v", name, count/duration.Seconds(),
 			1e6*(sumProcessSeconds(b, east.Nodes)-eastSeconds)/count, 1e6*(sumProcessSeconds(b, west.Nodes)-westSeconds)/count,
 			result.Timeline.Summarize(func(int64) bool { return true }).GetTotal().GetQuantile(0.99).Round(time.Millisecond))
 		return result.RequestCount
 	}
-	waitForReplica := func(name string, count int64) {
-		startTime := time.Now()
-		east.MustRunCLI("replication", "status", bucket, "--wait")
-		b.Logf("  %s: %d versions in %.1f s, %.0f a second", name, count, time.Since(startTime).Seconds(), float64(count)/time.Since(startTime).Seconds())
+	logRate := func(name string, count int64, duration time.Duration) {
+		b.Logf("  %s: %d versions in %.1f s, %.0f a second", name, count, duration.Seconds(), float64(count)/duration.Seconds())
 	}
 
-	count := existingCount + sendPuts("no replica", func() {})
-	_, err = east.ConnectS3(east.Nodes[0]).PutBucketReplication(b.Context(), &s3.PutBucketReplicationInput{
-		Bucket: new(bucket), ReplicationConfiguration: &types.ReplicationConfiguration{
-			Role:  new("arn:aws:iam::000000000000:role/west"),
-			Rules: []types.ReplicationRule{{Status: types.ReplicationRuleStatusEnabled, Destination: &types.Destination{Bucket: new("arn:aws:s3:::" + bucket)}}},
-		},
-	})
-	require.NoError(b, err)
-	waitForReplica("existing", count)
-	for range 3 {
+	count := *existingCountFlag + sendPuts("no replica", *putDurationFlag, func() bool { return false })
+	p.startReplication(b)
+	logRate("existing", count, p.waitForReplica(b))
+	for range *phaseCountFlag {
 		var lags []float64
-		sendPuts("replicated", func() {
-			status, err := client.GetReplicationStatus(b.Context(), bucket)
-			require.NoError(b, err)
-			require.NotEqual(b, replication.StateInterrupted, status.State, status.Problem)
-			lags = append(lags, status.Backlog.AgeSeconds)
+		sendPuts("replicated", *putDurationFlag, func() bool {
+			lags = append(lags, p.getBacklog(b, client).AgeSeconds)
+			return false
 		})
 		slices.Sort(lags)
 		b.Logf("  lag in %d samples: median %.2f s, max %.2f s", len(lags), lags[len(lags)/2], lags[len(lags)-1])
-		east.MustRunCLI("replication", "status", bucket, "--wait")
+		p.waitForReplica(b)
 	}
-	link.isDown.Store(true)
-	count = sendPuts("outage", func() {})
-	link.isDown.Store(false)
-	getBacklog := func() int64 {
-		status, err := client.GetReplicationStatus(b.Context(), bucket)
-		require.NoError(b, err)
-		return status.Backlog.ChangeCount
+	if *outageFlag > 0 {
+		p.link.isDown.Store(true)
+		count = sendPuts("outage", *outageFlag, func() bool { return false })
+		p.link.isDown.Store(false)
+		for p.getBacklog(b, client).ChangeCount >= count*99/100 { // the retry delay is no part of the rate
+			time.Sleep(20 * time.Millisecond)
+		}
+		backlog, startTime := p.getBacklog(b, client), time.Now()
+		count = backlog.ChangeCount
+		count += sendPuts("catch-up", 2**outageFlag, func() bool {
+			backlog = p.getBacklog(b, client)
+			return float64(backlog.ChangeCount) < *replicatedRateFlag // the writes of one second
+		})
+		logRate("backlog and new writes", count-backlog.ChangeCount, time.Since(startTime))
+		p.waitForReplica(b)
 	}
-	for getBacklog() >= count*99/100 { // the retry delay is no part of the rate
-		time.Sleep(20 * time.Millisecond)
+	if startTime := time.Now(); *compareFlag {
+		b.Logf("%s in %.1f s", strings.TrimSpace(east.MustRunCLI("replication", "compare", replicatedBucket)), time.Since(startTime).Seconds())
 	}
-	waitForReplica("backlog", getBacklog())
-	startTime := time.Now()
-	b.Logf("%s in %.1f s", strings.TrimSpace(east.MustRunCLI("replication", "compare", bucket)), time.Since(startTime).Seconds())
+}
+
+// BenchmarkReplicationOfLargeBodies copies existing versions of one size over the delayed link.
+func BenchmarkReplicationOfLargeBodies(b *testing.B) {
+	const totalBytes = 2 << 30
+	for _, size := range []int64{64 << 10, 512 << 10, 4 << 20, 128 << 20} {
+		b.Run(display.FormatBytes(size), func(b *testing.B) {
+			p := startSitePair(b)
+			p.east.LoadVersions(bench.Workload{Name: "large", StoredSizes: bench.Sizes{Median: size}, VersionsPerKey: 1}, totalBytes/size)
+			p.startReplication(b)
+			b.ReportMetric(totalBytes/1e6/p.waitForReplica(b).Seconds(), "MB/s")
+		})
+	}
 }
