@@ -64,13 +64,13 @@ func (c *ReplicationClient) QueueResync(ctx context.Context, target catalog.Targ
 
 // MirrorVersions applies an encoded catalog.MirrorVersions, and returns how many of its versions the replica has.
 func (c *ReplicationClient) MirrorVersions(ctx context.Context, target catalog.Target, message []byte, body catalog.Body) (int, error) {
-	reply, err := c.callKey(ctx, c.newMirrorCall(catalog.OpMirrorVersions, target, message, body))
+	reply, err := c.callKey(ctx, &keyCall{op: catalog.OpMirrorVersions, target: target, payload: message, body: body})
 	return int(codec.NewReader(reply).Size()), err
 }
 
 // MirrorDeletes applies message.
 func (c *ReplicationClient) MirrorDeletes(ctx context.Context, target catalog.Target, message *catalog.MirrorDeletes) error {
-	_, err := c.callKey(ctx, c.newMirrorCall(catalog.OpMirrorDeletes, target, message.Encode(), catalog.Body{}))
+	_, err := c.callKey(ctx, &keyCall{op: catalog.OpMirrorDeletes, target: target, payload: message.Encode()})
 	return err
 }
 
@@ -78,12 +78,4 @@ func (c *ReplicationClient) MirrorDeletes(ctx context.Context, target catalog.Ta
 func (c *ReplicationClient) DropMirroredBody(ctx context.Context, target catalog.Target, link uint64, version record.Sequence) error {
 	_, err := c.callKey(ctx, &keyCall{op: catalog.OpDropMirroredBody, target: target, payload: record.AppendSequence(codec.AppendUint64(nil, link), version)})
 	return err
-}
-
-func (c *ReplicationClient) newMirrorCall(op catalog.Opcode, target catalog.Target, payload []byte, body catalog.Body) *keyCall {
-	call := &keyCall{op: op, target: target, payload: payload, body: body}
-	if c.view.GetMap().Run == nil { // the slot has probably no source, so a dry run would find nothing to read
-		call.oldestEpoch = catalog.ReadsNoVersion
-	}
-	return call
 }

@@ -170,9 +170,18 @@ func (k *keyContext) removeAlias(version *mergedRecord) {
 // findExternalVersion returns the live version with an external ID, or nil.
 func (k *keyContext) findExternalVersion(externalID string) (*mergedRecord, error) {
 	identity := k.getAliasIdentity(externalID, record.Sequence{})
-	prefix := identity.AppendKeyPrefix(nil)
+	last := identity.AppendKey(nil)
+	if len(k.slotState.Sources) == 0 { // a second alias with that hash is rare
+		alias, err := k.findFirstRecord(last)
+		if alias == nil {
+			return nil, err
+		}
+		if version, err := k.getAliasedVersion(alias.key.Sequence(), externalID); version != nil || err != nil {
+			return version, err
+		}
+	}
 	var sequences []record.Sequence
-	err := k.scanRecords(prefix, record.GetPrefixEnd(prefix), 2, func(alias *mergedRecord) bool {
+	err := k.scanRecords(last.Prefix(), record.GetPrefixEnd(last.Prefix()), 2, func(alias *mergedRecord) bool {
 		sequences = append(sequences, alias.key.Sequence())
 		return true
 	})
@@ -180,12 +189,19 @@ func (k *keyContext) findExternalVersion(externalID string) (*mergedRecord, erro
 		return nil, err
 	}
 	for _, sequence := range sequences {
-		version, err := k.getRecord(k.encodeKey(record.KindVersion, sequence))
-		// A corrupt version may have lost its ID. It must give its error, not "not found".
-		if err != nil || version != nil && (version.value.IsPlaceholder() || !version.value.IsIntact() ||
-			version.value.DecodeSummary().External.ID == externalID) {
+		if version, err := k.getAliasedVersion(sequence, externalID); version != nil || err != nil {
 			return version, err
 		}
 	}
 	return nil, nil
+}
+
+// getAliasedVersion returns the live version with sequence, unless it has another ID than externalID.
+func (k *keyContext) getAliasedVersion(sequence record.Sequence, externalID string) (*mergedRecord, error) {
+	version, err := k.getRecord(k.encodeKey(record.KindVersion, sequence))
+	// A corrupt version may have lost its ID. It must give its error, not "not found".
+	if version != nil && !version.value.IsPlaceholder() && version.value.IsIntact() && version.value.DecodeSummary().External.ID != externalID {
+		return nil, nil
+	}
+	return version, err
 }

@@ -87,6 +87,20 @@ func (k *keyContext) scanRecords(lower, upper []byte, expectedCount int, visit f
 	return nil
 }
 
+// findFirstRecord returns the first live alias or fence that differs from last only in its sequence, which is zero in last.
+// Unlike a scan, it can be prefetched while the slot has no sources.
+func (k *keyContext) findFirstRecord(last record.Key) (first *mergedRecord, err error) {
+	if len(k.slotState.Sources) == 0 {
+		if key, stored := k.reader.getFirstStored(last); key == nil {
+			return nil, nil
+		} else if stored.IsLive() {
+			return k.mergeRecord(key, stored, nil)
+		}
+	}
+	err = k.scanRecords(last.Prefix(), record.GetPrefixEnd(last.Prefix()), 1, func(found *mergedRecord) bool { first = found; return false })
+	return first, err
+}
+
 // countTombstones returns how many of the owner's first records in [lower, upper) are tombstones, up to
 // minDeletedRangeRecords. Each may hide a source's record, and asking for its successor later would take another round trip.
 func (k *keyContext) countTombstones(lower, upper []byte) (count int) {

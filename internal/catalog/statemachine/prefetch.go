@@ -12,8 +12,8 @@ import (
 const (
 	// maxPrefetchBytes leaves out records whose copy in the log costs more than their lookup.
 	maxPrefetchBytes = 4 << 10
-	// With writeTrackerSlots, the few hundred writes between a dry run and its apply invalidate about 2% of prefetches.
-	writeTrackerSlots = 1 << 14
+	// With writeTrackerSlots, the few thousand writes that a replica's catch-up puts between a dry run and its apply invalidate about 5% of prefetches.
+	writeTrackerSlots = 1 << 16
 )
 
 // prefetch holds the point reads of a write's dry run. The proposal carries it, so a
@@ -21,7 +21,7 @@ const (
 // applying goroutine of every replica. It changes the cost of a command, never its result.
 type prefetch struct {
 	position uint64 // the reads saw at least the commands up to this position
-	pairs    []byte // {key value}..., where an empty value means an absent key
+	pairs    []byte // {key value}..., where an empty value means an absent key; see also reader.getFirstStored
 }
 
 func (p *prefetch) appendTo(dst []byte) []byte {
@@ -74,8 +74,17 @@ type writeTracker struct {
 	byFirstByte [256]uint64
 }
 
+// getTrackedPrefix returns the part of key by which its writes are tracked. That omits the sequence
+// of an alias and of a fence, because these are searched without it.
+func getTrackedPrefix(key record.Key) []byte {
+	if key[0] < record.PartitionCount && (key.Kind() == record.KindAlias || key.Kind() == record.KindFence) {
+		return key.Prefix()
+	}
+	return key
+}
+
 func (t *writeTracker) recordWrite(key []byte, position uint64) {
-	t.byKeyHash[xxh3.Hash(key)%writeTrackerSlots] = position
+	t.byKeyHash[xxh3.Hash(getTrackedPrefix(key))%writeTrackerSlots] = position
 }
 
 func (t *writeTracker) recordRangeDelete(lower, upper []byte, position uint64) {
@@ -88,7 +97,8 @@ func (t *writeTracker) recordRangeDelete(lower, upper []byte, position uint64) {
 }
 
 func (t *writeTracker) mayHaveWritten(key []byte, afterPosition uint64) bool {
+	prefix := getTrackedPrefix(key)
 	return max(t.loadedPosition, t.byFirstByte[key[0]],
-		t.byKeyHash[xxh3.Hash(key)%writeTrackerSlots]) > afterPosition ||
-		t.spans.mayHaveWritten(afterPosition, key, key)
+		t.byKeyHash[xxh3.Hash(prefix)%writeTrackerSlots]) > afterPosition ||
+		t.spans.mayHaveWritten(afterPosition, prefix, key)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -177,6 +178,34 @@ func (r *reader) getStored(key record.Key) record.Value {
 		return record.Value{}
 	}
 	return r.parseStored(key, data)
+}
+
+// getFirstStored returns this set's first record or tombstone that differs from last only in its sequence, or a nil key.
+// last is the key of an alias or a fence with the zero sequence, which sorts last and which no record has.
+// A prefetch has the result under that key, as the last bytes of the record's key and its value.
+func (r *reader) getFirstStored(last record.Key) (key record.Key, value record.Value) {
+	if r.prefetch != nil && r.batch != nil {
+		data, found := r.prefetch.findCurrentValue(last, r.writes)
+		if found && data == nil {
+			return nil, value
+		} else if found && len(data) > record.SequenceBytes {
+			if key, data = append(last.Prefix(), data[:record.SequenceBytes]...), data[record.SequenceBytes:]; !isCorruptRecord(key, data) {
+				return key, r.parseStored(key, data)
+			}
+		}
+	}
+	iterator := r.openIterator(last.Prefix(), last)
+	defer r.closeIterator(iterator)
+	var result []byte
+	if key = nil; iterator.SeekPrefixGE(last.Prefix()) {
+		stored := slices.Concat(iterator.Key(), iterator.Value())
+		key, result = stored[:len(last):len(last)], stored[len(last.Prefix()):]
+		value = r.parseStored(key, stored[len(last):])
+	}
+	if r.prefetch != nil && r.batch == nil {
+		r.prefetch.addRead(last, result)
+	}
+	return key, value
 }
 
 // scanStored is scan for this set's records and tombstones.

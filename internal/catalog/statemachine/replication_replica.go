@@ -46,9 +46,8 @@ func (w *mirrorWrite) takeSequence() record.Sequence {
 
 // raiseFence stores the higher of position and the key's fence, and reports whether the fence was higher.
 func (w *mirrorWrite) raiseFence(position record.Sequence) (wasHigher bool, err error) {
-	var fence *mergedRecord
-	prefix := w.encodePrefix(record.KindFence)
-	if err := w.scanRecords(prefix, record.GetPrefixEnd(prefix), 1, func(newest *mergedRecord) bool { fence = newest; return false }); err != nil {
+	fence, err := w.findFirstRecord(w.encodeKey(record.KindFence, record.Sequence{}))
+	if err != nil {
 		return false, err
 	}
 	link := w.bucket.Replication.Link

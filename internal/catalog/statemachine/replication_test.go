@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -157,6 +158,39 @@ func TestReplicaRefusesAnotherLinkAMissingAnchorAndAFutureRead(t *testing.T) {
 	_, err = s.mirrorVersions(message)
 	require.ErrorIs(t, err, catalog.ErrStaleMessage)
 	require.Zero(t, s.requireCountersMatchRecords())
+}
+
+// prefetchMessage returns the log entry of message after a dry run.
+func (s *replicaStore) prefetchMessage(message *catalog.MirrorVersions) []byte {
+	q := &KeyOperation{Op: catalog.OpMirrorVersions, Header: *s.newHeader("key", message.Encode())}
+	_, _ = s.Evaluate(q, s.now.UnixNano(), false) // the entry's own evaluation decides
+	return s.EncodeKeyWrite(nil, q, s.now.UnixNano())
+}
+
+func TestPrefetchedMessageSeesTheWritesAfterItsDryRun(t *testing.T) {
+	s := newReplicaStore(t)
+	first, second := s.newMessage(1, newMirroredVersion("a", 0, record.Mutable{})), s.newMessage(3, newMirroredVersion("b", 0, record.Mutable{}))
+	second.Anchor = "a"
+	for _, result := range s.applyAll(s.prefetchMessage(first), s.prefetchMessage(first), s.prefetchMessage(second)) {
+		require.Equal(t, commandResult{reply: []byte{1}}, result)
+	}
+	require.Equal(t, 5, s.requireCountersMatchRecords(), "two versions, their aliases and a fence")
+
+	beforeDelete, beforeFence := s.prefetchMessage(second), s.prefetchMessage(second)
+	require.NoError(t, s.mirrorDelete(3, "a"))
+	require.ErrorIs(t, s.applyAll(beforeDelete)[0].err, catalog.ErrAnchorMissing)
+	require.NoError(t, s.mirrorDelete(4, "c"))
+	require.ErrorIs(t, s.applyAll(beforeFence)[0].err, catalog.ErrStaleMessage)
+}
+
+func TestPrefetchedMessageNeedsNoRead(t *testing.T) {
+	s := newReplicaStore(t)
+	s.requireMirrored(s.newMessage(1, newMirroredVersion("a", 0, record.Mutable{})), 1)
+	message := s.newMessage(2, newMirroredVersion("b", 0, record.Mutable{}))
+	message.Anchor = "a"
+	entry := s.prefetchMessage(message)
+	require.NoError(t, s.db.DeleteRange([]byte{0}, []byte{record.PartitionCount}, pebble.NoSync)) // which the applier does not notice
+	require.Equal(t, commandResult{reply: []byte{1}}, s.applyAll(entry)[0])
 }
 
 func FuzzDecodeReplication(f *testing.F) {
