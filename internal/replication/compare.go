@@ -85,10 +85,7 @@ func (p *bucketPair) compareKey(ctx context.Context, key string) (_ *Difference,
 		return nil, true, err
 	}
 	difference := &Difference{Key: key, OnlyAtPrimary: listIDs(subtractVersions(expected, actual)), OnlyAtReplica: listIDs(subtractVersions(actual, expected))}
-	copies := make(map[historyEntry]historyEntry, len(actual))
-	for _, entry := range actual {
-		copies[entry.getIdentity()] = entry
-	}
+	copies := indexByIdentity(actual)
 	difference.Changed = listIDs(slices.DeleteFunc(expected, func(entry historyEntry) bool {
 		copied, exists := copies[entry.getIdentity()]
 		return !exists || entry.isMirroredBy(copied)

@@ -231,7 +231,7 @@ func (s *Service) scanKeyRange(ctx context.Context, bucket *clustermap.Bucket, p
 	quarantinedCounts := make([]int64, len(keys))
 	err = forEachKey(ctx, keys, func(ctx context.Context, index int, key string) (err error) {
 		if index < len(compared.differingKeys) {
-			quarantinedCounts[index], err = pair.quarantineExtraVersions(ctx, key, link)
+			quarantinedCounts[index], err = pair.preserveReplicaState(ctx, bucket, key)
 		}
 		for backoff := (wait.Backoff{Min: 100 * time.Millisecond, Max: time.Second}); err == nil; err = backoff.Sleep(ctx) {
 			if err = s.config.Catalog.QueueResync(ctx, catalog.Target{Bucket: bucket.ID, Key: key}, link, record.Sequence{}); !matchesAny(err, catalog.ErrBacklogFull, catalog.ErrOverloaded) {
@@ -249,17 +249,46 @@ func (s *Service) scanKeyRange(ctx context.Context, bucket *clustermap.Bucket, p
 	return err
 }
 
-// quarantineExtraVersions reads the replica first. A version that the primary lacks afterwards is then not a new one on its way.
-func (p *bucketPair) quarantineExtraVersions(ctx context.Context, key string, link uint64) (count int64, _ error) {
+// preserveReplicaState keeps what only the replica has of a key, and returns the number of versions that it has quarantined.
+// It reads the replica first. A version that the primary lacks afterwards is then not a new one on its way.
+func (p *bucketPair) preserveReplicaState(ctx context.Context, bucket *clustermap.Bucket, key string) (int64, error) {
 	actual, err := p.replica.listHistory(ctx, key)
 	if err != nil {
 		return 0, err
 	}
 	expected, err := p.primary.listHistory(ctx, key)
-	extras := subtractVersions(actual, expected)
-	if err != nil || len(extras) == 0 {
-		return 0, err
+	if err == nil {
+		err = p.primary.service.adoptComplianceRetentions(ctx, bucket, key, expected, actual)
 	}
+	if extras := subtractVersions(actual, expected); err == nil && len(extras) > 0 {
+		return p.quarantineVersions(ctx, key, bucket.Replication.Link, extras)
+	}
+	return 0, err
+}
+
+// adoptComplianceRetentions gives the primary's versions each longer compliance retention of their copies, which no message can shorten.
+// The replica has acknowledged it as the former primary, or this site has lost it in a restore.
+func (s *Service) adoptComplianceRetentions(ctx context.Context, bucket *clustermap.Bucket, key string, versions, copies []historyEntry) error {
+	indexed := indexByIdentity(copies)
+	for _, version := range versions {
+		until := indexed[version.getIdentity()].ComplianceUntil
+		if until <= version.ComplianceUntil {
+			continue
+		}
+		selector, _ := catalog.ParseBucketSelector(bucket, version.ID) // this site has listed the ID
+		selector.IsNotNull = !selector.Sequence.IsZero()
+		_, err := s.config.Objects.UpdateVersion(ctx, &catalog.UpdateRequest{
+			Target: catalog.Target{Bucket: bucket.ID, Key: key}, Version: selector,
+			Retention: &catalog.Retention{Mode: clustermap.RetentionCompliance, RetainUntil: until}, BypassGovernance: true,
+		})
+		if err != nil && !matchesAny(err, catalog.ErrNoSuchVersion, catalog.ErrObjectLocked) { // a client has deleted it, or has retained it for longer
+			return fmt.Errorf("cannot adopt the replica's compliance retention of version %s of key %q: %w", version.ID, key, err)
+		}
+	}
+	return nil
+}
+
+func (p *bucketPair) quarantineVersions(ctx context.Context, key string, link uint64, extras []historyEntry) (count int64, _ error) {
 	pending, err := p.primary.readPending(ctx, key)
 	for _, extra := range slices.Backward(extras) {
 		request := quarantineRequest{Bucket: p.replica.bucket, Link: link, Key: key, VersionID: extra.ID, ModTime: extra.ModTime}

@@ -39,6 +39,8 @@ type historyEntry struct {
 	ModTime    int64  `json:"time"`
 	Digest     uint64 `json:"digest"`
 	IsBodyLost bool   `json:"body_lost,omitempty"`
+	// ComplianceUntil is the end of a compliance retention that is active by its site's clock, in Unix milliseconds, or zero.
+	ComplianceUntil int64 `json:"compliance_until,omitempty"`
 }
 
 // isMirroredBy reports whether a replica's entry has all that the primary's has.
@@ -97,7 +99,11 @@ func extendDigest(digest, versionDigest uint64) uint64 {
 // listHistory returns a key's versions, newest first.
 func (s *Service) listHistory(ctx context.Context, query keyQuery) (entries []historyEntry, err error) {
 	err = s.visitHistory(ctx, query.getTarget(), func(version *catalog.Version, isPlaceholder bool) bool {
-		entries = append(entries, historyEntry{version.VersionID(), version.ModTime, computeVersionDigest(version, isPlaceholder), isBodyLost(version)})
+		entry := historyEntry{ID: version.VersionID(), ModTime: version.ModTime, Digest: computeVersionDigest(version, isPlaceholder), IsBodyLost: isBodyLost(version)}
+		if version.RetentionMode == clustermap.RetentionCompliance && version.RetainUntil > s.config.Now().UnixMilli() {
+			entry.ComplianceUntil = version.RetainUntil
+		}
+		entries = append(entries, entry)
 		return true
 	})
 	return entries, err
@@ -257,6 +263,15 @@ func subtractVersions(entries, others []historyEntry) []historyEntry {
 		isInOthers[other.getIdentity()] = true
 	}
 	return slices.DeleteFunc(slices.Clone(entries), func(entry historyEntry) bool { return isInOthers[entry.getIdentity()] })
+}
+
+// indexByIdentity returns entries by the result of getIdentity.
+func indexByIdentity(entries []historyEntry) map[historyEntry]historyEntry {
+	indexed := make(map[historyEntry]historyEntry, len(entries))
+	for _, entry := range entries {
+		indexed[entry.getIdentity()] = entry
+	}
+	return indexed
 }
 
 func (e historyEntry) getIdentity() historyEntry {

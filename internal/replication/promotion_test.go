@@ -116,6 +116,37 @@ func TestForcedPromotionQuarantinesWhatOnlyTheOldSiteHas(t *testing.T) {
 	})
 }
 
+// The old site cannot give up a compliance retention, so the sites would otherwise differ until it ends.
+func TestForcedPromotionAdoptsTheOldSitesComplianceRetention(t *testing.T) {
+	runWithReplica(t, []int{3}, func(t *testing.T, east, west *site) {
+		const retention = "<Retention><Mode>%s</Mode><RetainUntilDate>%d-01-01T00:00:00Z</RetainUntilDate></Retention>"
+		cases := []struct{ path, atEast, atWest, expected string }{
+			{atEast: fmt.Sprintf(retention, "COMPLIANCE", 2002), expected: "COMPLIANCE.*2002"},
+			{atEast: fmt.Sprintf(retention, "COMPLIANCE", 2002), atWest: fmt.Sprintf(retention, "COMPLIANCE", 2001), expected: "COMPLIANCE.*2002"},
+			{atEast: fmt.Sprintf(retention, "COMPLIANCE", 2002), atWest: fmt.Sprintf(retention, "COMPLIANCE", 2003), expected: "COMPLIANCE.*2003"},
+			{atEast: fmt.Sprintf(retention, "COMPLIANCE", 2002), atWest: fmt.Sprintf(retention, "GOVERNANCE", 2003), expected: "COMPLIANCE.*2002"},
+			{atEast: fmt.Sprintf(retention, "GOVERNANCE", 2002), atWest: fmt.Sprintf(retention, "GOVERNANCE", 2001), expected: "GOVERNANCE.*2001"},
+		}
+		for index := range cases {
+			cases[index].path = east.putVersion(fmt.Sprint("key-", index%2), "body") + "&retention"
+		}
+		east.waitUntilSynchronized(bucketName)
+		setPartition(true, east, west)
+		west.requirePromotion(true)
+		for _, c := range cases {
+			if east.requireSuccess(http.MethodPut, c.path, c.atEast); c.atWest != "" {
+				west.requireSuccess(http.MethodPut, c.path, c.atWest)
+			}
+		}
+		setPartition(false, east, west)
+		west.requireMirrored(bucketName, len(cases))
+		for _, c := range cases {
+			require.Regexp(t, c.expected, west.requireSuccess(http.MethodGet, c.path, "").Body.String())
+		}
+		east.requirePromotion(false)
+	})
+}
+
 func TestForcedPromotionNeedsNoDefinitionOfTheOldSite(t *testing.T) {
 	runWithReplica(t, []int{3}, func(t *testing.T, east, west *site) {
 		west.RequireApplied(west.newRequest(settings.RemoveSite{Name: "east"}))
