@@ -281,7 +281,9 @@ func (s *Service) adoptComplianceRetentions(ctx context.Context, bucket *cluster
 			Target: catalog.Target{Bucket: bucket.ID, Key: key}, Version: selector,
 			Retention: &catalog.Retention{Mode: clustermap.RetentionCompliance, RetainUntil: until}, BypassGovernance: true,
 		})
-		if err != nil && !matchesAny(err, catalog.ErrNoSuchVersion, catalog.ErrObjectLocked) { // a client has deleted it, or has retained it for longer
+		if err == nil {
+			s.config.Logger.Warn("adopted the replica's compliance retention", "bucket", bucket.Name, "key", key, "version", version.ID, "until", time.UnixMilli(until).UTC())
+		} else if !matchesAny(err, catalog.ErrNoSuchVersion, catalog.ErrObjectLocked) { // a client has deleted it, or has retained it for longer
 			return fmt.Errorf("cannot adopt the replica's compliance retention of version %s of key %q: %w", version.ID, key, err)
 		}
 	}

@@ -60,6 +60,7 @@ func (r versionRange) merge(other versionRange) (_ versionRange, isAdjacent bool
 
 // deliveredRangeID names the range of a key in which the replica has acknowledged every version, within one term and link.
 // That acknowledgement also finishes the records of their creations, whenever the outbox gets to them.
+// No later creation falls into the range: its sequence is that of its own log entry, which is above that of every version that a read has seen.
 type deliveredRangeID struct {
 	keyWorkerID
 	link uint64
