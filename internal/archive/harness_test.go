@@ -18,6 +18,7 @@ import (
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
+	"github.com/poolstore/poolstore/internal/wait/waittest"
 )
 
 // archiveDelay exceeds the time between two log blocks.
@@ -67,13 +68,10 @@ func loseSSDs(c *nodetest.Cluster, servers []*nodetest.Server, absentCount int) 
 
 func startRestore(c *nodetest.Cluster, set clustermap.SetID) (status archive.RestoreStatus) {
 	c.T.Helper()
-	var err error
-	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(time.Second) {
-		if status, err = newAdminClient(c).RestoreSet(c.T.Context(), nodetest.ClusterSecret, archive.RestoreRequest{Set: set}); err == nil {
-			break
-		}
-	}
-	require.NoError(c.T, err)
+	waittest.WaitUntil(c.T, time.Minute-time.Second, time.Second, "the restore starts", func() (err error) {
+		status, err = newAdminClient(c).RestoreSet(c.T.Context(), nodetest.ClusterSecret, archive.RestoreRequest{Set: set})
+		return err
+	})
 	return status
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
+	"github.com/poolstore/poolstore/internal/wait/waittest"
 )
 
 // gatewayIndex is a server that leads no set and no control group.
@@ -28,9 +29,7 @@ func requirePoolRead(t *testing.T, status control.ClusterStatus) {
 func drainDuringRead(t *testing.T, c *nodetest.Cluster, gateway *nodetest.Server) (finishRead func()) {
 	finishRead = readInPausedDecommission(t, c, gateway)
 	c.RequireApplied(resumeMigration)
-	for deadline := time.Now().Add(time.Minute); c.GetStatus().Run.State.IsActive(); time.Sleep(10 * time.Millisecond) {
-		require.True(t, time.Now().Before(deadline), "the run has not ended")
-	}
+	waittest.WaitUntil(t, time.Minute, 10*time.Millisecond, "the run has ended", func() error { return waittest.Check(!c.GetStatus().Run.State.IsActive()) })
 	return finishRead
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/poolstore/poolstore/internal/settings"
 	"github.com/poolstore/poolstore/internal/settings/settingstest"
 	"github.com/poolstore/poolstore/internal/throttle"
+	"github.com/poolstore/poolstore/internal/wait/waittest"
 )
 
 const testBucket clustermap.BucketID = 1
@@ -141,13 +142,19 @@ func (f *fixture) getSummary(set clustermap.SetID) clustermap.SetSummary {
 	return summary
 }
 
+func (f *fixture) waitUntilWalkIsFinished(set clustermap.SetID, timeout, interval time.Duration) {
+	f.t.Helper()
+	waittest.WaitUntil(f.t, timeout, interval, "the walk is finished", func() error {
+		summary := f.getSummary(set)
+		return waittest.Check(summary.Walk.Finished, summary)
+	})
+}
+
 // finishWalk walks a set to the end of the active run and checks that its account balances.
 func (f *fixture) finishWalk(set clustermap.SetID) clustermap.WalkReport {
 	f.t.Helper()
 	defer f.startWalk(set)()
-	for deadline := time.Now().Add(2 * clustermap.ProgressDeadline); !f.getSummary(set).Walk.Finished; time.Sleep(100 * time.Millisecond) {
-		require.True(f.t, time.Now().Before(deadline), "walk did not finish: %+v", f.getSummary(set).Walk)
-	}
+	f.waitUntilWalkIsFinished(set, 2*clustermap.ProgressDeadline, 100*time.Millisecond)
 	report := f.getSummary(set).Walk
 	accounted := report.Moved
 	accounted.Add(report.Deleted)

@@ -16,6 +16,7 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 	"github.com/poolstore/poolstore/internal/wait"
+	"github.com/poolstore/poolstore/internal/wait/waittest"
 )
 
 // startClients writes to each of sets over a network whose jitter holds their logs' gates back.
@@ -98,10 +99,9 @@ func TestTargetWithMoreWorkTakesItFaster(t *testing.T) {
 		for set := range clustermap.SetID(4) {
 			defer f.startWalk(set + 1)()
 		}
-		for deadline := time.Now().Add(10 * time.Second); f.getSummary(1).Walk.Moved.Versions < 15_000; {
-			require.True(t, time.Now().Before(deadline), "timeout: expected set 1 to move half of its versions")
-			time.Sleep(10 * time.Millisecond)
-		}
+		waittest.WaitUntil(t, 10*time.Second, 10*time.Millisecond, "set 1 has moved half of its versions", func() error {
+			return waittest.Check(f.getSummary(1).Walk.Moved.Versions >= 15_000)
+		})
 		t.Log(f.getSummary(1).Walk.Moved.Versions, f.getSummary(2).Walk.Moved.Versions)
 		require.Greater(t, f.getSummary(1).Walk.Moved.Versions, 2*f.getSummary(2).Walk.Moved.Versions)
 	})

@@ -77,9 +77,7 @@ func (f *fixture) crashSet(set clustermap.SetID) (restart func()) {
 
 func (f *fixture) waitForCompletion(set clustermap.SetID) {
 	f.t.Helper()
-	for deadline := time.Now().Add(2 * time.Minute); !f.getSummary(set).Walk.Finished; time.Sleep(time.Second) {
-		require.True(f.t, time.Now().Before(deadline), "walk did not finish: %+v", f.getSummary(set))
-	}
+	f.waitUntilWalkIsFinished(set, 2*time.Minute, time.Second)
 	require.Zero(f.t, f.getSummary(set).Walk.FailedVersions)
 	require.Zero(f.t, f.getSummary(set).WalkActivity)
 	require.Empty(f.t, f.listFailures(set))

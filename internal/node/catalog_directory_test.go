@@ -21,12 +21,7 @@ func TestDeviceErrorOnTheCatalogDirectoryFailsItsDrives(t *testing.T) {
 		c.CreateCluster(3)
 		s, catalogDevice := c.Servers[0], drivetest.NewFS()
 		c.CrashServers(s)
-		var err error
-		s.Node, err = node.Start(node.Config{
-			Name: s.Name, Network: c.NewHost(s.Address), Join: nodetest.ListAddresses(c.Servers), CatalogFS: catalogDevice,
-			Drives: []node.DriveConfig{{Path: "/d1", FS: s.Drives[0]}, {Path: "/d2", FS: s.Drives[1]}},
-		})
-		require.NoError(t, err)
+		require.NoError(t, c.StartServerWith(s, func(config *node.Config) { config.CatalogFS = catalogDevice }))
 		time.Sleep(30 * time.Second)
 
 		catalogDevice.FailOperations()

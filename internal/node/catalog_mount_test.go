@@ -20,16 +20,12 @@ func (missingDirectory) List(string) ([]string, error) { return nil, fs.ErrNotEx
 func TestNodeWithoutItsSSDDoesNotStart(t *testing.T) {
 	nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
 		s := c.Servers[0]
-		restartNode := func(ssd drive.FS, mountPoint string) (err error) {
+		restartNode := func(ssd drive.FS, mountPoint string) error {
 			c.CrashServers(s)
 			if ssd == nil {
 				ssd = s.SSD
 			}
-			s.Node, err = node.Start(node.Config{
-				Name: s.Name, Network: c.NewHost(s.Address), Join: nodetest.ListAddresses(c.Servers),
-				CatalogFS: ssd, CatalogMountPoint: mountPoint, Drives: []node.DriveConfig{{Path: "/d1", FS: s.Drives[0]}},
-			})
-			return err
+			return c.StartServerWith(s, func(config *node.Config) { config.CatalogFS, config.CatalogMountPoint = ssd, mountPoint })
 		}
 		require.NoError(t, restartNode(nil, "/ssd"))
 		c.WaitUntil("the replica runs", func() bool {

@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"log/slog"
 	"syscall"
 	"testing"
 	"time"
@@ -17,13 +16,9 @@ func TestNodeWithTwoCopiesOfADriveDoesNotStart(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
 		s := c.Servers[0]
 		c.CrashServers(s)
-		started, err := node.Start(node.Config{
-			Name: s.Name, Network: c.NewHost(s.Address), Join: nodetest.ListAddresses(c.Servers), Logger: slog.New(slog.DiscardHandler),
-			Drives: []node.DriveConfig{{Path: "/old", FS: s.Drives[0]}, {Path: "/new", FS: s.Drives[0].CrashClone(nil)}},
+		err := c.StartServerWith(s, func(config *node.Config) {
+			config.Drives = []node.DriveConfig{{Path: "/old", FS: s.Drives[0]}, {Path: "/new", FS: s.Drives[0].CrashClone(nil)}}
 		})
-		if err == nil {
-			require.NoError(t, started.Close())
-		}
 		require.ErrorContains(t, err, "drives /old and /new have the same UUID")
 		c.StartServers(s)
 		c.WaitUntilHealthy()

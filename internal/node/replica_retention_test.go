@@ -15,7 +15,6 @@ import (
 
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
-	"github.com/poolstore/poolstore/internal/node"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
 
@@ -219,11 +218,7 @@ func TestMemberThatCannotReadItsMapDoesNotOfferItsDrivesAsEmpty(t *testing.T) {
 			}
 			return nil
 		})
-		var err error
-		s.Node, err = node.Start(node.Config{
-			Name: s.Name, Network: c.NewHost(s.Address), Drives: []node.DriveConfig{{Path: "/d1", FS: s.Drives[0]}},
-		})
-		require.ErrorIs(t, err, syscall.EMFILE)
+		require.ErrorIs(t, c.StartServer(s), syscall.EMFILE)
 	})
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/settings"
+	"github.com/poolstore/poolstore/internal/wait/waittest"
 	"github.com/poolstore/poolstore/internal/webhook"
 )
 
@@ -105,9 +106,10 @@ func describeMessages(messages []webhook.Message) (descriptions []string) {
 // requireEvents requires that target gets exactly the expected events, once each. It outlasts a survey and the longest retry delay.
 func (f *fixture) requireEvents(target string, expected ...string) []webhook.Message {
 	f.T.Helper()
-	for deadline := time.Now().Add(time.Minute); len(f.Webhooks.ListMessages("/"+target)) < len(expected) && time.Now().Before(deadline); {
-		time.Sleep(100 * time.Millisecond)
-	}
+	waittest.WaitUntil(f.T, time.Minute, 100*time.Millisecond, "the target has every event", func() error {
+		messages := f.Webhooks.ListMessages("/" + target)
+		return waittest.Check(len(messages) >= len(expected), describeMessages(messages))
+	})
 	time.Sleep(20 * time.Second)
 	messages := f.Webhooks.ListMessages("/" + target)
 	require.Len(f.T, describeMessages(messages), len(expected))

@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/poolstore/poolstore/internal/wait/waittest"
 )
 
 // overrideAndCommit overrides the group through node, and commits count commands. It returns the leader's state.
@@ -64,10 +66,9 @@ func TestVoterThatHasNotAppliedTheNewGenerationKeepsItsLog(t *testing.T) {
 			c.crash(1, 2, 3)
 			c.start(2, 3)
 			require.NoError(t, c.getReplica(2).host.ForceRecovery(t.Context(), 7, c.getNodes(), 1))
-			for deadline := time.Now().Add(10 * time.Second); max(c.getReplica(2).GetStatus().Generation,
-				c.getReplica(3).GetStatus().Generation) == 1; time.Sleep(50 * time.Microsecond) {
-				require.True(t, time.Now().Before(deadline), "the override has started no generation")
-			}
+			waittest.WaitUntil(t, 10*time.Second, 50*time.Microsecond, "the override has started a generation", func() error {
+				return waittest.Check(max(c.getReplica(2).GetStatus().Generation, c.getReplica(3).GetStatus().Generation) != 1)
+			})
 			time.Sleep(delay)
 			c.crash(2, 3)
 			c.start(1, 2, 3)
@@ -118,10 +119,9 @@ func TestUncommittedGenerationDoesNotOutrankALiveOne(t *testing.T) {
 func (c *testCluster) commitGenerationOnLeaderOnly() (generation uint64) {
 	time.Sleep(time.Second)
 	generation = c.logGeneration(1)
-	for deadline := time.Now().Add(time.Second); c.getReplica(1).GetStatus().Generation != generation; {
-		require.True(c.test, time.Now().Before(deadline), "node 1 has not applied generation %d", generation)
-		time.Sleep(10 * time.Microsecond)
-	}
+	waittest.WaitUntil(c.test, time.Second, 10*time.Microsecond, "node 1 has applied the generation", func() error {
+		return waittest.Check(c.getReplica(1).GetStatus().Generation == generation)
+	})
 	require.EqualValues(c.test, 1, c.getReplica(2).GetStatus().Generation)
 	c.crash(1, 2)
 	return generation

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"flag"
+	"fmt"
 	"io"
 	"io/fs"
 	"log/slog"
@@ -27,6 +28,7 @@ import (
 	"github.com/poolstore/poolstore/internal/replica/recovery"
 	"github.com/poolstore/poolstore/internal/reserve"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
+	"github.com/poolstore/poolstore/internal/wait/waittest"
 )
 
 var logFlag = flag.Bool("replica.log", false, "print the replicas' logs")
@@ -260,14 +262,15 @@ func (c *testCluster) crash(nodes ...nodeID) {
 
 func (c *testCluster) waitUntil(description string, condition func() bool) {
 	c.test.Helper()
-	for deadline := time.Now().Add(90 * time.Second); !condition(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			for _, node := range c.getNodes() {
-				c.test.Logf("node %d: %+v, error %v", node, c.getReplica(node).GetStatus(), c.getReplica(node).Err())
-			}
-			c.test.Fatalf("timeout: expected %s", description)
-		}
+	waittest.WaitUntil(c.test, 90*time.Second, 10*time.Millisecond, "there is "+description, func() error { return waittest.Check(condition(), c) })
+}
+
+// String describes each replica.
+func (c *testCluster) String() (description string) {
+	for _, node := range c.getNodes() {
+		description += fmt.Sprintf("\nnode %d: %+v, error %v", node, c.getReplica(node).GetStatus(), c.getReplica(node).Err())
 	}
+	return description
 }
 
 // findLeader returns the leader with the highest term, or zero.

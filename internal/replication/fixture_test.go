@@ -25,6 +25,7 @@ import (
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/replication"
 	"github.com/poolstore/poolstore/internal/settings"
+	"github.com/poolstore/poolstore/internal/wait/waittest"
 )
 
 const (
@@ -170,13 +171,10 @@ func (s *site) getStatus(bucket string) replication.Status {
 
 func (s *site) waitUntilSynchronized(bucket string) {
 	s.T.Helper()
-	for deadline := time.Now().Add(3 * time.Minute); ; time.Sleep(100 * time.Millisecond) {
+	waittest.WaitUntil(s.T, 3*time.Minute, 100*time.Millisecond, "the bucket is synchronized", func() error {
 		status := s.getStatus(bucket)
-		if status.State == replication.StateSynchronized {
-			return
-		}
-		require.True(s.T, time.Now().Before(deadline), "%+v", status)
-	}
+		return waittest.Check(status.State == replication.StateSynchronized, status)
+	})
 }
 
 func (s *site) compareSites(bucket string) replication.Comparison {

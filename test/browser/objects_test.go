@@ -9,7 +9,6 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -54,9 +53,7 @@ func (b *browser) clickInRow(text, selector string) {
 	const script = `const row = [...document.querySelectorAll('#listing[aria-busy="false"] tbody tr')].find((row) => row.innerText.includes(arguments[0]));
 		row?.querySelector(arguments[1]).click();
 		return Boolean(row)`
-	for start := time.Now(); !b.runScript(script, text, selector).(bool); time.Sleep(pollInterval) {
-		require.Less(b.t, time.Since(start), waitTimeout, "no row contains %q; the page shows:\n%s", text, b.readText("body"))
-	}
+	b.waitUntil("a row contains "+text, func() bool { return b.runScript(script, text, selector).(bool) })
 }
 
 // requireDownload clicks the download in the row that contains text, and compares the saved file.

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"flag"
+	"fmt"
 	"net"
 	"net/http"
 	"os"
@@ -19,6 +20,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/wait/waittest"
 	"github.com/poolstore/poolstore/test/harness"
 )
 
@@ -133,11 +135,19 @@ func (b *browser) readText(selector string) string {
 	return b.runScript("return document.querySelector(arguments[0]).innerText", selector).(string)
 }
 
+func (b *browser) waitUntil(description string, condition func() bool) {
+	b.t.Helper()
+	waittest.WaitUntil(b.t, waitTimeout, pollInterval, description, func() error {
+		if condition() {
+			return nil
+		}
+		return fmt.Errorf("the page shows:\n%s", b.readText("body"))
+	})
+}
+
 func (b *browser) waitForText(selector, pattern string) {
 	b.t.Helper()
-	for start := time.Now(); !regexp.MustCompile(pattern).MatchString(b.readText(selector)); time.Sleep(pollInterval) {
-		require.Less(b.t, time.Since(start), waitTimeout, "%s does not match %q; the page shows:\n%s", selector, pattern, b.readText("body"))
-	}
+	b.waitUntil(selector+" matches "+pattern, func() bool { return regexp.MustCompile(pattern).MatchString(b.readText(selector)) })
 }
 
 func (b *browser) saveScreenshot(name string) {

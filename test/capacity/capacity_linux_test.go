@@ -55,12 +55,10 @@ func startLargeSet(t *testing.T) *largeSet {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, s.emulator.Close()) })
 	require.NoError(t, s.emulator.SetTiming(false))
-	cluster, err := devcluster.Up(t.Context(), devcluster.Config{
+	s.Cluster = harness.StartConfiguredCluster(t, devcluster.Config{
 		Directory: t.TempDir(), BasePort: *basePort,
 		DriveDirectories: s.disks.ListMountPoints(), CatalogDirectory: t.TempDir(),
 	}, 1, devcluster.PoolShape{NodeCount: nodeCount, DriveCount: 1, SetSize: nodeCount, Parity: 1})
-	require.NoError(t, err)
-	s.Cluster = harness.WrapCluster(t, cluster)
 	return s
 }
 

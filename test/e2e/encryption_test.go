@@ -17,6 +17,7 @@ import (
 	"github.com/poolstore/poolstore/internal/admin"
 	"github.com/poolstore/poolstore/internal/devcluster"
 	"github.com/poolstore/poolstore/internal/encryption"
+	"github.com/poolstore/poolstore/internal/wait/waittest"
 	"github.com/poolstore/poolstore/test/harness"
 )
 
@@ -120,13 +121,12 @@ func TestOperatorAbandonsALostRootKey(t *testing.T) {
 	require.NoError(t, os.WriteFile(cluster.GetRootKeyPath(), []byte(encryption.GenerateRootKey()), 0o600))
 	require.NoError(t, cluster.LaunchNodes(t.Context(), cluster.Nodes))
 	runUntilSuccess := func(arguments ...string) string { // A node that lacks the root key never becomes ready.
-		for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(200 * time.Millisecond) {
-			result := cluster.RunCLI(arguments...)
-			if result.ExitCode == 0 {
-				return result.Stdout
-			}
-			require.True(t, time.Now().Before(deadline), result.Stderr)
-		}
+		var result harness.Result
+		waittest.WaitUntil(t, 2*time.Minute, 200*time.Millisecond, "the command succeeds", func() error {
+			result = cluster.RunCLI(arguments...)
+			return waittest.Check(result.ExitCode == 0, result.Stderr)
+		})
+		return result.Stdout
 	}
 	require.Contains(t, runUntilSuccess("encryption", "abandon-root-key", "--dry-run"), "access key "+cluster.AccessKey)
 	require.Contains(t, runUntilSuccess("encryption", "abandon-root-key", "--yes"), "cluster create-key")

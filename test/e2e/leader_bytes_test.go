@@ -34,15 +34,14 @@ func readSentBytes(t *testing.T, cluster *harness.Cluster, server *devcluster.No
 func TestLeaderSendsAtMostTwoBytesForEachBodyByte(t *testing.T) {
 	t.Parallel()
 	const bodyCount, concurrency = 1500, 32
-	started, err := devcluster.Up(t.Context(), devcluster.Config{Directory: t.TempDir(), CatalogDirectory: t.TempDir()},
+	cluster := harness.StartConfiguredCluster(t, devcluster.Config{Directory: t.TempDir(), CatalogDirectory: t.TempDir()},
 		1, devcluster.PoolShape{NodeCount: 9, DriveCount: 1, SetSize: 9, Parity: 4})
-	require.NoError(t, err)
-	cluster, bucket := harness.WrapCluster(t, started), aws.String("archive")
+	bucket := aws.String("archive")
 	var clients []*s3.Client
 	for _, server := range cluster.Nodes {
 		clients = append(clients, cluster.ConnectS3(server))
 	}
-	_, err = clients[0].CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: bucket})
+	_, err := clients[0].CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: bucket})
 	require.NoError(t, err)
 	cluster.WaitUntilHealthy(repairTimeout)
 	status, err := cluster.ConnectAdmin().GetStatus(t.Context())

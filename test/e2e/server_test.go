@@ -22,6 +22,7 @@ import (
 	"github.com/poolstore/poolstore/internal/bench"
 	"github.com/poolstore/poolstore/internal/devcluster"
 	"github.com/poolstore/poolstore/internal/node"
+	"github.com/poolstore/poolstore/internal/wait/waittest"
 	"github.com/poolstore/poolstore/test/harness"
 )
 
@@ -54,9 +55,9 @@ func startServer(t *testing.T, name string, arguments ...string) *devcluster.Nod
 
 func waitForLogText(t *testing.T, server *devcluster.Node, text string) {
 	t.Helper()
-	for start := time.Now(); !strings.Contains(server.ReadLogTail(1000), text); time.Sleep(serverPollInterval) {
-		require.Less(t, time.Since(start), serverWaitTimeout, "no %q in:\n%s", text, server.ReadLogTail(20))
-	}
+	waittest.WaitUntil(t, serverWaitTimeout, serverPollInterval, "the log has "+text, func() error {
+		return waittest.Check(strings.Contains(server.ReadLogTail(1000), text), server.ReadLogTail(20))
+	})
 }
 
 func fetchURL(t *testing.T, url, accessKey, secretKey string) (status int, body string) {

@@ -70,9 +70,7 @@ func startCluster(t *testing.T, driveBytes, catalogBytes int64, shellCommands ..
 	}
 	t.Cleanup(func() { require.NoError(t, c.volumes.Unmount()) })
 	require.NoError(t, c.volumes.MountNodes(c.config, harness.SmallShape.NodeCount, driveBytes, catalogBytes))
-	started, err := devcluster.Up(t.Context(), c.config, 1, harness.SmallShape)
-	require.NoError(t, err)
-	c.Cluster = harness.WrapCluster(t, started)
+	c.Cluster = harness.StartConfiguredCluster(t, c.config, 1, harness.SmallShape)
 	t.Cleanup(func() { require.NoError(t, c.volumes.Thaw()) }) // before the nodes are killed
 	workload := bench.Mixed()
 	workload.LockedShare = 0

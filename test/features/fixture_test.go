@@ -17,6 +17,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/devcluster"
+	"github.com/poolstore/poolstore/internal/wait/waittest"
 	"github.com/poolstore/poolstore/test/harness"
 )
 
@@ -120,9 +121,7 @@ func (a *archive) getRunStatus() admin.RunStatus {
 
 func waitUntil(t *testing.T, description string, condition func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(50 * time.Millisecond) {
-		require.True(t, time.Now().Before(deadline), "timeout: %s", description)
-	}
+	waittest.WaitUntil(t, time.Minute, 50*time.Millisecond, description, func() error { return waittest.Check(condition()) })
 }
 
 // capturedRead is a request and the part of its answer that does not vary between requests.

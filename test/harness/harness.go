@@ -24,10 +24,10 @@ import (
 
 	"github.com/poolstore/poolstore/internal/admin"
 	"github.com/poolstore/poolstore/internal/bench"
-	"github.com/poolstore/poolstore/internal/bench/target"
 	"github.com/poolstore/poolstore/internal/cli"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/devcluster"
+	"github.com/poolstore/poolstore/internal/wait/waittest"
 )
 
 const childVariable = "HARNESS_RUN_POOLSTORE"
@@ -168,7 +168,7 @@ func (c *Cluster) WaitUntilHealthy(timeout time.Duration) {
 // WaitUntil repeats check until it returns nil. After timeout, it fails the test with the last error.
 func WaitUntil(t testing.TB, timeout time.Duration, description string, check func() error) {
 	t.Helper()
-	require.NoError(t, target.RetryUntil(t.Context(), timeout, check), "timeout waiting until %s", description)
+	waittest.WaitUntil(t, timeout, 250*time.Millisecond, description, check)
 }
 
 // ConnectS3 returns an AWS SDK client of one node. It does not retry.

@@ -216,10 +216,8 @@ func TestIdleConnectionsLeaveDescriptorsToDrivesAndPeers(t *testing.T) {
 	script := filepath.Join(t.TempDir(), "limited")
 	require.NoError(t,
 		os.WriteFile(script, fmt.Appendf(nil, "#!/bin/sh\nulimit -n 1024\nexec %q \"$@\"\n", executable), 0o700))
-	started, err := devcluster.Up(t.Context(), devcluster.Config{Directory: t.TempDir(), Executable: script}, 1,
-		harness.SmallShape)
-	require.NoError(t, err)
-	f := newClusterFixture(t, harness.WrapCluster(t, started))
+	f := newClusterFixture(t, harness.StartConfiguredCluster(t, devcluster.Config{Directory: t.TempDir(), Executable: script}, 1,
+		harness.SmallShape))
 
 	f.openConnections(1100, "")
 	for range 1100 {

@@ -80,10 +80,8 @@ type mixedCluster struct {
 func startMixedCluster(t *testing.T, executable string) *mixedCluster {
 	c := &mixedCluster{t: t, link: filepath.Join(t.TempDir(), "poolstore")}
 	c.selectBinary(executable)
-	cluster, err := devcluster.Up(t.Context(), devcluster.Config{Directory: t.TempDir(), Executable: c.link}, 1,
+	c.Cluster = harness.StartConfiguredCluster(t, devcluster.Config{Directory: t.TempDir(), Executable: c.link}, 1,
 		harness.SmallShape)
-	require.NoError(t, err)
-	c.Cluster = harness.WrapCluster(t, cluster)
 	return c
 }
 

@@ -4,6 +4,7 @@ package catalogtest
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -23,6 +24,7 @@ import (
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 	"github.com/poolstore/poolstore/internal/settings"
 	"github.com/poolstore/poolstore/internal/settings/settingstest"
+	"github.com/poolstore/poolstore/internal/wait/waittest"
 )
 
 // SetSize is the number of nodes of each set of NewCluster, whose erasure code is 2+1.
@@ -168,16 +170,17 @@ func (c *Cluster) CrashNode(id clustermap.NodeID) *drivetest.FS {
 }
 
 // WaitForLeader returns the running node that leads a set.
-func (c *Cluster) WaitForLeader(set clustermap.SetID) *Node {
-	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
-		for _, node := range c.Nodes {
-			if node.Set != nil && node.Set.ID() == set && node.Set.Group().IsLeader() {
-				return node
+func (c *Cluster) WaitForLeader(set clustermap.SetID) (leader *Node) {
+	c.test.Helper()
+	waittest.WaitUntil(c.test, time.Minute, 10*time.Millisecond, "the set has a leader", func() error {
+		for _, leader = range c.Nodes {
+			if leader.Set != nil && leader.Set.ID() == set && leader.Set.Group().IsLeader() {
+				return nil
 			}
 		}
-	}
-	c.test.Fatalf("set %d has no leader after one minute", set)
-	return nil
+		return fmt.Errorf("no node leads set %d", set)
+	})
+	return leader
 }
 
 // SetService is background work that runs while a node leads a set.

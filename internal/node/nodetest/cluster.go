@@ -29,6 +29,7 @@ import (
 	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 	"github.com/poolstore/poolstore/internal/tier/tiertest"
+	"github.com/poolstore/poolstore/internal/wait/waittest"
 	"github.com/poolstore/poolstore/internal/webhook/webhooktest"
 )
 
@@ -174,7 +175,10 @@ func (c *Cluster) StartServers(servers ...*Server) {
 }
 
 // StartServer returns the error with which s refuses to start.
-func (c *Cluster) StartServer(s *Server) (err error) {
+func (c *Cluster) StartServer(s *Server) error { return c.StartServerWith(s, func(*node.Config) {}) }
+
+// StartServerWith is StartServer with a configuration that modify has changed, for this start only.
+func (c *Cluster) StartServerWith(s *Server, modify func(*node.Config)) (err error) {
 	config := node.Config{Name: s.Name, Rack: s.Rack, Network: c.NewHost(s.Address), Address: s.AdvertisedAddress,
 		Join: ListAddresses(c.Servers), Secret: ClusterSecret, Region: "us-east-1", CacheBytes: 1 << 20,
 		ImportTransport: c.ImportSource, TierTransport: &c.Tier, LateUploadWindow: LateUploadWindow, Logger: slog.New(slog.NewTextHandler(io.MultiWriter(c.T.Output(), &s.Log), nil)).With("node", s.Name)}
@@ -189,6 +193,7 @@ func (c *Cluster) StartServer(s *Server) (err error) {
 	if s.SSD != nil {
 		config.CatalogFS = s.SSD
 	}
+	modify(&config)
 	s.Node, err = node.Start(config)
 	return err
 }
@@ -254,9 +259,7 @@ func (c *Cluster) GetLeader() *Server {
 // WaitUntil fails the test if condition stays false for two minutes.
 func (c *Cluster) WaitUntil(description string, condition func() bool) {
 	c.T.Helper()
-	for deadline := time.Now().Add(2 * time.Minute); !condition(); time.Sleep(100 * time.Millisecond) {
-		require.True(c.T, time.Now().Before(deadline), "timeout while waiting until %s", description)
-	}
+	waittest.WaitUntil(c.T, 2*time.Minute, 100*time.Millisecond, description, func() error { return waittest.Check(condition()) })
 }
 
 // WaitUntilVotesAreSpread waits until the control votes have moved as they do after `pool add`. All nodes must be up.
