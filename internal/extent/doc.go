@@ -1,15 +1,18 @@
 // Package extent stores version bodies in append-only, erasure-coded logs with
 // one writer and one file per drive.
 //
-// Every acknowledged byte is either in a stripe that all of its extent's drives
-// have synced, or in the journals with protection against the loss of m members (see
-// package staging and sharedExtent). Acknowledgements follow
-// offset order, so that holds for the whole prefix below any referenced offset.
-// A full stripe has only one possible content, so writing it again is always safe.
-// Only a last, short stripe can exist in two versions (the writer's and repair's);
-// its frames state their version, and versions are never decoded together.
+// # Why this is safe
 //
-// A shard counts as present only up to the prefix that its drive has recorded as synced (see syncTable).
+//   - Every acknowledged byte is either in a stripe that all of its extent's drives have synced, or in the journals with
+//     protection against the loss of m members (packer's sharedExtent, and package staging). Acknowledgements follow offset
+//     order, so that holds for the whole prefix below any referenced offset. The journals release only what is in such stripes.
+//   - A full stripe has only one possible content, so writing it again is always safe. Only a last, short stripe can exist
+//     in two versions, the writer's and repair's. Its frames state their version, and versions are never decoded together.
+//   - After any failure the writer closes the extent at the acknowledged length. Repair rebuilds shards only after it has fenced the writer.
+//   - A drive checks every frame that it returns as data, and counts a shard as present only up to the prefix that it has
+//     recorded as synced (drivestore's syncTable).
+//
+// # Packages
 //
 // This package only assembles the clients, and names what their callers need. Each row imports only later ones:
 //
