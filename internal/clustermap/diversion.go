@@ -14,6 +14,7 @@ import (
 //     Its data moves only to that set, so nothing moves twice. Until it returns there, every source keeps its part.
 //   - A set has no Diversion of a slot that it owns.
 //   - A set diverts only to sets without a recent refusal. They have more than twice its room, unless it refuses writes. So slots cannot oscillate.
+//   - A set that only lacks room for one large body diverts only to sets that have room for it.
 
 const (
 	// In a run, sets fill and empty on purpose, so one diverts only this close to its reserve.
@@ -104,6 +105,7 @@ type setHeadroom struct {
 	marginBytes            float64
 	catalogMargins         float64
 	isRefusing, hasRefused bool
+	refusedBytes           int64 // Measurements.RefusedBytes, if isRefusing
 }
 
 // getMargins returns the room that is left after the set has received incomingBytes.
@@ -116,6 +118,9 @@ func (r setHeadroom) isLow() bool { return r.isRefusing || r.getMargins(0) < 1 }
 // canReceiveFrom also requires an absolute difference, so that two full sets do not trade slots over a few bytes.
 func (r setHeadroom) canReceiveFrom(donor setHeadroom) bool {
 	const maxMinDifference = 0.2
+	if donor.getMargins(0) >= 1 && r.AvailableBytes < donor.refusedBytes {
+		return false
+	}
 	return !r.hasRefused && (donor.isRefusing && !r.isLow() ||
 		r.getMargins(0) > 2*donor.getMargins(0)+min(maxMinDifference, minMarginBytes/r.marginBytes))
 }
@@ -130,6 +135,9 @@ func (m *Map) measureHeadroom(measured Measurements) map[SetID]setHeadroom {
 		capacity := float64(max(space.CapacityBytes, 1))
 		headroom := setHeadroom{SetSpace: space, marginBytes: fullFraction * capacity, catalogMargins: math.Inf(1),
 			isRefusing: set == measured.RefusingSet, hasRefused: measured.RecentRefusals[set]}
+		if headroom.isRefusing {
+			headroom.refusedBytes = measured.RefusedBytes
+		}
 		if m.Run != nil {
 			headroom.marginBytes = min(headroom.marginBytes, max(minRunMarginFraction*capacity, minMarginBytes))
 		}
@@ -139,6 +147,17 @@ func (m *Map) measureHeadroom(measured Measurements) map[SetID]setHeadroom {
 		headrooms[set] = headroom
 	}
 	return headrooms
+}
+
+// IsRefusedBodyOversized reports whether no available set has room for measured.RefusedBytes.
+// Such a refusal does not show that its set is full.
+func (m *Map) IsRefusedBodyOversized(measured Measurements) bool {
+	for _, headroom := range m.measureHeadroom(measured) {
+		if headroom.AvailableBytes >= measured.RefusedBytes {
+			return false
+		}
+	}
+	return measured.RefusedBytes > 0
 }
 
 // MayChangeDiversions is a cheap test, without measured.Usage, of whether DivertFullSets or

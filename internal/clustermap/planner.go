@@ -29,6 +29,8 @@ type Measurements struct {
 	// RefusingSet, if not zero, has just refused a write. That outranks its measurements: the body may be larger than
 	// any margin, or the set may lack a resource that is not measured.
 	RefusingSet SetID
+	// RefusedBytes is the size of that write's body if the drives had no room for it, and otherwise zero.
+	RefusedBytes int64
 	// FullStaging has the sets whose SSDs have no room for bodies. Staging stops earlier than a catalog on the same SSD.
 	FullStaging map[SetID]bool
 	// RecentRefusals has the sets that have lately done so. They receive no slots.

@@ -565,7 +565,7 @@ func TestSecondPoolTakesNoSlotsUntilItHasAControlVote(t *testing.T) {
 		added := c.ExecuteCommand(control.Request{Kind: control.KindPoolAdd, Pool: control.PoolRequest{NodeCount: 6, Parity: c.Parity}})
 		require.Contains(t, added.Message, "pool-2 takes no data until")
 		require.Contains(t, c.ExecuteCommand(startDecommission).Message, "pool-2 takes no data until")
-		require.NoError(t, c.GetAgent().DivertFullSets(1))
+		require.NoError(t, c.GetAgent().DivertFullSets(1, 0))
 		require.Zero(t, c.GetStatus().Pools[1].SlotCount)
 
 		for _, s := range c.Servers[6:] {

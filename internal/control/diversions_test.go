@@ -198,7 +198,7 @@ func TestRefusingSetDivertsAlthoughARunStartsMeanwhile(t *testing.T) {
 				time.Sleep(startDelay * time.Millisecond) // The leader collects requests for 100 ms.
 				c.ExecuteCommand(startRebalance)
 			}()
-			require.NoError(t, c.GetAgent().DivertFullSets(1))
+			require.NoError(t, c.GetAgent().DivertFullSets(1, 0))
 			isKept := func(assignment clustermap.Assignment) bool { return assignment.Owner == 1 }
 			require.False(t, slices.ContainsFunc(c.GetAgent().GetMap().Assignments, isKept), "after %d ms", startDelay)
 			<-started
@@ -214,7 +214,7 @@ func TestSetThatHasRefusedABodyDoesNotGetItsSlotsBackAtOnce(t *testing.T) {
 		}
 		c.RequireApplied(control.Request{Kind: control.KindThrottle, Throttle: clustermap.Throttle{BytesPerSecond: 1000}})
 		c.RequireApplied(startRebalance)
-		require.NoError(t, c.GetAgent().DivertFullSets(1))
+		require.NoError(t, c.GetAgent().DivertFullSets(1, 0))
 		time.Sleep(5 * time.Second)
 		require.Zero(t, c.GetStatus().Pools[0].SlotCount)
 		c.WaitUntil("the slots return", func() bool { return c.GetStatus().Pools[0].SlotCount > 0 })

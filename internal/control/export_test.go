@@ -24,7 +24,7 @@ func (a *Agent) DivertFullSetsInTerm(ctx context.Context) error {
 	c := a.voterHost.coordinator.Load()
 	term := *c.leaderTerm
 	term.ctx = ctx
-	_, err := (&slotDiverter{leaderTerm: &term, monitor: c.monitor, maps: c.maps}).handleDivertFullSets(ctx, 1)
+	_, err := (&slotDiverter{leaderTerm: &term, monitor: c.monitor, maps: c.maps}).handleDivertFullSets(ctx, writeRefusal{Set: 1})
 	return err
 }
 

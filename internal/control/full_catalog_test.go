@@ -65,9 +65,9 @@ func TestCatalogWithLessThanAMebibyteOfRoomDoesNotGetItsSlotsBack(t *testing.T) 
 // The measurements do not show every cause of a refusal, such as an SSD that has room for records but not for staging.
 func TestRefusingSetDivertsToASetWithTheSameMeasurementsUnlessThatRefusesToo(t *testing.T) {
 	nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
-		require.NoError(t, c.GetAgent().DivertFullSets(1))
+		require.NoError(t, c.GetAgent().DivertFullSets(1, 0))
 		require.Zero(t, c.GetStatus().Pools[0].SlotCount)
-		require.NoError(t, c.GetAgent().DivertFullSets(2))
+		require.NoError(t, c.GetAgent().DivertFullSets(2, 0))
 		time.Sleep(time.Minute)
 		require.Zero(t, c.GetStatus().Pools[0].SlotCount)
 	})

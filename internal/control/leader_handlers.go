@@ -132,6 +132,6 @@ func (c *coordinator) handleListRuns(ctx context.Context, query RunQuery) ([]con
 	return c.runs.handleListRuns(ctx, query)
 }
 
-func (c *coordinator) handleDivertFullSets(ctx context.Context, refusing clustermap.SetID) (struct{}, error) {
-	return c.diverter.handleDivertFullSets(ctx, refusing)
+func (c *coordinator) handleDivertFullSets(ctx context.Context, refusal writeRefusal) (struct{}, error) {
+	return c.diverter.handleDivertFullSets(ctx, refusal)
 }

@@ -69,14 +69,14 @@ func requireFullSecondSetKeepsItsSlots(c *nodetest.Cluster) {
 		s.Drives[0].SetCapacity(16 << 20)
 	}
 	time.Sleep(20 * time.Second) // The drives cache their usage.
-	require.NoError(c.T, gateway.GetAgent().DivertFullSets(2))
+	require.NoError(c.T, gateway.GetAgent().DivertFullSets(2, 0))
 	require.Equal(c.T, http.StatusOK, gateway.SendS3Request(http.MethodGet, path, nil).Code)
 	require.Equal(c.T, assignments, gateway.GetAgent().GetMap().Assignments)
 }
 
 func waitForDiversionOfSecondSet(c *nodetest.Cluster) {
 	c.WaitUntil("set 2 owns no slot", func() bool {
-		require.NoError(c.T, c.GetAgent().DivertFullSets(2))
+		require.NoError(c.T, c.GetAgent().DivertFullSets(2, 0))
 		return !slices.ContainsFunc(c.GetAgent().GetMap().Assignments, func(a clustermap.Assignment) bool { return a.Owner == 2 })
 	})
 }

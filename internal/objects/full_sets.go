@@ -15,9 +15,14 @@ import (
 
 // retryOnFullSet repeats store for as long as it fails in a full set that has then handed target off.
 func (s *Service) retryOnFullSet(target catalog.Target, store func() error) error {
+	return s.retryStreamOnFullSet(target, 0, store)
+}
+
+// retryStreamOnFullSet is retryOnFullSet for a body of bodyBytes, which may be too large even for a set that is not full.
+func (s *Service) retryStreamOnFullSet(target catalog.Target, bodyBytes int64, store func() error) error {
 	for {
 		assignment := s.getAssignment(target)
-		if err := store(); !s.hasLeftFullSet(target, assignment, err) {
+		if err := store(); !s.hasLeftFullSet(target, assignment, bodyBytes, err) {
 			return err
 		}
 	}
@@ -35,12 +40,15 @@ func (s *Service) getAssignment(target catalog.Target) clustermap.Assignment {
 
 // hasLeftFullSet reports whether err says that a set is full, and the key has changed its owner since assignment.
 // After a change during the write, the refusal may be another set's, so it causes no diversion.
-func (s *Service) hasLeftFullSet(target catalog.Target, assignment clustermap.Assignment, err error) bool {
+func (s *Service) hasLeftFullSet(target catalog.Target, assignment clustermap.Assignment, bodyBytes int64, err error) bool {
+	if !errors.Is(err, extent.ErrNoSpace) {
+		bodyBytes = 0
+	}
 	hasLeft := func() bool {
 		current := s.getAssignment(target)
 		return current.Owner != assignment.Owner || current.Epoch != assignment.Epoch
 	}
-	return IsFull(err) && (hasLeft() || s.divertFullSets != nil && s.divertFullSets(assignment.Owner) == nil && hasLeft())
+	return IsFull(err) && (hasLeft() || s.divertFullSets != nil && s.divertFullSets(assignment.Owner, bodyBytes) == nil && hasLeft())
 }
 
 // CreateUpload is the catalog's operation, repeated if a full set hands the key off.

@@ -33,7 +33,8 @@ type Config struct {
 	// SyncSettings, if set, returns once View has every change that all sets had applied before the call.
 	SyncSettings func(context.Context) error
 	// DivertFullSets, if set, returns once full sets have handed off their slots, where another set has room.
-	DivertFullSets func(refusing clustermap.SetID) error
+	// bodyBytes is the size of a streamed body for which the drives of refusing had no room, and otherwise zero.
+	DivertFullSets func(refusing clustermap.SetID, bodyBytes int64) error
 	// DayLength replaces the calendar day in restores and lifecycle rules unless zero. It is for tests.
 	DayLength time.Duration
 	Now       func() time.Time // may be nil
@@ -51,7 +52,7 @@ type Service struct {
 	logger                   *slog.Logger
 	bufferBytes, replayBytes *semaphore.Weighted
 	deleteSlots              chan struct{}
-	divertFullSets           func(clustermap.SetID) error
+	divertFullSets           func(clustermap.SetID, int64) error
 	syncSettings             func(context.Context) error
 	dayLength                time.Duration
 	now                      func() time.Time

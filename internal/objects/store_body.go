@@ -116,7 +116,7 @@ func (s *Service) bufferAndStore(ctx context.Context, target catalog.Target, sou
 func (s *Service) streamAndCommit(ctx context.Context, target catalog.Target, source io.Reader, size int64, commit func(storedBody) error) error {
 	assignment := s.getAssignment(target)
 	writer, body, err := s.writeExtent(ctx, target, storedBody{}, source, size)
-	if s.hasLeftFullSet(target, assignment, err) { // source is consumed, so the client must send it again
+	if s.hasLeftFullSet(target, assignment, max(size, body.size), err) { // source is consumed, so the client must send it again
 		err = fmt.Errorf("%w: set %d became full during the upload and has handed the key to another set", catalog.ErrUnavailable, assignment.Owner)
 	}
 	// An open writer keeps its extent, and so its pool, readable until the record is committed.
@@ -124,7 +124,7 @@ func (s *Service) streamAndCommit(ctx context.Context, target catalog.Target, so
 	for attempt := 1; err == nil; attempt++ {
 		assignment = s.getAssignment(target)
 		err = commit(body)
-		if !isBodyRejected(err) && !s.hasLeftFullSet(target, assignment, err) {
+		if !isBodyRejected(err) && !s.hasLeftFullSet(target, assignment, 0, err) {
 			return err
 		}
 		if attempt == maxStoreAttempts {
@@ -190,7 +190,7 @@ func (s *Service) writeExtent(
 
 // openWriter returns a Writer, also after an error, that has claimed size bytes in a set that owns target.
 func (s *Service) openWriter(ctx context.Context, target catalog.Target, size int64) (writer *extent.Writer, owner clustermap.SetID, err error) {
-	err = s.retryOnFullSet(target, func() error {
+	err = s.retryStreamOnFullSet(target, max(size, 0), func() error {
 		if writer != nil {
 			writer.Close()
 		}
