@@ -21,7 +21,7 @@ So lifecycle rules, and deletes in locked buckets, wait for those keys until "po
 
 An active run stops. If an abandoned set was a target of a decommission, its pools become active again.
 A node that has no other set is evicted, and must be powered off. Every other node must acknowledge the command,
-and every other set must answer. If the control group has lost its quorum with those nodes, it is overridden first.
+and every other set must answer. If the control group has lost its quorum with those nodes or drives, it is overridden first.
 Nothing is deleted from the abandoned drives. The command proves itself with the cluster secret.`
 
 // maxPrintedSlotRanges keeps a plan on one screen. --json has all ranges.
@@ -124,7 +124,7 @@ func (p *printer) printAbandonmentPlan(plan control.AbandonmentPlan) {
 		p.printLine("These nodes are evicted: %s.", strings.Join(plan.EvictedNodes, ", "))
 	}
 	if plan.OverridesControlGroup {
-		p.printLine("The control group has lost its quorum with them, and is overridden first. Its history may lose the last entries.")
+		p.printLine("The control group has lost its quorum too, and is overridden first. Its history may lose the last entries.")
 	}
 	if plan.StoppedRun != 0 {
 		p.printLine("Run %d stops.", plan.StoppedRun)

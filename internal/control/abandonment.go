@@ -14,6 +14,7 @@ import (
 	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/control/internal/policy"
+	"github.com/poolstore/poolstore/internal/replica"
 	"github.com/poolstore/poolstore/internal/settings"
 )
 
@@ -60,7 +61,7 @@ type AbandonmentPlan struct {
 	// ReactivatedPools were draining, and take writes again. DrainingPools stay draining, without a run.
 	ReactivatedPools []string `json:"reactivated_pools,omitempty"`
 	DrainingPools    []string `json:"draining_pools,omitempty"`
-	// OverridesControlGroup is set if the evicted nodes have taken that group's quorum with them. Sets then lacks Stored.
+	// OverridesControlGroup is set if the evicted nodes or the lost drives have taken that group's quorum with them. Sets then lacks Stored.
 	OverridesControlGroup bool `json:"overrides_control_group,omitempty"`
 }
 
@@ -114,7 +115,7 @@ func (a *Agent) checkAbandonmentFormat() error {
 	return a.GetMap().RequireFormatVersion5("abandoning a set")
 }
 
-// planWithoutControlQuorum returns a nil group unless the control group has lost its quorum with the nodes of targets.
+// planWithoutControlQuorum returns a nil group unless the control group has lost its quorum with the nodes or drives of targets.
 // It then runs the checks of the abandonment and of the override that must precede it.
 //
 // Every other node and set must answer, as for the abandonment itself. Each set has every acknowledged revocation, and
@@ -129,10 +130,10 @@ func (a *Agent) planWithoutControlQuorum(ctx context.Context, targets Abandonmen
 	if err != nil {
 		return plan, nil, err
 	}
-	group := &recoveryGroup{name: "control group", members: m.ControlVoters, fenced: input.Evicted}
-	survivingVoters := slices.DeleteFunc(clusterhealth.ListVoterNodes(m), func(node clustermap.NodeID) bool { return slices.Contains(input.Evicted, node) })
-	mayElect := len(survivingVoters) > len(m.ControlVoters)/2 // unless the group's membership lags behind the map
-	if len(input.Evicted) == 0 || mayElect && a.recoverer.hasLeader(ctx, 0, electionTimeout) {
+	group := &recoveryGroup{name: "control group", members: m.ControlVoters}
+	statuses := a.recoverer.pollReplicas(ctx, *group)
+	group.fenced = listLostControlNodes(m, input, statuses)
+	if len(group.fenced) == 0 || mayElectLeader(statuses, group.fenced) && a.recoverer.hasLeader(ctx, 0, electionTimeout) {
 		return plan, nil, nil
 	}
 	recovery, err := a.recoverer.planRecovery(ctx, group, true)
@@ -144,7 +145,7 @@ func (a *Agent) planWithoutControlQuorum(ctx context.Context, targets Abandonmen
 		return plan, nil, fmt.Errorf("every other node must acknowledge an abandonment, and only %d of %d answer %s; "+
 			"bring the others back or, if they are dead, name them with --evict", recovery.AnsweringNodeCount, len(others), a.config.Name)
 	}
-	if input.Tables, err = a.fetchSurvivingTables(ctx, m, input.Sets); err != nil {
+	if input.Tables, err = a.fetchSurvivingTables(ctx, m, input, group.fenced); err != nil {
 		return plan, nil, err
 	}
 	if err := a.checkViewCoversSets(ctx, slices.Sorted(maps.Keys(input.Tables)), input.Evicted); err != nil {
@@ -158,6 +159,46 @@ func (a *Agent) planWithoutControlQuorum(ctx context.Context, targets Abandonmen
 	plan = describeAbandonmentPlan(m, next, input.Evicted)
 	plan.OverridesControlGroup = true
 	return plan, group, nil
+}
+
+// listLostControlNodes returns the nodes that input evicts, and the control voters whose replicas are gone with the drives of its sets.
+// statuses is a result of pollReplicas.
+func listLostControlNodes(m *clustermap.Map, input policy.AbandonmentInput, statuses map[clustermap.NodeID]*replica.Status) []clustermap.NodeID {
+	nodes := slices.Clone(input.Evicted)
+	for _, voter := range m.ControlVoters {
+		if status, hasAnswered := statuses[voter.Node]; hasAnswered && status == nil && slices.Contains(input.Sets, m.GetDrive(voter.Drive).Set) {
+			nodes = clusterhealth.AppendNew(nodes, voter.Node)
+		}
+	}
+	return nodes
+}
+
+// mayElectLeader reports whether the membership of any replica in statuses has a majority without lostNodes.
+// The map cannot tell, because the group's membership lags behind it.
+func mayElectLeader(statuses map[clustermap.NodeID]*replica.Status, lostNodes []clustermap.NodeID) bool {
+	for _, status := range statuses {
+		if status == nil {
+			continue
+		}
+		survivors := slices.DeleteFunc(slices.Clone(status.Voters), func(node clustermap.NodeID) bool { return slices.Contains(lostNodes, node) })
+		if len(survivors) > len(status.Voters)/2 {
+			return true
+		}
+	}
+	return false
+}
+
+// getLostSetTimeout returns how long the sets of input get to answer. That covers an election, unless all their nodes
+// are to be evicted: checkNodesGone refuses the abandonment if one of those runs.
+func getLostSetTimeout(m *clustermap.Map, input policy.AbandonmentInput) time.Duration {
+	for _, id := range input.Sets {
+		if slices.ContainsFunc(m.GetSet(id).Members, func(member clustermap.Member) bool {
+			return m.IsMember(member.Node) && !slices.Contains(input.Evicted, member.Node)
+		}) {
+			return clusterhealth.SetCallTimeout
+		}
+	}
+	return probeTimeout
 }
 
 // checkViewCoversSets returns an error if one of sets has settings that this node lacks. An override would undo those.
@@ -176,21 +217,28 @@ func (a *Agent) checkViewCoversSets(ctx context.Context, sets []clustermap.SetID
 	return cmp.Or(errs...)
 }
 
-// fetchSurvivingTables returns the slot tables of the live sets of m, of which exactly lostSets must not answer.
-func (a *Agent) fetchSurvivingTables(ctx context.Context, m *clustermap.Map, lostSets []clustermap.SetID) (slotTables, error) {
-	ctx, cancel := context.WithTimeout(ctx, clusterhealth.SetCallTimeout)
-	defer cancel()
+// fetchSurvivingTables returns the slot tables of the live sets of m, of which exactly input.Sets must not answer.
+func (a *Agent) fetchSurvivingTables(
+	ctx context.Context, m *clustermap.Map, input policy.AbandonmentInput, lostControlNodes []clustermap.NodeID,
+) (slotTables, error) {
 	sets, tables := m.ListLiveSets(), slotTables{}
 	states, errs := mapConcurrently(sets, func(set clustermap.SetID) ([]catalog.SlotState, error) {
+		timeout := clusterhealth.SetCallTimeout
+		if slices.Contains(input.Sets, set) {
+			timeout = getLostSetTimeout(m, input)
+		}
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
 		return a.services.Catalog.GetSlotStates(ctx, set)
 	})
 	for index, set := range sets {
-		switch isLost := slices.Contains(lostSets, set); {
+		switch isLost := slices.Contains(input.Sets, set); {
 		case isLost && errs[index] == nil:
 			return nil, fmt.Errorf("set %d answers; only a set that is lost can be abandoned", set)
 		case !isLost && errs[index] != nil:
-			return nil, fmt.Errorf("every other set must answer, or be abandoned by the same command, and set %d does not: %s",
-				set, errs[index].Error())
+			return nil, fmt.Errorf("every other set must answer, or be abandoned by the same command, and set %d does not: %s. "+
+				"If it has restarted, it waits for the control group: first run `poolstore cluster recover control --fence %s`",
+				set, errs[index].Error(), strings.Join(getNodeNames(m, lostControlNodes), ","))
 		case !isLost:
 			tables[set] = states[index]
 		}
@@ -200,16 +248,18 @@ func (a *Agent) fetchSurvivingTables(ctx context.Context, m *clustermap.Map, los
 
 // gatherAbandonmentInput leaves Health nil if targets is invalid.
 func (c *mapChanger) gatherAbandonmentInput(ctx context.Context, targets controlstate.AbandonmentTargets) (input policy.CommandInput) {
-	if input.Abandonment, input.Err = policy.ResolveAbandonment(c.getState().Map, targets); input.Err != nil {
+	m := c.getState().Map
+	if input.Abandonment, input.Err = policy.ResolveAbandonment(m, targets); input.Err != nil {
 		return input
 	}
+	c.monitor.checkSets(ctx, input.Abandonment.Sets, getLostSetTimeout(m, input.Abandonment))
 	input.Health = c.monitor.measureHealth(ctx, input.Abandonment.Sets...)
 	// Every other node must acknowledge the command, so no majority of the nodes is needed besides.
 	if _, err := c.agent.checkNodesGone(ctx, input.Abandonment.Evicted, true); err != nil {
 		input.Err = fmt.Errorf("the nodes that would be evicted must be off: %w", err)
 		return input
 	}
-	m := c.getState().Map
+	m = c.getState().Map
 	others := slices.DeleteFunc(m.ListLiveSets(), func(set clustermap.SetID) bool { return slices.Contains(input.Abandonment.Sets, set) })
 	if input.Measured, input.Err = c.monitor.measureSets(ctx, m, others); input.Err != nil {
 		input.Err = fmt.Errorf("every other set must answer, or be abandoned by the same command: %w", input.Err)

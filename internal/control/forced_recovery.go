@@ -87,6 +87,9 @@ func (a *Agent) ForceRecovery(ctx context.Context, request RecoveryRequest) (Rec
 	if err != nil {
 		return RecoveryPlan{}, err
 	}
+	if a.recoverer.hasLeader(ctx, group.id, refreshTimeout) {
+		return RecoveryPlan{}, group.explainRefusal(a.GetMap(), replica.ErrHasLeader)
+	}
 	plan, err := a.recoverer.planRecovery(ctx, &group, request.IsPoweredOff)
 	if err != nil || request.IsDryRun {
 		return plan, err
@@ -102,12 +105,10 @@ func (a *Agent) ForceRecovery(ctx context.Context, request RecoveryRequest) (Rec
 	return plan, err
 }
 
-// planRecovery returns the reason to refuse an override, if there is one. It completes group.members and sets group.answers.
+// planRecovery returns the reason to refuse the override of a group that has failed hasLeader, if there is one.
+// It completes group.members and sets group.answers.
 func (r *groupRecoverer) planRecovery(ctx context.Context, group *recoveryGroup, isPoweredOff bool) (plan RecoveryPlan, err error) {
 	m := r.agent.GetMap()
-	if r.hasLeader(ctx, group.id, refreshTimeout) {
-		return plan, group.explainRefusal(m, replica.ErrHasLeader)
-	}
 	if group.id == 0 {
 		group.members = slices.Concat(group.members, r.listFormerControlVoters(ctx))
 	}

@@ -89,9 +89,10 @@ func (h *healthMonitor) checkSetsWithSwappedDrives() {
 
 // measureHealth returns a snapshot in which every set has answered anew. It allows time for
 // an election, and for the new leader's check of the drives that are up.
-// It checks each of lostSets only once.
+// It does not call lostSets.
 func (h *healthMonitor) measureHealth(ctx context.Context, lostSets ...clustermap.SetID) *clusterhealth.Snapshot {
-	sets, startTime := h.getState().Map.ListLiveSets(), time.Now()
+	sets := slices.DeleteFunc(h.getState().Map.ListLiveSets(), func(set clustermap.SetID) bool { return slices.Contains(lostSets, set) })
+	startTime := time.Now()
 	for deadline := time.Now().Add(setApplyTimeout); ; {
 		pollNumber := h.pollNodesWithin(ctx, min(time.Since(startTime), getStatusPollAge(h.getState().Map)))
 		h.checkSets(ctx, sets, clusterhealth.SetCallTimeout)
