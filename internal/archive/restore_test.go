@@ -39,9 +39,7 @@ func TestRestoreLosesOnlyWhatItReports(t *testing.T) {
 				sendRequest(c, http.StatusNoContent, http.MethodDelete, deleted, nil)
 
 				loseSSDs(c, members, absentCount)
-				if absentCount == 0 {
-					require.Contains(t, c.WaitForProblem(control.ProblemCatalogLost).Remedy, "poolstore set restore")
-				}
+				require.Contains(t, c.WaitForProblem(control.ProblemCatalogLost).Remedy, "poolstore set restore")
 				status := restoreSet(c, 1)
 				require.WithinRange(t, status.RecoveryPoint, blockTime.Add(-archiveDelay), blockTime)
 				c.RequireObjectsReadable()

@@ -204,11 +204,24 @@ func (s *Snapshot) hasLostCatalog(set *SetHealth) bool {
 	mayHoldCatalog := func(member MemberHealth) bool {
 		return !member.hasEmptyCatalog() && (member.IsVoter || member.Replica != nil)
 	}
+	return s.hasHadCatalog(set) && set.CountMembers(mayHoldCatalog) == 0
+}
+
+// hasOnlyAbsentCatalogs is hasLostCatalog apart from the members that are down, if those are few enough for a restore.
+func (s *Snapshot) hasOnlyAbsentCatalogs(set *SetHealth) bool {
+	mayHoldCatalog := func(member MemberHealth) bool {
+		return member.IsWorking() && !member.hasEmptyCatalog() && (member.IsVoter || member.Replica != nil)
+	}
+	return s.hasHadCatalog(set) && set.hasWorkingDataShards() && set.CountMembers(mayHoldCatalog) == 0 &&
+		set.CountMembers(func(member MemberHealth) bool { return member.IsVoter && member.hasEmptyCatalog() }) > 0
+}
+
+func (s *Snapshot) hasHadCatalog(set *SetHealth) bool {
 	hasAcquiredSlots := len(s.Handoffs) == 0 &&
 		slices.ContainsFunc(s.Map.Assignments, func(assignment clustermap.Assignment) bool {
 			return assignment.Owner == set.ID
 		})
-	return (hasAcquiredSlots || s.WitnessedCommits[set.ID] > 0) && set.CountMembers(mayHoldCatalog) == 0
+	return hasAcquiredSlots || s.WitnessedCommits[set.ID] > 0
 }
 
 // ResumeRemedy ends the wait of a set for its witnesses.
@@ -243,6 +256,10 @@ func (s *Snapshot) explainUnavailability(set *SetHealth) findingClass {
 	case s.hasLostCatalog(set):
 		class.kind, class.data, class.cause = ProblemCatalogLost, DataLost, "every voter's catalog is empty"
 		class.remedy = RestoreCatalogsRemedy
+	case s.hasOnlyAbsentCatalogs(set):
+		class.kind, class.data = ProblemCatalogLost, DataUnknown
+		class.cause = "the catalogs of " + phrase.FormatList(emptied) + " are empty, and the drives of " + phrase.FormatList(absent) + " are down"
+		class.remedy += " if their SSDs may be intact; " + RestoreCatalogsRemedy
 	case needsOverride:
 		class.data, class.cause = DataUnknown, set.Members[overrideIndex].Replica.WaitReason
 		if len(emptied) >= set.getQuorum() {
