@@ -7,10 +7,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -37,9 +39,15 @@ func NewCandidate(stored *record.Record) Candidate {
 }
 
 // BodilessCursor is a position in the records of the live sets. The zero value is the first.
+//
+// A move adds a record to its owner before it removes it from a source. So a scan reads the sets that have sealed slots
+// first, and all sets afterwards. It starts again if any slot has changed its owner meanwhile.
 type BodilessCursor struct {
-	Set   clustermap.SetID `json:"set"`
-	After record.Key       `json:"after,omitempty"`
+	HasScannedSources bool             `json:"has_scanned_sources,omitempty"`
+	Set               clustermap.SetID `json:"set"`
+	After             record.Key       `json:"after,omitempty"`
+	// OwnershipHash is the result of hashOwnership before the first page.
+	OwnershipHash string `json:"ownership_hash,omitempty"`
 	// AbandonedSet, if not zero, selects the slots that its abandonment has affected.
 	AbandonedSet clustermap.SetID `json:"abandoned_set,omitempty"`
 }
@@ -57,18 +65,32 @@ func (s *Service) ListBodilessVersions(ctx context.Context, cursor BodilessCurso
 	if err := m.RequireFormatVersion5("listing the lost versions"); err != nil {
 		return page, err
 	}
+	if cursor.OwnershipHash == "" {
+		if cursor.OwnershipHash, err = s.hashOwnership(ctx); err != nil {
+			return page, err
+		}
+	}
 	sets := slices.DeleteFunc(slices.Sorted(slices.Values(m.ListLiveSets())), func(set clustermap.SetID) bool { return set < cursor.Set })
 	if len(sets) == 0 {
-		return page, nil
+		page.Next, err = s.finishPass(ctx, cursor)
+		return page, err
 	} else if sets[0] != cursor.Set {
 		cursor.Set, cursor.After = sets[0], nil
+	}
+	next := cursor
+	next.Set, next.After = cursor.Set+1, nil
+	if page.Next = &next; !cursor.HasScannedSources && cursor.After == nil {
+		states, err := s.getSlotStates(ctx, cursor.Set)
+		if err != nil || !slices.ContainsFunc(states, func(state catalog.SlotState) bool { return state.Status == catalog.SlotSealed }) {
+			return page, err
+		}
 	}
 	found, err := s.config.Reports.ListBodilessVersions(ctx, cursor.Set, cursor.After)
 	if err != nil {
 		return page, fmt.Errorf("cannot scan the records of set %d: %w", cursor.Set, err)
 	}
-	if page.Next = (&BodilessCursor{cursor.Set, found.After, cursor.AbandonedSet}); found.After == nil {
-		page.Next.Set++
+	if found.After != nil {
+		next.Set, next.After = cursor.Set, found.After
 	}
 	var candidates []Candidate
 	for _, key := range found.Keys {
@@ -87,6 +109,44 @@ func (s *Service) ListBodilessVersions(ctx context.Context, cursor BodilessCurso
 		}
 	})
 	return page, err
+}
+
+// finishPass returns the first cursor of the pass that follows that of cursor, or nil if the scan is complete.
+func (s *Service) finishPass(ctx context.Context, cursor BodilessCursor) (*BodilessCursor, error) {
+	hash, err := s.hashOwnership(ctx)
+	isUnchanged := hash == cursor.OwnershipHash
+	if err != nil || isUnchanged && cursor.HasScannedSources {
+		return nil, err
+	}
+	return &BodilessCursor{HasScannedSources: isUnchanged, OwnershipHash: hash, AbandonedSet: cursor.AbandonedSet}, nil
+}
+
+// hashOwnership hashes the owner and the ownership epoch of each slot. It asks the sets, because they accept imports
+// by their own tables, which lag behind the map.
+func (s *Service) hashOwnership(ctx context.Context) (string, error) {
+	hash := xxh3.New()
+	for _, set := range slices.Sorted(slices.Values(s.config.View.GetMap().ListLiveSets())) {
+		states, err := s.getSlotStates(ctx, set)
+		if err != nil {
+			return "", err
+		}
+		var encoded []byte
+		for _, state := range states {
+			for slot := int(state.Slots.First); slot <= int(state.Slots.Last) && state.Status == catalog.SlotOwned; slot++ {
+				encoded = codec.AppendUvarint(codec.AppendUvarint(codec.AppendUvarint(encoded, set), uint64(slot)), state.Epoch)
+			}
+		}
+		_, _ = hash.Write(encoded) // A hash never fails.
+	}
+	return fmt.Sprintf("%016x", hash.Sum64()), nil
+}
+
+func (s *Service) getSlotStates(ctx context.Context, set clustermap.SetID) ([]catalog.SlotState, error) {
+	states, err := s.config.Reports.ListSlotStates(ctx, set)
+	if err != nil {
+		return nil, fmt.Errorf("cannot read the slots of set %d: %w", set, err)
+	}
+	return states, nil
 }
 
 // SelectLostVersions returns those of candidates that the cluster lacks, or has without their bodies.

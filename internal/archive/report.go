@@ -72,6 +72,9 @@ type LossPage struct {
 	PageCount int           `json:"page_count"`
 	// Abandonment is set if an operator has given the set up.
 	Abandonment *control.AbandonedSet `json:"abandonment,omitempty"`
+	// A replica of that set has ClusterID, and lacks committed changes if its position is below Position.
+	ClusterID string `json:"cluster_id,omitempty"`
+	Position  uint64 `json:"position,omitempty"`
 }
 
 func (r storedReport) encode() (catalog.Property, error) {
@@ -138,8 +141,9 @@ func (s *Service) findReports(ctx context.Context, set clustermap.SetID) (member
 // ListLosses serves `set lost`, also for a set whose pool has been retired since.
 func (s *Service) ListLosses(ctx context.Context, query LossQuery) (LossPage, error) {
 	page := LossPage{Restores: []Report{}, Versions: []LostVersion{}}
-	if abandonment := s.config.View.GetMap().FindAbandonment(query.Set); abandonment != nil {
-		page.Abandonment = new(control.DescribeAbandonment(*abandonment))
+	m := s.config.View.GetMap()
+	if abandonment := m.FindAbandonment(query.Set); abandonment != nil {
+		page.Abandonment, page.ClusterID, page.Position = new(control.DescribeAbandonment(*abandonment)), m.ClusterID, abandonment.Position
 		return page, nil // Its reports are gone with it.
 	}
 	member, reports, err := s.findReports(ctx, query.Set)

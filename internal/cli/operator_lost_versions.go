@@ -67,15 +67,28 @@ func (s *operatorSession) scanBodilessVersions(abandonedSet clustermap.SetID) lo
 	}
 }
 
-// scanStoppedReplica is the source of the versions that the replica of set in directory has, and the cluster lacks.
-func (s *operatorSession) scanStoppedReplica(set clustermap.SetID, directory string) lostVersionSource {
+// streamLossesOfReplica serves `set lost --catalog`.
+func (s *operatorSession) streamLossesOfReplica(set clustermap.SetID, directory string, isCSV bool) error {
+	page, err := s.client.ListSetLosses(s.ctx, archive.LossQuery{Set: set})
+	if err != nil {
+		return err
+	} else if page.Abandonment == nil {
+		return fmt.Errorf("set %d is not abandoned, and --catalog names only the versions of an abandoned set", set)
+	}
+	identity := catalogserver.ReplicaIdentity{ClusterID: page.ClusterID, Set: set}
+	return s.streamLostVersions(s.scanStoppedReplica(identity, page.Position, directory), isCSV)
+}
+
+// scanStoppedReplica is the source of the versions that the replica in directory has, and the cluster lacks.
+// After the last page it fails if the replica is behind committedPosition.
+func (s *operatorSession) scanStoppedReplica(identity catalogserver.ReplicaIdentity, committedPosition uint64, directory string) lostVersionSource {
 	return func(visit func([]archive.LostVersion) error) (err error) {
 		scratchDirectory, err := os.MkdirTemp("", "poolstore-catalog-")
 		if err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, os.RemoveAll(scratchDirectory)) }()
-		store, err := catalogserver.OpenStoppedReplica(set, drive.GetOSFS(directory), drive.GetOSFS(scratchDirectory))
+		store, err := catalogserver.OpenStoppedReplica(identity, drive.GetOSFS(directory), drive.GetOSFS(scratchDirectory))
 		if err != nil {
 			return fmt.Errorf("cannot read --catalog %s: %w", directory, err)
 		}
@@ -104,7 +117,15 @@ func (s *operatorSession) scanStoppedReplica(set clustermap.SetID, directory str
 		if err := cmp.Or(scanErr, checkErr); err != nil {
 			return err
 		}
-		return checkCandidates()
+		if err := checkCandidates(); err != nil {
+			return err
+		}
+		progress, err := store.ReadProgress()
+		if err == nil && progress.Position < committedPosition {
+			err = fmt.Errorf("the list is incomplete: the replica in %s ends at position %d, and set %d had reached at least %d; "+
+				"use the replica of another node, if one has survived", directory, progress.Position, identity.Set, committedPosition)
+		}
+		return err
 	}
 }
 

@@ -139,16 +139,11 @@ func newSetLostCommand() *cobra.Command {
 			return err
 		} else if isCSV && s.isJSON {
 			return errTwoOutputFormats
+		} else if replicaDirectory != "" {
+			return s.streamLossesOfReplica(set, replicaDirectory, isCSV)
 		}
 		losses, err := s.listSetLosses(set)
-		switch {
-		case err != nil:
-			return err
-		case replicaDirectory != "" && losses.Abandonment == nil:
-			return fmt.Errorf("set %d is not abandoned, and --catalog names only the versions of an abandoned set", set)
-		case replicaDirectory != "":
-			return s.streamLostVersions(s.scanStoppedReplica(set, replicaDirectory), isCSV)
-		case losses.Abandonment != nil:
+		if err == nil && losses.Abandonment != nil {
 			err = s.scanBodilessVersions(set)(func(versions []archive.LostVersion) error {
 				losses.Versions = append(losses.Versions, versions...)
 				return nil
@@ -168,7 +163,8 @@ another set has a record of, but no body.
 If a replica of an abandoned set has survived, run the command on its machine with --catalog. It then lists
 every version of that replica that the cluster lacks, also one that a client has deleted since. The replica's
 directory is catalog-UUID in catalog-dir, or else "catalog" on the drive. It is not changed: the command works
-on a copy in TMPDIR, for which it links the large files if that is the same filesystem.
+on a copy in TMPDIR, for which it links the large files if that is the same filesystem. It refuses the replica of
+another set, and exits with 1 after the list if the replica lacks changes that the set is known to have committed.
 
 A listed version keeps its ID, lock and metadata, and a GET of it fails. Upload it again and delete it; a run
 moves its record only after "poolstore migration accept-loss". The list stays as it was after the restore,

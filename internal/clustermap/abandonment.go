@@ -18,6 +18,8 @@ type Abandonment struct {
 	// Stored is what the set last reported, at StoredTime. That is zero if it never reported.
 	Stored     VersionCounts `json:"Stored,omitzero"`
 	StoredTime time.Time     `json:"StoredTime,omitzero"`
+	// Position is the highest position that the set is known to have committed, as in CommitMark.
+	Position uint64 `json:"Position,omitempty"`
 	// IsPending is set until every other set has fenced this one, and the handoffs of its slots are logged.
 	IsPending bool `json:"IsPending,omitempty"`
 }

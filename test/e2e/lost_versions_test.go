@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"encoding/csv"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -20,6 +21,13 @@ import (
 	"github.com/poolstore/poolstore/internal/devcluster"
 	"github.com/poolstore/poolstore/test/harness"
 )
+
+func findReplicaDirectory(t *testing.T, node *devcluster.Node) string {
+	databases, err := filepath.Glob(filepath.Join(node.CatalogDirectory, "catalog-*", "db"))
+	require.NoError(t, err)
+	require.Len(t, databases, 1)
+	return filepath.Dir(databases[0])
+}
 
 func TestSurvivingRecordsNameTheVersionsOfAnAbandonedSet(t *testing.T) {
 	cluster := harness.StartConfiguredCluster(t, devcluster.Config{Directory: t.TempDir(), CatalogDirectory: t.TempDir()}, 1, harness.SmallShape)
@@ -43,6 +51,8 @@ func TestSurvivingRecordsNameTheVersionsOfAnAbandonedSet(t *testing.T) {
 	require.NoError(t, cluster.StartNodes(t.Context(), lost[0]))
 	cluster.WaitUntilHealthy(time.Minute)
 	require.NoError(t, devcluster.StopNodes(lost[1])) // Each commit now needs lost[0].
+	outdatedDirectory := t.TempDir()
+	require.NoError(t, os.CopyFS(outdatedDirectory, os.DirFS(findReplicaDirectory(t, lost[1]))))
 	putObjects(10)
 	require.NoError(t, cluster.StartNodes(t.Context(), lost[1]))
 	cluster.WaitUntilHealthy(time.Minute)
@@ -77,6 +87,19 @@ func TestSurvivingRecordsNameTheVersionsOfAnAbandonedSet(t *testing.T) {
 		return err
 	})
 
+	harness.WaitUntil(t, time.Minute, "a control leader that survives has the last position of set 1", func() error {
+		status, err := cluster.ConnectAdmin().GetStatus(t.Context())
+		if err != nil {
+			return err
+		}
+		if index := slices.IndexFunc(lost, func(node *devcluster.Node) bool { return node.Name == status.ControlLeader }); index >= 0 {
+			return errors.Join(errors.New("pool-1 has the control leader"), devcluster.StopNodes(lost[index]))
+		} else if status.Sets[0].Leader == "" {
+			return errors.New("set 1 has no leader")
+		}
+		return nil
+	})
+
 	require.NoError(t, devcluster.KillNodes(lost...))
 	cluster.MustRunCLI("pool", "abandon", "pool-1", "--yes")
 	require.ElementsMatch(t, keys[:2], listKeys("set", "lost", "1"))
@@ -85,16 +108,24 @@ func TestSurvivingRecordsNameTheVersionsOfAnAbandonedSet(t *testing.T) {
 	cluster.DecodeCLI(&versions, "object", "lost")
 	require.Len(t, versions, 2)
 
-	directories, err := filepath.Glob(filepath.Join(lost[0].CatalogDirectory, "catalog-*", "db"))
-	require.NoError(t, err)
-	tables, err := filepath.Glob(filepath.Join(directories[0], "*.sst"))
+	database := filepath.Join(findReplicaDirectory(t, lost[0]), "db")
+	tables, err := filepath.Glob(filepath.Join(database, "*.sst"))
 	require.NoError(t, err)
 	require.NotEmpty(t, tables)
-	before, err := os.ReadDir(directories[0])
+	before, err := os.ReadDir(database)
 	require.NoError(t, err)
-	require.ElementsMatch(t, keys, listKeys("set", "lost", "1", "--catalog", filepath.Dir(directories[0])))
-	after, err := os.ReadDir(directories[0])
+	require.ElementsMatch(t, keys, listKeys("set", "lost", "1", "--catalog", filepath.Dir(database)))
+	after, err := os.ReadDir(database)
 	require.NoError(t, err)
 	require.Equal(t, fmt.Sprint(before), fmt.Sprint(after))
-	require.Contains(t, cluster.RunCLI("set", "lost", "1", "--catalog", t.TempDir()).Stderr, "not the directory of a catalog replica")
+	for directory, message := range map[string]string{
+		t.TempDir():       "not the directory of a catalog replica",
+		outdatedDirectory: "the list is incomplete",
+		findReplicaDirectory(t, cluster.GetPoolNodes("pool-2")[0]): "the replica belongs to set 2, not to set 1",
+	} {
+		result := cluster.RunCLI("set", "lost", "1", "--catalog", directory)
+		require.Equal(t, 1, result.ExitCode, message)
+		require.Contains(t, result.Stderr, message)
+		require.NotContains(t, result.Stdout, "versions are lost")
+	}
 }

@@ -34,6 +34,11 @@ func (c *ReportClient) ListProperties(
 	return callSetJSON[[]catalog.Property](ctx, c.router, set, catalog.OpListProperties, prefix)
 }
 
+// ListSlotStates reads a set's slot table linearizably.
+func (c *ReportClient) ListSlotStates(ctx context.Context, set clustermap.SetID) ([]catalog.SlotState, error) {
+	return callSetJSON[[]catalog.SlotState](ctx, c.router, set, catalog.OpGetSlotStates, struct{}{})
+}
+
 // ListBodilessVersions scans the next page of a set's records.
 func (c *ReportClient) ListBodilessVersions(ctx context.Context, set clustermap.SetID, after record.Key) (catalog.BodilessVersions, error) {
 	return callSetJSON[catalog.BodilessVersions](ctx, c.router, set, catalog.OpListBodilessVersions, after)

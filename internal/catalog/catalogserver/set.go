@@ -88,6 +88,7 @@ func GetReserveDirectory(directory string) string { return path.Join(directory, 
 
 // OpenSet opens and starts the local replica of a set.
 func (s *Server) OpenSet(config SetConfig) (*Set, error) {
+	s.storeIdentity(config)
 	held, err := openReserve(&config)
 	if err != nil {
 		return nil, fmt.Errorf("open the reserve of set %d: %w", config.ID, err)

@@ -138,6 +138,15 @@ func (s *Snapshot) collectDriveSpace() map[clustermap.DriveID]clustermap.DriveSp
 	return CollectDriveSpace(s.Map, s.Nodes)
 }
 
+// GetHighestPosition returns the highest position that set is known to have committed.
+func (s *Snapshot) GetHighestPosition(set *SetHealth) uint64 {
+	position := s.WitnessedPositions[set.ID]
+	if set.summary != nil {
+		position = max(position, set.summary.Position)
+	}
+	return position
+}
+
 // AssessSets returns the assessment of every live set, in the order of their IDs.
 func (s *Snapshot) AssessSets() []*SetHealth {
 	space := s.Map.ComputeSetSpace(s.collectDriveSpace())

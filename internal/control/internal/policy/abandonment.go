@@ -91,6 +91,7 @@ func (c *mapCommand) abandonSets() error {
 	abandonments := BuildAbandonments(change.Map, input, change.Operation.Time)
 	for index, set := range sets {
 		abandonments[index].Stored, abandonments[index].StoredTime = set.Statistics.Stored, set.Statistics.Time
+		abandonments[index].Position = c.Health.GetHighestPosition(set)
 	}
 	if run := change.Map.Run; run != nil {
 		change.Operation.RunID = run.ID
