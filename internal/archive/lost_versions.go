@@ -24,6 +24,7 @@ import (
 
 // The archive can have a record whose body was only staged. After a restore the leader lists those versions. It changes
 // none of them: each keeps its ID, lock and metadata, and becomes readable again if its journals come back.
+// A lost part of an open upload is listed and then deleted, so that its client uploads it again instead of completing an unreadable version.
 
 const (
 	// extentPageSize covers a format.Page, for which the drives are listed at once.
@@ -40,6 +41,7 @@ type bodyCheck struct {
 	*leader
 	maintainer *extent.Maintainer
 	report     storedReport
+	dropsParts bool // the pass deletes the lost parts, and lists nothing
 	// storedLengths has, for each extent that may lack bytes, the length below which its stripes are readable.
 	storedLengths map[record.ExtentID]int64
 	partitions    [record.PartitionCount]bool
@@ -50,19 +52,13 @@ type bodyCheck struct {
 	page   []byte // a JSON array without its end
 }
 
-// checkBodies completes the reports of the set's restores.
+// checkBodies completes the reports of the set's restores, and then drops their lost parts.
 func (l *leader) checkBodies(ctx context.Context) {
 	for backoff := (wait.Backoff{Min: time.Second, Max: maxRetryDelay}); ; {
-		properties, listErr := l.set.ListProperties(getReportPrefix(l.set.ID()))
-		reports, err := decodeReports(properties)
-		if err = cmp.Or(listErr, err); err == nil {
-			index := slices.IndexFunc(reports, func(report storedReport) bool { return !report.IsChecked })
-			if index < 0 {
-				return
-			}
-			err = (&bodyCheck{leader: l, report: reports[index], storedLengths: map[record.ExtentID]int64{}}).run(ctx)
-		}
-		if err != nil && ctx.Err() == nil {
+		err := l.finishRestores(ctx)
+		if err == nil {
+			return
+		} else if ctx.Err() == nil {
 			l.logger.Info("cannot list the versions that the restore has lost yet", "cause", err)
 		}
 		if backoff.Sleep(ctx) != nil {
@@ -71,15 +67,39 @@ func (l *leader) checkBodies(ctx context.Context) {
 	}
 }
 
-func (c *bodyCheck) run(ctx context.Context) (err error) {
-	// This write waits for the voters, which then no longer compete with the scan for the leader's SSD.
-	if err := c.storeReport(ctx, c.set.ID(), c.report); err != nil {
+func (l *leader) finishRestores(ctx context.Context) error {
+	properties, listErr := l.set.ListProperties(getReportPrefix(l.set.ID()))
+	reports, err := decodeReports(properties)
+	if err = cmp.Or(listErr, err); err != nil || len(reports) == 0 {
 		return err
 	}
+	for index, report := range reports {
+		if !report.IsChecked {
+			check := &bodyCheck{leader: l, report: report}
+			if err := check.run(ctx); err != nil {
+				return err
+			}
+			reports[index] = check.report
+		}
+	}
+	if unchecked, err := l.set.ListProperties(catalog.UncheckedExtentsProperty); err != nil || len(unchecked) == 0 {
+		return err
+	}
+	// A pass of its own keeps the list complete if a new leader repeats the first. The last report covers the extents of all.
+	if last := reports[len(reports)-1]; last.HasParts {
+		if err := (&bodyCheck{leader: l, report: last, dropsParts: true}).scanRecords(ctx); err != nil {
+			return err
+		}
+	}
+	return l.config.Reports.SetProperty(ctx, l.set.ID(), catalog.Property{Name: catalog.UncheckedExtentsProperty})
+}
+
+// scanRecords handles each record whose body is lost.
+func (c *bodyCheck) scanRecords(ctx context.Context) (err error) {
 	if c.maintainer, err = c.config.Extents.NewMaintainer(ctx, c.set.ID()); err != nil {
 		return err
 	}
-	c.report.ListID = rand.Uint64() | 1
+	c.storedLengths = map[record.ExtentID]int64{}
 	if err := c.findShortExtents(ctx); err != nil {
 		return err
 	}
@@ -89,6 +109,18 @@ func (c *bodyCheck) run(ctx context.Context) (err error) {
 				return err
 			}
 		}
+	}
+	return nil
+}
+
+func (c *bodyCheck) run(ctx context.Context) error {
+	// This write waits for the voters, which then no longer compete with the scan for the leader's SSD.
+	if err := c.storeReport(ctx, c.set.ID(), c.report); err != nil {
+		return err
+	}
+	c.report.ListID = rand.Uint64() | 1
+	if err := c.scanRecords(ctx); err != nil {
+		return err
 	}
 	if err := c.storePage(ctx); err != nil {
 		return err
@@ -166,7 +198,8 @@ func (c *bodyCheck) checkPartition(ctx context.Context, partition record.Partiti
 		if err := c.set.ScanRecords(partition.Slots(), after, func(key record.Key, value record.Value) bool {
 			location = value.AppendRanges(location[:0])
 			// A tiered version loses only its restored copy.
-			if doubtful = c.appendDoubtfulRanges(doubtful[:0], location); len(doubtful) > 0 && !value.IsTiered() {
+			if doubtful = c.appendDoubtfulRanges(doubtful[:0], location); len(doubtful) > 0 && !value.IsTiered() &&
+				(!c.dropsParts || key.Kind() == record.KindPart) {
 				after = slices.Clone(key)
 				_, value = value.CloneInto(nil)
 				if decoded, err := record.Decode(after, value); err == nil { // A corrupt record becomes a placeholder.
@@ -191,11 +224,13 @@ func (c *bodyCheck) checkSuspects(ctx context.Context, suspects []record.Record)
 	group.SetLimit(maxBodyChecks)
 	for index := range suspects {
 		group.Go(func() (err error) {
-			isLost[index], err = c.isBodyLost(groupContext, &suspects[index])
+			if isLost[index], err = c.isBodyLost(groupContext, &suspects[index]); isLost[index] && c.dropsParts {
+				return c.config.Versions.DropLostPart(groupContext, &suspects[index].Identity, c.set.ID())
+			}
 			return err
 		})
 	}
-	if err := group.Wait(); err != nil {
+	if err := group.Wait(); err != nil || c.dropsParts {
 		return err
 	}
 	bucketNames := c.listBucketNames()
@@ -219,17 +254,29 @@ func (c *bodyCheck) isBodyLost(ctx context.Context, suspect *record.Record) (boo
 	// While a member is absent, no read can prove that its journal lacks the bytes.
 	case ctx.Err() != nil || !errors.Is(err, extent.ErrUnrecoverable) && (c.absent == 0 || !errors.Is(err, extent.ErrUnavailable)):
 		return false, err
-	case suspect.Kind != record.KindVersion:
-		return true, nil
 	}
 	// A move may have copied the body before the loss, or a client deleted the version since.
 	_, owner := c.config.Versions.GetOwner(suspect.Bucket, suspect.Key)
 	c.owners.Store(owner, nil)
+	if suspect.Kind == record.KindPart {
+		return c.isPartStoredHere(ctx, suspect)
+	}
 	current, err := c.findVersion(ctx, &catalog.GetRequest{
 		Target:  catalog.Target{Bucket: suspect.Bucket, Key: suspect.Key},
 		Version: catalog.Selector{Sequence: suspect.Sequence}, AvoidedBodySet: c.set.ID(),
 	})
 	return err == nil && current != nil && !current.IsTiered() && (len(current.Location) == 0 || current.BodySet == c.set.ID()), err
+}
+
+// isPartStoredHere reports whether the owner of part still has it, and reads its body from this set.
+func (c *bodyCheck) isPartStoredHere(ctx context.Context, part *record.Record) (bool, error) {
+	page, err := c.config.Versions.ListParts(ctx, &catalog.ListPartsRequest{
+		Target: catalog.Target{Bucket: part.Bucket, Key: part.Key}, Upload: part.Upload, AfterPart: int(part.PartNumber) - 1, MaxParts: 1,
+	})
+	if errors.Is(err, catalog.ErrNoSuchUpload) || errors.Is(err, catalog.ErrNoSuchBucket) {
+		return false, nil
+	}
+	return err == nil && len(page.Parts) > 0 && page.Parts[0].Sequence == part.Sequence && page.Parts[0].BodySet == c.set.ID(), err
 }
 
 func (c *bodyCheck) addVersion(ctx context.Context, bucket string, lost *record.Record) error {
@@ -240,6 +287,7 @@ func (c *bodyCheck) addVersion(ctx context.Context, bucket string, lost *record.
 		return fmt.Errorf("encode a lost version of key %q: %w", lost.Key, err)
 	}
 	c.page = append(append(c.page, ','), encoded...)
+	c.report.HasParts = c.report.HasParts || lost.Kind == record.KindPart
 	c.report.LostVersionCount, c.report.LostBytes = c.report.LostVersionCount+1, c.report.LostBytes+version.Size
 	if len(c.page) < pageBytes {
 		return nil

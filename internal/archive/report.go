@@ -46,6 +46,8 @@ type storedReport struct {
 	// ListID names the pass that has written the pages. A new leader starts another.
 	ListID    uint64 `json:"list_id,omitempty"`
 	PageCount int    `json:"page_count,omitempty"`
+	// HasParts means that the list has a part of an upload.
+	HasParts bool `json:"has_parts,omitempty"`
 }
 
 // LostVersion is a version, or a part of an open upload, whose record has survived a restore without its body.

@@ -297,6 +297,7 @@ func (j *restoreJob) logRestore(ctx context.Context, store *statemachine.Store, 
 	report, encodingErr := storedReport{Report: Report{
 		Set: j.set, Generation: generation, RestoreTime: j.config.Now().UTC(), RecoveryPoint: source.recoveryPoint, IsTruncated: source.isTruncated,
 	}, ID: fmt.Sprintf("%d-%d", source.parts[0].lineage, source.last.Index), FirstNewExtent: totals.NextID}.encode()
+	writer.applyJSON(catalog.OpSetProperty, catalog.Property{Name: catalog.UncheckedExtentsProperty, Value: fmt.Append(nil, uint64(totals.NextID))})
 	writer.applyJSON(catalog.OpSetProperty, report)
 	return errors.Join(writer.err, openErr, totalsErr, encodingErr)
 }

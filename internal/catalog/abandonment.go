@@ -6,6 +6,8 @@ import "github.com/poolstore/poolstore/internal/clustermap"
 const (
 	OpFenceAbandonedSets Opcode = 232 + iota
 	OpMarkBodyLost
+	// OpDropLostPart deletes a part of an open upload whose body a restore has lost.
+	OpDropLostPart
 )
 
 // FenceAbandonedSetsCommand is the payload of OpFenceAbandonedSets. It removes Sets from every source list, voids

@@ -19,6 +19,10 @@ const (
 	OpSuspendArchive
 )
 
+// UncheckedExtentsProperty exists from a restore until its lost parts are dropped. Its value is the first extent ID
+// that the restored set assigns, in decimal. No upload is completed from a part in a lower extent meanwhile.
+const UncheckedExtentsProperty = "restore/v1/unchecked"
+
 // ListReceiptPositions returns the distinct positions of the states from which receipts were read.
 func ListReceiptPositions(receipts []Receipt) (positions []uint64) {
 	for index := range receipts {

@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
 )
@@ -77,6 +78,15 @@ func (c *ObjectClient) PullPart(ctx context.Context, part *record.Identity, body
 	_, err := c.callKey(ctx, &keyCall{
 		op: catalog.OpPullPart, target: catalog.Target{Bucket: part.Bucket, Key: part.Key}, payload: payload,
 		body: body,
+	})
+	return err
+}
+
+// DropLostPart deletes a part whose body bodySet has lost, unless its owner has a copy. It may be repeated.
+func (c *ObjectClient) DropLostPart(ctx context.Context, part *record.Identity, bodySet clustermap.SetID) error {
+	payload := record.AppendSequence(codec.AppendUint16(record.AppendSequence(nil, part.Upload), part.PartNumber), part.Sequence)
+	_, err := c.callKey(ctx, &keyCall{
+		op: catalog.OpDropLostPart, target: catalog.Target{Bucket: part.Bucket, Key: part.Key}, payload: codec.AppendUint32(payload, uint32(bodySet)),
 	})
 	return err
 }

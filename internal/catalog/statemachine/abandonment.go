@@ -9,8 +9,11 @@ import (
 )
 
 func getLossOperation(op catalog.Opcode) operation {
-	if op == catalog.OpMarkBodyLost {
+	switch op {
+	case catalog.OpMarkBodyLost:
 		return operation{keyWrite: newEntryHandler(decodeSequence, evaluateMarkBodyLost), minFormat: clustermap.FormatVersion5}
+	case catalog.OpDropLostPart:
+		return operation{keyWrite: newEntryHandler(decodeLostPart, evaluateDropLostPart), ignoresBucket: true, minFormat: clustermap.FormatVersion5}
 	}
 	return operation{command: newJSONCommand(applyFenceAbandonedSets), minFormat: clustermap.FormatVersion5}
 }

@@ -2,8 +2,12 @@ package statemachine
 
 import (
 	"fmt"
+	"slices"
+	"strconv"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -24,4 +28,42 @@ func evaluateMarkBodyLost(k *keyContext, sequence record.Sequence) ([]byte, erro
 	mutable.RestoreExpiry, mutable.IsBodyLost = 0, !mutable.IsTiered()
 	k.replaceMutable(version, &mutable, nil)
 	return nil, nil
+}
+
+// lostPart is the payload of catalog.OpDropLostPart.
+type lostPart struct {
+	upload, sequence record.Sequence
+	number           uint16
+	bodySet          clustermap.SetID // the set that has lost the body
+}
+
+func decodeLostPart(payload []byte) (lostPart, error) {
+	r := codec.NewReader(payload)
+	part := lostPart{upload: record.ReadSequence(r), number: r.Uint16(), sequence: record.ReadSequence(r), bodySet: clustermap.SetID(r.Uint32())}
+	return part, r.Finish()
+}
+
+// evaluateDropLostPart keeps a part that its owner has copied from bodySet. A part that was uploaded again has another sequence.
+func evaluateDropLostPart(k *keyContext, lost lostPart) ([]byte, error) {
+	identity := k.getIdentity(record.KindPart, lost.sequence)
+	identity.Upload, identity.PartNumber = lost.upload, lost.number
+	part, err := k.getRecord(identity.AppendKey(nil))
+	if part != nil && (k.reader.store.set == lost.bodySet || !k.hasLocalBody(part)) {
+		k.remove(part)
+	}
+	return nil, err
+}
+
+// checkExtentsChecked refuses a location in the set's own extents that a restore may have lost.
+// A completion reads no body, so it would otherwise acknowledge a version that cannot be read.
+func (k *keyContext) checkExtentsChecked(location record.Location) error {
+	value := k.reader.get(encodePropertyKey(catalog.UncheckedExtentsProperty))
+	if value == nil {
+		return nil
+	}
+	firstNew, err := strconv.ParseUint(string(value), 10, 64)
+	if err != nil || slices.ContainsFunc(location, func(span record.Range) bool { return uint64(span.Extent) < firstNew }) {
+		return fmt.Errorf("%w, or set %d was restored and has not checked it yet", catalog.ErrPartNotLocal, k.reader.store.set)
+	}
+	return nil
 }

@@ -43,7 +43,8 @@ func worksWithoutPrimary(op catalog.Opcode) bool {
 	switch catalog.GetUnguardedOpcode(op) {
 	case catalog.OpAbortUpload, catalog.OpBeginTransition, catalog.OpCommitTransition, catalog.OpAbandonTransition,
 		catalog.OpRequestRestore, catalog.OpCommitRestore, catalog.OpFinishTask,
-		catalog.OpQueueResync, catalog.OpMirrorVersions, catalog.OpMirrorDeletes, catalog.OpDropMirroredBody, catalog.OpMarkBodyLost:
+		catalog.OpQueueResync, catalog.OpMirrorVersions, catalog.OpMirrorDeletes, catalog.OpDropMirroredBody, catalog.OpMarkBodyLost,
+		catalog.OpDropLostPart:
 		return true
 	}
 	return false

@@ -224,7 +224,7 @@ func (s *Store) GetRefusalLevel(q *KeyOperation) reserve.Level {
 		}
 		return reserve.LevelExhausted
 	case catalog.OpAbortUpload, catalog.OpCompleteUpload, catalog.OpCommitTransition, catalog.OpAbandonTransition,
-		catalog.OpFinishTask, catalog.OpMirrorDeletes:
+		catalog.OpFinishTask, catalog.OpMirrorDeletes, catalog.OpDropLostPart:
 		return reserve.LevelExhausted // each removes records
 	case catalog.OpUpdateVersion, catalog.OpBeginTransition, catalog.OpMarkBodyLost:
 		return reserve.LevelCritical // a step towards freeing space, such as the release of a legal hold

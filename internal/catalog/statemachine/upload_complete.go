@@ -46,6 +46,9 @@ func evaluateCompleteUpload(k *keyContext, request *catalog.CompleteRequest) ([]
 	if !areLocal {
 		return nil, catalog.ErrPartNotLocal
 	}
+	if err := k.checkExtentsChecked(version.Location); err != nil {
+		return nil, err
+	}
 	result, err := k.insertVersion(&version, &request.Conditions)
 	if err == nil {
 		k.emitWriteEvent(clustermap.EventCompleteUpload)
