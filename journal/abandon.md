@@ -33,6 +33,22 @@ and an acknowledged revocation is in every set. So it overrides the group itself
 
 The first version also took 30 s, in two waits of 15 s for the lost set to become healthy.
 
+## Waiting for elections that cannot happen
+
+`pool abandon` took 54 s on real processes when the pool was lost while the control votes moved, and 47 s in a test of that. The command runs its checks twice, as a dry run and for real.
+
+| Wait in each | Before | Now |
+|---|---|---|
+| For a control leader | 3 s | 3 s |
+| For an election, if the survivors have a majority *in the map* | 10 s | only if they have one in a replica's own membership |
+| For a control leader again, in the override's checks | 3 s | none |
+| For the lost set, and once more after the override | 5 s | 1 s if all its nodes are evicted, since every other node confirms that those are off |
+
+The test now takes under 10 s, and one without an override 2 s instead of 10.
+
+`set abandon` did not override at all when the voters' *drives* were lost and their nodes ran. It now fences those voters too. If another set has restarted meanwhile, that one waits for the control group,
+so its settings cannot be compared, and the refusal names `cluster recover`.
+
 ## Limits
 
 - If no replica of the set survives, its lost versions are only counted from its last report, and located by slot.

@@ -64,7 +64,6 @@ With 32,000 records for each extent, the loader's leases expire, and repair repo
 ## Limits
 
 - `staging drain` returns before the bodies are written, and only a metric shows its progress.
-- `pool abandon` took 54 s instead of about 10 when the pool was lost during a change of the control voters. Its dry run and the command each wait for an election.
 - Deleting a bucket does not wait for the archive. A restore may bring back versions of that bucket, which nothing can reach or delete.
 - If a source is lost between its seal and the seal's block, an owner's change to one of the lost versions has no body, and `set lost` does not list it. It lies in the reported interval.
 - The reclaimer of deleted versions waits for a block after each 512 records, so on hard disks it is slow outside runs.

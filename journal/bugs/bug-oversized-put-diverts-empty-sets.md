@@ -1,4 +1,4 @@
-# Open: a PUT that fits into no set diverts the slots of empty sets
+# A PUT that fitted into no set diverted the slots of empty sets
 
 **Found by** a model reviewing 9476b71d, and reproduced in process.
 
@@ -9,7 +9,8 @@ Two minutes later one set owns all 65,536 slots, and so takes all new writes. Th
 The refusal does not carry the body's size, so the leader cannot distinguish a full set from a body that fits nowhere.
 The gateway sees that the key has changed its owner during the upload, and answers 503. Slots return automatically only during a rebalance.
 
-**Not fixed.** The proposed fix, which was not tried, is to send the body's size with the refusal, and to divert only to sets that have room for it.
-Reverting the commit would bring back [507 beside a pool with room](bug-insufficient-storage-beside-a-new-pool.md).
+**Fix.** From format version 5 the refusal of a streamed body carries its size. A set that is not low by its measurements diverts only to sets with room for that body.
+If there is none, the refusal is not remembered either, so the set can still take the slots of a full one.
+Reverting the commit would have brought back [507 beside a pool with room](bug-insufficient-storage-beside-a-new-pool.md).
 
-**Test.** `TestKnownIssueOversizedPutDivertsTheSlotsOfEmptySets`, an expected failure.
+**Tests.** `internal/control/oversized_put_test.go`. The first was an expected failure.

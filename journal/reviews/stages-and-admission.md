@@ -23,5 +23,5 @@ A model read a3e09697, 25dc3f6a, 0d9fb217, 22d1a8d2, 9e55cf9b, b100cdba, 5f6f003
 | Finding | Evidence | State |
 |---|---|---|
 | Since 9476b71d, [an oversized PUT diverts the slots of empty sets](../bugs/bug-oversized-put-diverts-empty-sets.md) | reproduced | a known issue |
-| [The lists of lost versions can be incomplete](../leads/lead-incomplete-lists-of-lost-versions.md) | reading only | open; the procedure states the limits |
+| [The lists of lost versions can be incomplete](../bugs/bug-incomplete-lists-of-lost-versions.md) | reading only | open; the procedure states the limits |
 | 002c86f8 and 2e6106c2 removed two known issues. But a replica whose SSD is smaller than its peers', or is filled by other programs, still stays stopped until an operator frees space, and the slow voter's test runs only with `-slow-voter`. | reading only | documented |
