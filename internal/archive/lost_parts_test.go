@@ -65,7 +65,9 @@ func (u *openUpload) requireResumable() {
 	require.Contains(c.T, listing, "<PartNumber>1</PartNumber>")
 	require.NotContains(c.T, listing, "<PartNumber>2</PartNumber>")
 	u.putPart(1)
-	c.WaitUntil("the upload is completed", func() bool { return strings.Contains(u.sendCompletion().Body.String(), "CompleteMultipartUploadResult") })
+	c.WaitUntil("the upload is completed", func() bool {
+		return strings.Contains(u.sendCompletion().Body.String(), "CompleteMultipartUploadResult")
+	})
 	requireBody(c, "/archive/master", bytes.Join(u.parts[:], nil))
 }
 
