@@ -108,6 +108,14 @@ func NewHandler(config Config) *Handler {
 	return h
 }
 
+// ListRoutes returns the path of each route.
+func ListRoutes() (paths []string) {
+	for name := range NewHandler(Config{}).routes {
+		paths = append(paths, versionedPrefix+name)
+	}
+	return paths
+}
+
 func newCommandRoute[Request, Reply any](serve func(context.Context, string, Request) (Reply, error)) routeHandler {
 	return routeHandler{
 		decode: func(body []byte) (any, error) {

@@ -52,8 +52,8 @@ func TestEveryRouteRefusesInvalidCredentials(t *testing.T) {
 		require.NoError(t, response.Body.Close())
 		return response.StatusCode
 	}
-	require.NotEmpty(t, admin.ListRoutePaths())
-	for _, path := range admin.ListRoutePaths() {
+	require.NotEmpty(t, admin.ListRoutes())
+	for _, path := range admin.ListRoutes() {
 		for name, sign := range invalidCredentials {
 			require.Equal(t, http.StatusForbidden, getStatus(path, sign), "%s with a %s credential", path, name)
 		}

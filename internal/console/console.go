@@ -11,7 +11,9 @@ import (
 	"embed"
 	"encoding/json"
 	"io/fs"
+	"maps"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -61,20 +63,31 @@ type console struct {
 	logoutSlot *semaphore.Weighted
 }
 
-// NewHandler returns the handler of every path under PathPrefix.
-func NewHandler(config Config) http.Handler {
-	c := &console{Config: config, logoutSlot: semaphore.NewWeighted(1)}
+// newRoutes returns the handlers by their patterns.
+func (c *console) newRoutes() map[string]http.HandlerFunc {
 	assets, err := fs.Sub(embedded, "assets")
 	if err != nil {
 		panic(err) // the directory is embedded
 	}
-	mux := http.NewServeMux()
-	mux.Handle("GET "+PathPrefix, http.StripPrefix(PathPrefix, http.FileServerFS(assets)))
-	mux.HandleFunc("POST "+PathPrefix+"api/session", c.serveLogin)
-	mux.HandleFunc("GET "+PathPrefix+"api/session", c.serveSession)
-	mux.HandleFunc("DELETE "+PathPrefix+"api/session", c.serveLogout)
-	mux.HandleFunc("GET "+PathPrefix+"api/state", c.serveState)
-	mux.HandleFunc("GET "+PathPrefix+"api/presign", c.servePresign)
+	return map[string]http.HandlerFunc{
+		"GET " + PathPrefix:                    http.StripPrefix(PathPrefix, http.FileServerFS(assets)).ServeHTTP,
+		"POST " + PathPrefix + "api/session":   c.serveLogin,
+		"GET " + PathPrefix + "api/session":    c.serveSession,
+		"DELETE " + PathPrefix + "api/session": c.serveLogout,
+		"GET " + PathPrefix + "api/state":      c.serveState,
+		"GET " + PathPrefix + "api/presign":    c.servePresign,
+	}
+}
+
+// ListRoutes returns the pattern of each route.
+func ListRoutes() []string { return slices.Collect(maps.Keys(new(console).newRoutes())) }
+
+// NewHandler returns the handler of every path under PathPrefix.
+func NewHandler(config Config) http.Handler {
+	c, mux := &console{Config: config, logoutSlot: semaphore.NewWeighted(1)}, http.NewServeMux()
+	for pattern, handler := range c.newRoutes() {
+		mux.Handle(pattern, handler)
+	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		header := writer.Header()
 		header.Set("Content-Security-Policy", "default-src 'self'; require-trusted-types-for 'script'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'")

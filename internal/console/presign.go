@@ -11,7 +11,6 @@ import (
 
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/control"
 )
 
 // presignedLifetime covers the start of a request through a node whose clock differs. A download that has started continues.
@@ -72,20 +71,13 @@ func parseS3Request(arguments url.Values) (s3Request, error) {
 
 // servePresign returns the method and the relative URL of an S3 request that is signed with the session's key.
 func (c *console) servePresign(writer http.ResponseWriter, request *http.Request) {
-	_, key := c.requireSession(writer, request)
+	key := c.requireConfirmedSession(writer, request)
 	if key == nil {
 		return
 	}
 	parsed, err := parseS3Request(request.URL.Query())
 	if err != nil {
 		http.Error(writer, "Invalid request: "+err.Error()+".", http.StatusBadRequest)
-		return
-	}
-	if err := c.ConfirmKey(request.Context(), key.ID, control.KeyConfirmationTimeout); errors.Is(err, control.ErrUnavailable) {
-		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-		return
-	}
-	if _, key = c.requireSession(writer, request); key == nil { // the node may have missed its end
 		return
 	}
 	target := parsed.bucket

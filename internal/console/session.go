@@ -67,9 +67,23 @@ func (c *console) requireSession(writer http.ResponseWriter, request *http.Reque
 	return s, nil
 }
 
+// requireConfirmedSession is requireSession with settings that a quorum has confirmed: the node may have missed the session's end.
+func (c *console) requireConfirmedSession(writer http.ResponseWriter, request *http.Request) *clustermap.AccessKey {
+	_, key := c.requireSession(writer, request)
+	if key == nil {
+		return nil
+	}
+	if err := c.ConfirmKey(request.Context(), key.ID, control.KeyConfirmationTimeout); errors.Is(err, control.ErrUnavailable) {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		return nil
+	}
+	_, key = c.requireSession(writer, request)
+	return key
+}
+
 // serveSession tells the page which views to offer, and where the object browser starts.
 func (c *console) serveSession(writer http.ResponseWriter, request *http.Request) {
-	if _, key := c.requireSession(writer, request); key != nil {
+	if key := c.requireConfirmedSession(writer, request); key != nil {
 		writeJSON(writer, map[string]any{
 			"access_key": key.ID, "permission": key.Permission.String(), "buckets": key.Buckets, "prefixes": key.Prefixes,
 			"can_monitor": c.isAllowed(key, auth.Monitor), "can_browse": key.Permission != clustermap.PermissionMetrics,

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/pprof"
+	"slices"
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -18,6 +19,7 @@ import (
 	"github.com/poolstore/poolstore/internal/encryption"
 	"github.com/poolstore/poolstore/internal/queuewait"
 	"github.com/poolstore/poolstore/internal/replication"
+	"github.com/poolstore/poolstore/internal/s3api"
 	"github.com/poolstore/poolstore/internal/throttle"
 )
 
@@ -85,11 +87,6 @@ func isS3Request(request *http.Request, services *Services) bool {
 }
 
 func (n *Node) newManagementHandler() http.Handler {
-	profiles := http.NewServeMux()
-	profiles.HandleFunc("/debug/pprof/", pprof.Index)
-	profiles.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	profiles.HandleFunc("/debug/pprof/trace", pprof.Trace)
-
 	adminHandler := admin.NewHandler(admin.Config{
 		Agent: n.agent, ClusterSecret: n.config.Secret, GetDataServices: n.getDataServices, Now: n.config.Now, Logger: n.config.Logger,
 		AuditLog: n.auditLog,
@@ -106,15 +103,41 @@ func (n *Node) newManagementHandler() http.Handler {
 		GetScrubStatuses: adminHandler.GetScrubStatuses, ListBacklogs: adminHandler.ListBacklogs,
 		SampleLatency: sampler.TakeSample, AuditLog: n.auditLog, Now: n.config.Now,
 	}))
-	mux.HandleFunc("GET "+LivenessPath, serveLiveness)
-	mux.HandleFunc("GET "+ReadinessPath, n.serveReadiness)
-	mux.HandleFunc("GET "+ServingPath, n.serveReadiness)
-	mux.HandleFunc("GET "+RecoveredPath, n.serveReadiness)
-	n.addMinIOProbes(mux)
-	mux.Handle("GET "+MetricsPath, n.requirePermission(auth.Monitor, promhttp.HandlerFor(n.config.Registry, promhttp.HandlerOpts{})))
-	mux.Handle("GET "+TargetsPath, n.requirePermission(auth.Monitor, http.HandlerFunc(n.serveTargets)))
-	mux.Handle("GET "+ProfilePath, n.requirePermission(auth.Administer, http.StripPrefix(managementPrefix, profiles)))
+	for path, handler := range n.newMonitoringRoutes() {
+		mux.Handle("GET "+path, handler)
+	}
 	return mux
+}
+
+// newMonitoringRoutes returns the handlers by their paths.
+func (n *Node) newMonitoringRoutes() map[string]http.HandlerFunc {
+	profiles := http.NewServeMux()
+	profiles.HandleFunc("/debug/pprof/", pprof.Index)
+	profiles.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	profiles.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	probe := &clusterProbe{node: n}
+	return map[string]http.HandlerFunc{
+		LivenessPath:                      serveLiveness,
+		ReadinessPath:                     n.serveReadiness,
+		ServingPath:                       n.serveReadiness,
+		RecoveredPath:                     n.serveReadiness,
+		minioProbePrefix + "live":         serveLiveness,
+		minioProbePrefix + "ready":        n.serveReadiness,
+		minioProbePrefix + "cluster":      probe.ServeHTTP,
+		minioProbePrefix + "cluster/read": probe.ServeHTTP,
+		MetricsPath:                       n.requirePermission(auth.Monitor, promhttp.HandlerFor(n.config.Registry, promhttp.HandlerOpts{})),
+		TargetsPath:                       n.requirePermission(auth.Monitor, http.HandlerFunc(n.serveTargets)),
+		ProfilePath:                       n.requirePermission(auth.Administer, http.StripPrefix(managementPrefix, profiles)),
+	}
+}
+
+// ListRoutes names every route that n serves over HTTP. test/access needs a row for each.
+func (n *Node) ListRoutes() []string {
+	routes := slices.Concat(s3api.ListRoutes(), admin.ListRoutes(), replication.ListRoutes(), console.ListRoutes())
+	for path := range n.newMonitoringRoutes() {
+		routes = append(routes, "GET "+path)
+	}
+	return routes
 }
 
 // serveSite serves a request of another site.
@@ -132,8 +155,8 @@ func serveLiveness(writer http.ResponseWriter, _ *http.Request) {
 
 // requirePermission checks an access key sent with HTTP basic authentication, which
 // Prometheus and `go tool pprof` support. The key must not be scoped.
-func (n *Node) requirePermission(action auth.Action, handler http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+func (n *Node) requirePermission(action auth.Action, handler http.Handler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
 		id, secret, hasCredential := request.BasicAuth()
 		settings := n.agent.GetSettings()
 		key, err := auth.VerifySecret(settings, id, secret, n.config.Now())
@@ -158,5 +181,5 @@ func (n *Node) requirePermission(action auth.Action, handler http.Handler) http.
 			entry.AccessKey, entry.Result = auth.RedactKeyID(settings, id), "AccessDenied"
 			n.auditLog.WriteEntry(entry)
 		}
-	})
+	}
 }

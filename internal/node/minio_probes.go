@@ -22,14 +22,6 @@ type clusterProbe struct {
 	check wait.SharedCall[bool]
 }
 
-func (n *Node) addMinIOProbes(mux *http.ServeMux) {
-	probe := &clusterProbe{node: n}
-	mux.HandleFunc("GET "+minioProbePrefix+"live", serveLiveness)
-	mux.HandleFunc("GET "+minioProbePrefix+"ready", n.serveReadiness)
-	mux.Handle("GET "+minioProbePrefix+"cluster", probe)
-	mux.Handle("GET "+minioProbePrefix+"cluster/read", probe)
-}
-
 // ServeHTTP implements http.Handler.
 func (p *clusterProbe) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if request.URL.Query().Get("maintenance") == "true" {

@@ -59,6 +59,15 @@ func (s *Service) newSiteRoutes() map[string]siteRoute {
 	}
 }
 
+// ListRoutes returns the path of each route between sites.
+func ListRoutes() []string {
+	paths := []string{PathPrefix + routeMessages, PathPrefix + routeStream}
+	for name := range new(Service).newSiteRoutes() {
+		paths = append(paths, PathPrefix+name)
+	}
+	return paths
+}
+
 // ServeHTTP serves the paths under PathPrefix.
 func (s *Service) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	writer.Header().Set(clusterHeader, s.getClusterID())

@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -153,6 +154,17 @@ func newRouteTable() routeTable {
 		preflight,
 	}
 	return table
+}
+
+// ListRoutes returns the name of each operation of S3 and STS.
+func ListRoutes() []string {
+	names := slices.Collect(maps.Keys(newSTSRoutes()))
+	for _, routes := range newRouteTable().byTarget {
+		for _, listed := range routes {
+			names = append(names, listed.operation)
+		}
+	}
+	return names
 }
 
 // methodCopy stands for a PUT with x-amz-copy-source. The space keeps it from being an HTTP method.

@@ -381,6 +381,18 @@ func listGuardGroups() []guardGroup {
 			{"k.grant.IsAppendOnly || ", ""},
 		}},
 		{"control/internal/policy", "control PolicyChange", [][2]string{{"request.AuthorizedRevision != 0", "false"}}},
+		{"auth", "../test/access SignedHeaders", [][2]string{
+			{"case !includesBucket(key, r.Bucket):", "case false:"},
+			{"case ofSession.Allow == iam.NoMatch:", "case false:"},
+			{"case !now.Before(session.ExpiryTime):", "case false:"},
+		}},
+		{"s3api", "../test/access Exactly", [][2]string{
+			{"&readVersion, source.bucketName, source.key, source.versionID)", "&readVersion, source.bucketName, source.key, \"\")"},
+			{"err := a.require(ctx, bypassGovernance)", "err := a.require(ctx, continueUpload)"},
+		}},
+		{"replication", "../test/access OutsideS3", [][2]string{{"identity.Key, auth.Administer)", "identity.Key, auth.Monitor)"}}},
+		{"node", "../test/access OutsideS3", [][2]string{{"n.requirePermission(auth.Administer,", "n.requirePermission(auth.Monitor,"}}},
+		{"admin", "../test/access Stale.*Other", [][2]string{{"if !route.needsSecret {", "if false {"}}},
 		{"usage", "Concurrent|EveryKind", [][2]string{
 			{"request.ID == 0 || pendingBytes+request.Bytes <= roomBytes", "request.ID == 0 || pendingBytes >= 0"},
 			{"l.countPendingBytes()+request.Bytes > shareBytes", "shareBytes < 0"},
