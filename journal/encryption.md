@@ -62,6 +62,7 @@ The cost of [policies](policies.md) was measured again, in one run on 12 reserve
 - A model's review found that generations could fill the sets' settings, after which the root key could never change, and that a leader without the previous root key could end a rewrap early.
 - An ARN with an empty name selected the default key. The table of bad inputs found that.
 - **The search of the drives was flaky twice,** each time in its control run without a root key, where it must find every secret. Compression had replaced four bytes of one. So a search for whole secrets could also have missed a leak. It now looks for each piece of ten bytes.
+- **`encryption status` named a replaced root key again** whenever a node or set did not answer, as after a restart of every node: it asked them each time. The control leader now logs the end of the replacement, by clearing the previous key's ID.
 - I first had no way out of a lost root key. It also locks the access keys, and with them the plain bodies of an upgraded cluster. `encryption abandon-root-key` is that way.
 
 ## Left open
@@ -70,7 +71,6 @@ The cost of [policies](policies.md) was measured again, in one run on 12 reserve
 - Secrets from before the root key stay in the control log and the settings' files until those are rewritten.
 - The history keeps a hash of each command, and the map one of the first admin secret. Both let a weak, hand-chosen secret be guessed from a drive.
 - `encryption status` does not count the parts of open uploads, nor the versions of an abandoned root key.
-- `encryption status` does not record that a replacement of the root key has finished. It asks the sets each time, so it can name the previous root key as needed again, as seen just after a restart of every node.
 - A gateway that has missed the start of encryption in an existing cluster writes plain bodies until it learns of it.
 - A node without the root key that leads a set stalls its transitions, events and replication, and does not hand the set over.
 - The Ansible role and the Helm chart do not install the key's file. The console and `object inspect` do not show a version's key.

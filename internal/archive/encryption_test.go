@@ -79,6 +79,30 @@ func TestPreviousRootKeyIsNeededUntilTheArchivesAreRewrapped(t *testing.T) {
 	})
 }
 
+func TestReplacedRootKeyIsNeverNeededAgain(t *testing.T) {
+	nodetest.RunWithEncryption(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		next, absent := nodetest.GenerateRootKeys(t), c.Servers[5]
+		c.RestartWithRootKeys(&encryption.RootKeys{Current: next.Current, Previous: c.RootKeys.Current}, c.Servers...)
+		c.CrashServers(absent)
+		c.RequireApplied(c.NewSettingsRequest(settings.RotateKeys{}))
+		time.Sleep(time.Minute)
+		status := c.GetEncryptionStatus()
+		require.Equal(t, []encryption.RootKeyID{c.RootKeys.GetCurrentID()}, status.NeededRootKeyIDs)
+		require.Equal(t, []string{absent.Name}, status.WaitingNodes)
+		c.StartServers(absent)
+		c.WaitUntil("the previous root key is not needed", func() bool { return len(c.GetEncryptionStatus().NeededRootKeyIDs) == 0 })
+
+		c.CrashServers(c.Servers...)
+		for _, s := range c.Servers {
+			s.RootKeys = next
+		}
+		c.StartServers(c.Servers[:5]...) // The new control leader has no report of the last node.
+		status = c.GetEncryptionStatus()
+		require.Empty(t, status.NeededRootKeyIDs)
+		require.Empty(t, status.WaitingNodes)
+	})
+}
+
 // copyControlFiles returns a function that gives every node, which must be stopped, its present control files again.
 func copyControlFiles(c *nodetest.Cluster) (rollBack func()) {
 	time.Sleep(archiveDelay)

@@ -53,6 +53,8 @@ func (c *settingsChanger) maintainEncryption() {
 			err = c.commitOwnChange(c.ctx, settings.RewrapSecrets{})
 		case s.Settings.GetPendingRevision() != 0 && c.waitUntilSetsArchive(s):
 			err = c.commitOwnChange(c.ctx, settings.ActivateKeys{Revision: s.Settings.Revision})
+		case c.isRewrapStored(s):
+			err = c.commitOwnChange(c.ctx, settings.ReleasePreviousRootKey{Revision: s.Settings.GetReleaseRevision()})
 		}
 		if c.logBackgroundError("maintain the encryption keys", err); err != nil {
 			changed = nil
@@ -152,6 +154,22 @@ func (c *settingsChanger) waitUntilSetsArchive(s *controlstate.State) bool {
 		return struct{}{}, c.agent.services.WaitUntilArchived(ctx, set)
 	})
 	return len(c.listUnarchivedSets(c.ctx, s.Settings.Revision)) == 0
+}
+
+// isRewrapStored reports whether s has a previous root key that no node and no restore needs any longer.
+func (c *settingsChanger) isRewrapStored(s *controlstate.State) bool {
+	revision := s.Settings.GetReleaseRevision()
+	return revision != 0 && len(c.listNodesWithoutRevision(s, revision)) == 0 && len(c.listUnarchivedSets(c.ctx, revision)) == 0
+}
+
+// listNodesWithoutRevision names the members that have not reported in this term that they store revision of the settings.
+func (c *settingsChanger) listNodesWithoutRevision(s *controlstate.State, revision uint64) (names []string) {
+	for _, node := range s.Map.ListMemberNodes() {
+		if report := c.monitor.getNodeObservation(node.ID).Report; report.StateVersion.SettingsRevision < revision || report.Problem != "" {
+			names = append(names, node.Name)
+		}
+	}
+	return names
 }
 
 // listUnarchivedSets returns the sets that do not confirm that they have revision of the settings, also in their archive if they keep one.

@@ -60,6 +60,9 @@ func describeEncryption(current *settings.Settings) EncryptionStatus {
 			status.NeededRootKeyIDs = append(status.NeededRootKeyIDs, id)
 		}
 	}
+	if id := state.PreviousRootKeyID; id != "" && !slices.Contains(status.NeededRootKeyIDs, id) {
+		status.NeededRootKeyIDs = append(status.NeededRootKeyIDs, id)
+	}
 	generationTimes := map[string][]time.Time{}
 	for _, key := range settings.EncryptionKeys.List(current) {
 		generationTimes[key.Name] = append(generationTimes[key.Name], key.CreationTime)
@@ -77,28 +80,19 @@ func describeEncryption(current *settings.Settings) EncryptionStatus {
 
 func (c *coordinator) handleGetEncryptionStatus(ctx context.Context, _ struct{}) (EncryptionStatus, error) {
 	s := c.getState()
-	status, state := describeEncryption(s.Settings), s.Settings.GetEncryption()
+	status := describeEncryption(s.Settings)
 	c.monitor.pollNodesWithin(ctx, getStatusPollAge(s.Map))
-	var rewrapRevision uint64
-	if state.PreviousRootKeyID != "" {
-		rewrapRevision = state.RewrapRevision
-	}
 	for _, node := range s.Map.ListMemberNodes() {
-		report := c.monitor.getNodeObservation(node.ID).Report
-		if lacksRootKey(&report) {
+		if report := c.monitor.getNodeObservation(node.ID).Report; lacksRootKey(&report) {
 			status.LockedNodes = append(status.LockedNodes, node.Name)
 		}
-		if rewrapRevision != 0 && (report.StateVersion.SettingsRevision < rewrapRevision || report.Problem != "") {
-			status.WaitingNodes = append(status.WaitingNodes, node.Name)
-		}
 	}
-	if revision := max(s.Settings.GetPendingRevision(), rewrapRevision); revision != 0 {
+	releaseRevision := s.Settings.GetReleaseRevision()
+	if releaseRevision != 0 {
+		status.WaitingNodes = append(status.WaitingNodes, c.settings.listNodesWithoutRevision(s, releaseRevision)...)
+	}
+	if revision := max(s.Settings.GetPendingRevision(), releaseRevision); revision != 0 {
 		status.WaitingSets = append(status.WaitingSets, c.listUnarchivedSets(ctx, revision)...)
-	}
-	isRewrapStored := !status.IsRewrapping && len(status.WaitingNodes) == 0 &&
-		(len(status.WaitingSets) == 0 || s.Settings.GetPendingRevision() > rewrapRevision && len(c.listUnarchivedSets(ctx, rewrapRevision)) == 0)
-	if id := state.PreviousRootKeyID; id != "" && !isRewrapStored && !slices.Contains(status.NeededRootKeyIDs, id) {
-		status.NeededRootKeyIDs = append(status.NeededRootKeyIDs, id)
 	}
 	return status, nil
 }

@@ -78,7 +78,7 @@ var (
 type Encryption struct {
 	// RootKeyID wraps every secret that is stored from now on.
 	RootKeyID encryption.RootKeyID `json:"root_key_id"`
-	// PreviousRootKeyID is the one before the last change of the root key, if any.
+	// PreviousRootKeyID is the one before the last change of the root key, until ReleasePreviousRootKey.
 	PreviousRootKeyID encryption.RootKeyID `json:"previous_root_key_id,omitempty"`
 	// RewrapRevision is the revision from which RootKeyID wraps all secrets. It is zero until then.
 	RewrapRevision uint64 `json:"rewrap_revision,omitempty"`
@@ -266,6 +266,8 @@ func (RotateKeys) Apply(c *Change) error {
 type (
 	// RewrapSecrets continues a change of the root key.
 	RewrapSecrets struct{}
+	// ReleasePreviousRootKey ends a change of the root key. Every node has stored Revision of the settings, and every set has archived it.
+	ReleasePreviousRootKey struct{ Revision uint64 }
 	// ActivateKeys activates the pending keys that Revision of the settings has, which every set has stored and archived.
 	ActivateKeys struct{ Revision uint64 }
 	// RecoverKeys adds those of Keys that the settings lack. The newest one with a lost name becomes pending.
@@ -286,6 +288,25 @@ func (RewrapSecrets) Apply(c *Change) error {
 	}
 	encryptionStates.Put(c, "", state)
 	return err
+}
+
+// GetReleaseRevision returns the revision from which the previous root key wraps nothing. It is zero if there is none, or no such key.
+func (s *Settings) GetReleaseRevision() uint64 {
+	state := s.GetEncryption()
+	if state.PreviousRootKeyID == "" || slices.Contains(s.ListOtherRootKeyIDs(), state.PreviousRootKeyID) {
+		return 0
+	}
+	return state.RewrapRevision
+}
+
+// Apply implements Command.
+func (command ReleasePreviousRootKey) Apply(c *Change) error {
+	if revision := c.GetReleaseRevision(); revision != 0 && revision <= command.Revision {
+		state := c.GetEncryption()
+		state.PreviousRootKeyID = ""
+		encryptionStates.Put(c, "", state)
+	}
+	return nil
 }
 
 // NeedsRewrap reports whether RewrapSecrets has work that the root keys of s allow. That

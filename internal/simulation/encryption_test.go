@@ -44,7 +44,7 @@ func listEncryptionMutations() []mutation {
 		{"set accepts settings without its keys", []edit{insertAtStart("settings", "Settings", "CheckKeysPreserved", "if s != nil { return nil }")}, unreadable},
 		{"rotation skips the bodies' keys", []edit{{"settings", `stored\.rootKeyID == id \|\|`, "$0 key.Kind == encryptionKeyKind && stored.rootKeyID != \"\" ||"},
 			{"settings", `stored\.rootKeyID != state\.RootKeyID && !stored\.isLocked`, "stored == nil"},
-			{"control", `range current\.ListOtherRootKeyIDs\(\)`, "$0[:0]"}}, unreadable},
+			{"settings", `id != "" && id != present`, "false && $0"}}, unreadable},
 	}
 }
 
@@ -195,6 +195,11 @@ func (s encryptionScenario) replaceRootKey() {
 	})
 	s.rootKeys = next
 	s.restart(s.servers...)
+	s.waitUntil("the control group answers", func() error {
+		status, err := s.getAgent().GetEncryptionStatus(s.ctx)
+		require.Empty(s.test, status.NeededRootKeyIDs, "a replaced root key is needed again")
+		return err
+	})
 	for _, key := range s.storedKeys {
 		s.waitUntil("an encrypted body is read", func() error { return s.checkEncryptedBody(key) })
 	}

@@ -393,6 +393,10 @@ func listGuardGroups() []guardGroup {
 		{"replication", "../test/access OutsideS3", [][2]string{{"identity.Key, auth.Administer)", "identity.Key, auth.Monitor)"}}},
 		{"node", "../test/access OutsideS3", [][2]string{{"n.requirePermission(auth.Administer,", "n.requirePermission(auth.Monitor,"}}},
 		{"admin", "../test/access Stale.*Other", [][2]string{{"if !route.needsSecret {", "if false {"}}},
+		{"control", "archive RootKeyIsNe", [][2]string{
+			{" && len(c.listNodesWithoutRevision(s, revision)) == 0", ""},
+			{" && len(c.listUnarchivedSets(c.ctx, revision)) == 0", ""},
+		}},
 		{"usage", "Concurrent|EveryKind", [][2]string{
 			{"request.ID == 0 || pendingBytes+request.Bytes <= roomBytes", "request.ID == 0 || pendingBytes >= 0"},
 			{"l.countPendingBytes()+request.Bytes > shareBytes", "shareBytes < 0"},

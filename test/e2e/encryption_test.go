@@ -67,18 +67,16 @@ func TestOperatorReplacesTheRootKeyOfALocalCluster(t *testing.T) {
 	require.NoError(t, os.WriteFile(cluster.GetRootKeyPath(), []byte(rootKey+"\r\n"), 0o600))
 	restartNodes()
 	cluster.MustRunCLI("encryption", "rotate")
-	waitUntilOneRootKeySuffices := func() {
-		harness.WaitUntil(t, 2*time.Minute, "the previous root key is not needed", func() error {
-			if output := cluster.MustRunCLI("encryption", "status"); !strings.Contains(output, "No other root key is needed") {
-				return errors.New(output)
-			}
-			return nil
-		})
-	}
-	waitUntilOneRootKeySuffices()
+	const released = "No other root key is needed"
+	harness.WaitUntil(t, 2*time.Minute, "the previous root key is not needed", func() error {
+		if output := cluster.MustRunCLI("encryption", "status"); !strings.Contains(output, released) {
+			return errors.New(output)
+		}
+		return nil
+	})
 	require.NoError(t, os.Remove(cluster.GetPreviousRootKeyPath()))
 	restartNodes()
-	waitUntilOneRootKeySuffices() // A set counts as waiting until its new leader reports the archived revision.
+	require.Contains(t, cluster.MustRunCLI("encryption", "status"), released)
 	require.NotEqual(t, first.RootKeyID, getStatus().RootKeyID)
 	require.Regexp(t, `studio +[0-9a-f]{16} +2 `, cluster.MustRunCLI("encryption", "status"))
 	object, err := cluster.ConnectS3(cluster.Nodes[1]).GetObject(t.Context(), &s3.GetObjectInput{Bucket: bucket, Key: key})
