@@ -372,6 +372,7 @@ func TestStaleGatewayWritesWithTheBucketsNewDefault(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		gateway, leader := c.Servers[5], c.GetLeader()
 		c.CreateEncryptionKey("studio")
+		c.RefuseTunnels()
 		cutLink(c, gateway, leader)
 		requireS3Success(t, leader, http.MethodPut, archivePath+"?encryption", string(formatBucketEncryption("aws:kms", "studio")))
 		require.Zero(t, gateway.GetAgent().GetSettings().GetBucket(nodetest.BucketName).Access.Encryption)
@@ -381,10 +382,30 @@ func TestStaleGatewayWritesWithTheBucketsNewDefault(t *testing.T) {
 	})
 }
 
+// The gateway learns of the new default only when it confirms that the bucket has Object Lock, after it has found the bucket.
+func TestStaleGatewayCreatesAnUploadWithTheBucketsNewDefault(t *testing.T) {
+	nodetest.RunWithEncryption(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		time.Sleep(10 * time.Second)
+		gateway, leader := c.Servers[5], c.GetLeader()
+		c.CreateEncryptionKey("studio")
+		c.RefuseTunnels()
+		cutLink(c, gateway, leader)
+		requireS3Success(t, leader, http.MethodPut, archivePath+"?encryption", string(formatBucketEncryption("aws:kms", "studio")))
+		requireS3Success(t, leader, http.MethodPut, archivePath+"?object-lock", "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled></ObjectLockConfiguration>")
+		require.Zero(t, gateway.GetAgent().GetSettings().GetBucket(nodetest.BucketName).Access.Encryption)
+		createUpload := func() *httptest.ResponseRecorder {
+			return gateway.SendS3Request(http.MethodPost, archivePath+"/key?uploads", nil, "X-Amz-Object-Lock-Legal-Hold", "ON")
+		}
+		require.Equal(t, http.StatusServiceUnavailable, createUpload().Code)
+		requireEncryption(t, createUpload().Header(), "aws:kms", "studio")
+	})
+}
+
 func TestStaleGatewayReadsWithANewKey(t *testing.T) {
 	nodetest.RunWithEncryption(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
 		time.Sleep(10 * time.Second)
 		gateway, leader := c.Servers[5], c.GetLeader()
+		c.RefuseTunnels()
 		cutLink(c, gateway, leader)
 		request := c.NewSettingsRequest(settings.CreateEncryptionKey{Name: "studio"})
 		request.ID = control.NewOperationID()

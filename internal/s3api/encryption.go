@@ -54,6 +54,7 @@ func (r *request) parseEncryptionChoice() (clustermap.EncryptionChoice, error) {
 }
 
 // selectEncryptionKey returns the key of a new version or upload: the request's, else the bucket's default, else the cluster's.
+// It must precede authorizeAttributes, because only a later decision compares the default of r.bucket with newer settings.
 func (h *Handler) selectEncryptionKey(r *request) (record.KeyReference, error) {
 	choice, err := r.parseEncryptionChoice()
 	if err != nil {

@@ -54,9 +54,9 @@ func (h *Handler) createMultipartUpload(r *request) error {
 	if err := cmp.Or(attributesErr, checksumErr); err != nil {
 		return err
 	}
-	err := r.access.authorizeAttributes(r.Context(), &attributes.Mutable)
-	if err == nil {
-		attributes.EncryptionKey, err = h.selectEncryptionKey(r)
+	var err error
+	if attributes.EncryptionKey, err = h.selectEncryptionKey(r); err == nil {
+		err = r.access.authorizeAttributes(r.Context(), &attributes.Mutable)
 	}
 	if err != nil {
 		return err
