@@ -95,3 +95,25 @@ func TestEncryptedBodyNeedsTLSAndAReplicaThatEncrypts(t *testing.T) {
 		east.requireMirrored(bucketName, 1)
 	})
 }
+
+func TestSyncCopiesThePolicyToASiteThatLacksTheDefaultKey(t *testing.T) {
+	runWithReplica(t, []int{3}, func(t *testing.T, east, west *site) {
+		east.startEncryption()
+		west.startEncryption()
+		east.CreateEncryptionKey("studio")
+		east.setOtherSiteScheme("https")
+		east.requireSuccess(http.MethodPut, bucketPath+"?encryption", "<ServerSideEncryptionConfiguration><Rule><ApplyServerSideEncryptionByDefault>"+
+			"<SSEAlgorithm>aws:kms</SSEAlgorithm><KMSMasterKeyID>studio</KMSMasterKeyID></ApplyServerSideEncryptionByDefault></Rule></ServerSideEncryptionConfiguration>")
+		east.requireSuccess(http.MethodPut, bucketPath+"?policy", `{"Statement": {"Effect": "Deny", "Principal": "*", "Action": "s3:GetObject", "Resource": "*"}}`)
+		syncSettings := func() string {
+			result, err := east.GetGateway().GetServices().Replication.SyncSettings(t.Context(), replication.SyncRequest{Site: west.name})
+			require.NoError(t, err)
+			return fmt.Sprint(result.Items)
+		}
+		items := syncSettings()
+		require.Contains(t, west.requireSuccess(http.MethodGet, bucketPath+"?policy", "").Body.String(), "Deny")
+		require.Regexp(t, "default encryption of bucket masters failed .*encryption create-key", items)
+		west.CreateEncryptionKey("studio")
+		require.Equal(t, "[{default encryption of bucket masters updated }]", syncSettings())
+	})
+}

@@ -212,7 +212,7 @@ func (y *settingsSync) copyRoles() {
 	}
 }
 
-// copyBucket changes each setting by itself, so that a missing tier or target holds up no other.
+// copyBucket changes each setting by itself, so that a missing tier, target or encryption key holds up no other.
 func (y *settingsSync) copyBucket(primary *clustermap.Bucket) {
 	isReplica := func(bucket *clustermap.Bucket) bool {
 		return bucket != nil && bucket.Replication != nil && bucket.Replication.Role == clustermap.RoleReplica && bucket.Replication.Link == primary.Replication.Link
@@ -229,12 +229,18 @@ func (y *settingsSync) copyBucket(primary *clustermap.Bucket) {
 	}
 	lock := primary.ObjectLock
 	lock.Enabled = lock.Enabled || held.ObjectLock.Enabled // S3 never disables it
+	access := primary.Access
+	access.Encryption = held.Access.Encryption
 	for _, part := range []struct {
 		name       string
 		held, sent any
 		copyTo     func(*clustermap.Bucket)
 	}{
-		{"policy, public access block and quota", held.Access, primary.Access, func(b *clustermap.Bucket) { b.Access = primary.Access }},
+		{"policy, public access block and quota", held.Access, access, func(b *clustermap.Bucket) {
+			access.Encryption = b.Access.Encryption
+			b.Access = access
+		}},
+		{"default encryption", held.Access.Encryption, primary.Access.Encryption, func(b *clustermap.Bucket) { b.Access.Encryption = primary.Access.Encryption }},
 		{"Object Lock configuration", held.ObjectLock, lock, func(b *clustermap.Bucket) { b.ObjectLock = lock }},
 		{"tags", held.Tags, primary.Tags, func(b *clustermap.Bucket) { b.Tags = primary.Tags }},
 		{"CORS rules", held.CORS, primary.CORS, func(b *clustermap.Bucket) { b.CORS = primary.CORS }},
