@@ -120,6 +120,7 @@ of writing; [docs/](../docs) describes the current product.
 | [performance-0.1.0](performance-0.1.0.md) | Every figure of release 0.1.0 |
 | [baseline](baseline.md) | The commit that later versions are measured against |
 | [walk](walk.md) | Key order, batches against ingestion, and range deletes |
+| [walk-handover](walk-handover.md) | Copies that outlive a change of the source's leader |
 | [walk-retries](walk-retries.md) | Deadlines without progress, segments that survive failures, and the remaining time |
 
 ## Checks and reviews

@@ -12,7 +12,6 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
-	"github.com/poolstore/poolstore/internal/rpc"
 )
 
 // moveToTarget moves and releases the ranges of one target.
@@ -215,7 +214,7 @@ func (w *walk) sendBatch(a *attempt, parts []readRangePart, copies copiedBodies)
 	header := b.appendHeader(extension.appendPrefix(nil, a.id))
 	var result batchResult
 	err = w.callWorker(a, func(node clustermap.NodeID) error {
-		reply, err := w.config.Transport.Call(a.ctx, node, rpc.ClassBulk, methodMoveBatch, header, b.encoded)
+		reply, err := w.callStream(a, node, listStreamRanges(a, b, segments), methodMoveBatch, header, b.encoded)
 		if err == nil {
 			result, err = extension.decodeResult(reply)
 		}

@@ -39,6 +39,14 @@ type permit struct {
 // handleRequestPermit returns when the throttle admits the work. Its error is also how a worker
 // learns that its attempt has ended.
 func (s *Service) handleRequestPermit(_ context.Context, _ clustermap.NodeID, request permitRequest) (permit, error) {
+	result, err := s.waitForPermit(request)
+	if found, isRunning := s.streams.Load(request.Attempt); err != nil && isRunning && s.mayOutliveWalk(found.(streamCall).task) {
+		return permit{MayReadParity: !found.(streamCall).readsDataOnly.Load()}, nil
+	}
+	return result, err
+}
+
+func (s *Service) waitForPermit(request permitRequest) (permit, error) {
 	found, isRunning := s.attempts.Load(request.Attempt)
 	if !isRunning {
 		return permit{}, errors.New("attempt of the walk has ended")

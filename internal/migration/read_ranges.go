@@ -48,16 +48,19 @@ type readRangePart struct {
 	spans []byteSpan // in order
 }
 
-// dispatchByPosition returns when all of a range of large bodies is in flight.
+// dispatchByPosition returns when a range of large bodies is in flight, except for the extents that a former leader is moving.
 func (w *walk) dispatchByPosition(r *slotRange) error {
 	var bodiless sync.WaitGroup
 	defer bodiless.Wait()
 	w.runInGroup(&bodiless, func() error { return w.dispatchBodiless(r) })
 	c := &readRangeSplitter{walk: w, slotRange: r, uncutBytes: w.set.CountBytes(r.Slots), splitBodies: map[string]*splitBody{}}
 	finder := &referenceFinder{walk: w, slotRange: r, limitBytes: w.getScanBytes(1), appendReferences: w.appendBodyReferences}
+	var deferred []reference
 	err := finder.visitReferences(func(references []reference) error {
 		for _, next := range references {
-			if err := c.addReference(next); err != nil {
+			if w.isExtentBusy[next.Extent] {
+				deferred = append(deferred, next)
+			} else if err := c.addReference(next); err != nil {
 				return err
 			}
 		}
@@ -68,6 +71,25 @@ func (w *walk) dispatchByPosition(r *slotRange) error {
 	}
 	if err != nil {
 		w.cancel(err)
+		return err
+	}
+	w.runInGroup(&r.batches, func() error { return c.dispatchDeferred(deferred) })
+	return nil
+}
+
+// dispatchDeferred starts what the streams of former leaders leave of deferred, and finishes the split bodies.
+func (c *readRangeSplitter) dispatchDeferred(deferred []reference) error {
+	if len(deferred) > 0 {
+		if err := c.waitForFormerStreams(deferred); err != nil {
+			return err
+		}
+	}
+	for _, next := range deferred {
+		if err := c.addReference(next); err != nil {
+			return err
+		}
+	}
+	if err := c.startReadRange(); err != nil {
 		return err
 	}
 	for _, key := range slices.Sorted(maps.Keys(c.splitBodies)) { // a compaction has moved a part of these

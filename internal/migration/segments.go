@@ -3,6 +3,7 @@ package migration
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -11,7 +12,6 @@ import (
 	"github.com/poolstore/poolstore/internal/checksum"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
-	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/throttle"
 )
 
@@ -199,14 +199,21 @@ func (l *largeBody) copySegment(a *attempt, span byteSpan) error {
 	if err != nil {
 		return err
 	}
-	source := newSegmentSource(entries[0], entries[0].Value.Location(), span)
-	request := segmentRequest{
+	location := entries[0].Value.Location()
+	source := newSegmentSource(entries[0], location, span)
+	request, err := json.Marshal(segmentRequest{
 		Attempt: a.id, Fence: l.slotRange.Fence, Slots: a.batch.getSlotGroup(source.Body.Slot),
 		Body: source.Body, Offset: source.Offset, Ranges: source.Ranges, Remote: source.Remote,
+	})
+	if err != nil {
+		return err
 	}
 	return l.callWorker(a, func(node clustermap.NodeID) error {
-		failure, err := rpc.CallJSON[moveFailure](a.ctx, l.config.Transport, node, rpc.ClassBulk, methodCopySegment,
-			request)
+		var failure moveFailure
+		reply, err := l.callStream(a, node, location, methodCopySegment, request)
+		if err == nil {
+			err = json.Unmarshal(reply, &failure)
+		}
 		if err == nil {
 			l.recordSegment(a, span.length, failure)
 		}

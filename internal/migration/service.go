@@ -80,6 +80,7 @@ const (
 	methodRequestPermit
 	methodCopySegment
 	methodCopyAhead
+	methodListStreamExtents
 )
 
 // Config configures a Service.
@@ -113,6 +114,7 @@ type Service struct {
 	copySlots  *semaphore.Weighted
 	leaders    clustermap.LeaderCache
 	attempts   sync.Map // of *attempt by ID: the running attempts of the walks that this node leads
+	streams    sync.Map // of streamCall by the ID of its attempt
 }
 
 // Limits holds the sizes that tests reduce. tuning.go describes each.
@@ -148,6 +150,7 @@ func New(config Config) *Service {
 	rpc.HandleJSON(config.Transport, methodRequestPermit, s.handleRequestPermit)
 	rpc.HandleJSON(config.Transport, methodCopySegment, s.handleCopySegment)
 	config.Transport.Handle(methodCopyAhead, s.handleCopyAhead)
+	rpc.HandleJSON(config.Transport, methodListStreamExtents, s.handleListStreamExtents)
 	return s
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/repair"
 	"github.com/poolstore/poolstore/internal/throttle"
 )
@@ -48,6 +49,7 @@ type walk struct {
 	sourceQueue       sourceQueue
 	copyBudget        *semaphore.Weighted // of maxCopiedAheadRecords
 	pauseCount        atomic.Int64
+	isExtentBusy      map[record.ExtentID]bool // see fetchBusyExtents
 	compactor         *repair.SourceCompactor
 	// borders counts the unfinished ranges that may share extents with slots that stay.
 	borders sync.WaitGroup
@@ -100,6 +102,9 @@ func (s *Service) runWalk(ctx context.Context, set *catalogserver.Set, run clust
 		AdmitStep: w.admitScanStep,
 	}
 	if len(fences) > 0 {
+		if slices.ContainsFunc(fences, func(fence catalog.Fence) bool { return w.hasLargeBodies(fence.Slots) }) {
+			w.isExtentBusy = w.fetchBusyExtents()
+		}
 		w.addRanges(fences, states)
 		go w.watchState(run, clusterMap.Assignments)
 		go w.watchPauses()
