@@ -100,12 +100,6 @@ func (d *Document) formatBreakdown(p *Phase) string {
 			}), d.describeLastSet(p, group))
 		}
 	}
-	limits := map[string]float64{}
-	for _, sample := range p.Samples {
-		if sample.Limit != "" {
-			limits[sample.Limit]++
-		}
-	}
 	roles, stepSeconds := d.sumRoles(sets, p.Start, getQuantileEndTime(sets, tailQuantile)), map[string]float64{}
 	for _, role := range roles {
 		for name, seconds := range role.counters {
@@ -114,8 +108,19 @@ func (d *Document) formatBreakdown(p *Phase) string {
 			}
 		}
 	}
-	fmt.Fprintf(&text, "  the limit that status named: %s\n  the workers' time: %s\n", formatShares(limits), formatShares(stepSeconds))
+	fmt.Fprintf(&text, "  the limit that status named: %s\n  the workers' time: %s\n", formatShares(p.countLimits()), formatShares(stepSeconds))
 	return text.String() + formatRoles(roles)
+}
+
+// countLimits returns the number of samples in which the status has named each limit.
+func (p *Phase) countLimits() map[string]float64 {
+	limits := map[string]float64{}
+	for _, sample := range p.Samples {
+		if sample.Limit != "" {
+			limits[sample.Limit]++
+		}
+	}
+	return limits
 }
 
 func formatQuantiles(getSeconds func(quantile float64) float64) string {

@@ -71,6 +71,11 @@ func (d *Document) formatSummary(run runStates) string {
 			writeRow(first.label, values)
 		}
 	}
+	for _, phase := range d.Phases {
+		if limits := phase.countLimits(); len(limits) > 0 {
+			fmt.Fprintf(&text, "%s, limit that status named: %s\n", phase.Name, formatShares(limits))
+		}
+	}
 	return text.String()
 }
 

@@ -41,6 +41,9 @@ func TestSustainedRateOfBatchesThatFinishTogetherCountsTheirWait(t *testing.T) {
 func TestSummaryOfAKnownMove(t *testing.T) {
 	phase := newSteadyPhase()
 	phase.PredictedSeconds = 150
+	for index, limit := range []string{"pool-3 hard disk", "pool-1 CPU", "pool-3 hard disk", "pool-3 hard disk"} {
+		phase.Samples[index].Limit = limit
+	}
 	phase.Cost = &Cost{
 		CPUSeconds: 105, FollowUpCPUSeconds: 7, FollowUpSeconds: 10, BaselineCores: 0.5,
 		SourceReadBytes: 140e9, PeakMemoryBytes: 700 << 20, RooflineBytesPerSecond: 250e6, RemainingBytesPerSecond: 125e6,
@@ -68,5 +71,6 @@ CPU us for each version                         70.0
   of that, after the move                       20.0
 source reads for each byte                     14.00
 peak memory of a node, MiB                       700
+rebalance, limit that status named: pool-3 hard disk 75%, pool-1 CPU 25%
 `, document.formatSummary(document.divideRun()))
 }
