@@ -56,6 +56,7 @@ func registerDiskModel(flags *pflag.FlagSet, config *hdd.Config) {
 	flags.DurationVar(&config.SeekTime, "seek", config.SeekTime, "seek and rotation time of a non-sequential request")
 	flags.Float64Var(&config.MiBPerSecond, "mib-per-second", config.MiBPerSecond, "sequential rate of each disk")
 	flags.Float64Var(&config.Slowdown, "slowdown", config.Slowdown, "multiply every duration of the disks by this factor")
+	flags.Var((*byteCount)(&config.SSDBytes), "ssd-size", "give each node's catalog-dir a tmpfs of this size, such as 6GB")
 }
 
 func validateDiskModel(config hdd.Config) error {
@@ -105,11 +106,15 @@ func (h *hardDiskFlags) prepareDisks(
 	if err := validateDiskModel(h.model); err != nil {
 		return err
 	}
+	if h.model.SSDBytes > 0 && (h.omitsCatalogDirectory || l.catalogParent != "" || len(l.driveParents) > 0) {
+		return errors.New("--ssd-size cannot be combined with --no-ssd, --catalog-dir or --drive-dirs")
+	}
 	l.disks.BytesPerSecond = h.model.MiBPerSecond * (1 << 20) / h.model.Slowdown
 	if len(l.cluster.DriveDirectories) > 0 {
 		return nil
 	}
-	h.model.Directory, h.model.Count = directory, (l.cluster.Pools+h.addedPoolCount)*l.cluster.Nodes*l.cluster.GetShape().DriveCount
+	nodeCount := (l.cluster.Pools + h.addedPoolCount) * l.cluster.Nodes
+	h.model.Directory, h.model.Count = directory, nodeCount*l.cluster.GetShape().DriveCount
 	executable, err := os.Executable()
 	if err != nil {
 		return err
@@ -119,6 +124,10 @@ func (h *hardDiskFlags) prepareDisks(
 		fmt.Sprint("--seek=", h.model.SeekTime), fmt.Sprint("--mib-per-second=", h.model.MiBPerSecond),
 		fmt.Sprint("--slowdown=", h.model.Slowdown),
 	})...)
+	if h.model.SSDBytes > 0 {
+		emulator.Args = append(emulator.Args, fmt.Sprint("--ssd-count=", nodeCount), fmt.Sprint("--ssd-size=", h.model.SSDBytes))
+		l.cluster.CatalogDirectory = h.model.GetSSDDirectory()
+	}
 	emulator.Stderr = command.ErrOrStderr()
 	l.disks.Emulator, err = hdd.Start(emulator, directory)
 	if err != nil {
@@ -192,6 +201,9 @@ DIRECTORY/images/control returns each disk's counters, and writing "off" or
 			if config.Count == 0 {
 				return errors.New("--count must be above 0")
 			}
+			if (config.SSDCount > 0) != (config.SSDBytes > 0) {
+				return errors.New("--ssd-count and --ssd-size must be given together")
+			}
 			if err := validateDiskModel(config); err != nil {
 				return err
 			}
@@ -201,5 +213,6 @@ DIRECTORY/images/control returns each disk's counters, and writing "off" or
 	}
 	registerDiskModel(command.Flags(), &config)
 	command.Flags().IntVar(&config.Count, "count", 18, "number of disks")
+	command.Flags().IntVar(&config.SSDCount, "ssd-count", 0, "number of SSDs, at DIRECTORY/ssds/node-1 and so on")
 	return command
 }

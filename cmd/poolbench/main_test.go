@@ -129,7 +129,7 @@ func TestHardDiskCommandsCountSeeksAndCompareWithTheRoofline(t *testing.T) {
 	require.Regexp(t, `audit: 0 discrepancies.*\nrebalance: .*roofline of 157 MB/s\ndecommission: `, output)
 
 	output = requireExit(t, 0, "hdd move %s --pools 1 --versions 50 --max-size 4MB --drives 2 --slowdown 2 --zero-bodies "+
-		"--no-rebalance --rate 20 --baseline 1s", getLocalFlags(t))
+		"--ssd-size 2GB --no-rebalance --rate 20 --baseline 1s", getLocalFlags(t))
 	require.Regexp(t, `pool-2 busy %:( \d+){6}\n`, output)
 	require.Regexp(t, `(?s)audit: 0 discrepancies.*roofline, MB/s +157.3\n.*roofline that clients leave.*MB for each seek`, output)
 
@@ -179,6 +179,7 @@ func TestBadArgumentsNameTheCause(t *testing.T) {
 		{"load", 2, `"record" not set`},
 		{"move --rate -1", 2, "--rate is -1"},
 		{"hdd move --slowdown 0", 1, "--slowdown must be above 0"},
+		{"hdd move --ssd-size 2GB --no-ssd", 1, "--ssd-size cannot be combined with --no-ssd"},
 		{"serve putt", 2, `invalid argument "putt"`},
 		{"phase decommission", 2, "decommission POOL"},
 		{"load --record r", 1, "no endpoint"},

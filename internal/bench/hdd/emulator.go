@@ -34,6 +34,9 @@ type Config struct {
 	SeekTime     time.Duration
 	MiBPerSecond float64
 	Slowdown     float64 // multiplies every duration, so that the same data takes longer to move
+	// SSDCount nodes each get a tmpfs of SSDBytes, in GetSSDDirectory. On a shared one, their staging would overcommit it.
+	SSDCount int
+	SSDBytes int64
 }
 
 // DefaultConfig describes a 7,200 rpm disk: 150 seeks or 150 MiB a second.
@@ -47,6 +50,9 @@ func (c Config) ListMountPoints() []string {
 	}
 	return mountPoints
 }
+
+// GetSSDDirectory returns the parent of the SSDs, which have the names of a local cluster's nodes.
+func (c Config) GetSSDDirectory() string { return filepath.Join(c.Directory, "ssds") }
 
 func getControlPath(directory string) string {
 	return filepath.Join(directory, "images", controlFileName)

@@ -172,6 +172,13 @@ func Serve(ctx context.Context, config Config, output io.Writer) error {
 			return mountImage(filepath.Join(imageDirectory, name), mountPoint)
 		})
 	}
+	for index := range config.SSDCount {
+		mountPoint := filepath.Join(config.GetSSDDirectory(), fmt.Sprint("node-", index+1))
+		mountPoints = append(mountPoints, mountPoint)
+		mounts.Go(func() error {
+			return errors.Join(os.MkdirAll(mountPoint, 0o755), unix.Mount("ssd", mountPoint, "tmpfs", 0, fmt.Sprint("size=", config.SSDBytes)))
+		})
+	}
 	err = mounts.Wait()
 	if err == nil {
 		control.isTimingOn.Store(true)
