@@ -15,6 +15,8 @@
 //   - A source removes a record once the owner has archived the state from which it read the receipt.
 //   - A source walks once its seal is archived, and leaves a source list once it has archived that it is empty.
 //
+// In the other direction, a transition uploads its body once its intent is archived, so a restore leaks no remote object.
+//
 // That holds as long as the end of the archive never moves back:
 //
 //   - A block counts once every drive that it names has synced its piece, so it survives the loss of m drives.

@@ -26,6 +26,8 @@ type job struct {
 	sequence  record.Sequence // of the version, upload or task
 	bodyBytes int64           // zero if the job transfers no body
 	run       func(context.Context) error
+	// prepare, if not nil, may be called a few seconds before run, which repeats its work if it has failed.
+	prepare func(context.Context) error
 }
 
 // executorConfig configures an executor.
@@ -58,7 +60,9 @@ type executor struct {
 	jobs     map[jobID]*submittedJob // those that wait or run
 	queue    jobQueue
 	failures jobFailures
-	changed  chan struct{} // if not nil, it is closed when a job starts or ends
+	changed  chan struct{} // if not nil, it is closed when a job is prepared, starts or ends
+	// preparingCount is the number of calls of job.prepare in progress.
+	preparingCount int
 
 	// After maxTierFailures consecutive failures, no job starts before resumeTime or a change of the settings.
 	consecutiveFailures int
@@ -75,7 +79,9 @@ type submittedJob struct {
 	class     jobClass
 	index     uint64 // in the order of submission
 	isRunning bool
-	// isSuperseded means that a later pass has submitted the job while it ran, perhaps on newer facts.
+	// prepared is nil until the queue selects the job for its preparation, and is closed after that.
+	prepared chan struct{}
+	// isSuperseded means that a later pass has submitted the job after it had begun, perhaps on newer facts.
 	isSuperseded bool
 }
 
@@ -148,8 +154,8 @@ func (e *executor) finishPass(startTime time.Time) {
 func (e *executor) enqueueJob(j job) error {
 	id := j.computeID()
 	if submitted := e.jobs[id]; submitted != nil {
-		if submitted.isSuperseded = submitted.isRunning; !submitted.isRunning {
-			submitted.run = j.run
+		if submitted.isSuperseded = submitted.isRunning || submitted.prepared != nil; !submitted.isSuperseded {
+			submitted.run, submitted.prepare = j.run, j.prepare
 		}
 		return nil
 	}
@@ -232,6 +238,7 @@ func (e *executor) startJobs(ctx context.Context, running *sync.WaitGroup) time.
 	for {
 		j := e.queue.popJob(e.uploads.getMaxWeight())
 		if j == nil {
+			e.prepareJobs(ctx, running)
 			return 0
 		}
 		j.isRunning = true
@@ -245,8 +252,31 @@ func (e *executor) startJobs(ctx context.Context, running *sync.WaitGroup) time.
 	}
 }
 
+// prepareJobs prepares the jobs that will probably start within preparationTime. It needs the mutex.
+func (e *executor) prepareJobs(ctx context.Context, running *sync.WaitGroup) {
+	for e.preparingCount < maxTotalWeight {
+		j := e.queue.takeUnprepared()
+		if j == nil {
+			return
+		}
+		j.prepared, e.preparingCount = make(chan struct{}), e.preparingCount+1
+		e.notifyWaiters()
+		running.Go(func() {
+			_ = j.prepare(ctx) // run repeats it, and reports the error.
+			close(j.prepared)
+			e.mutex.Lock()
+			defer e.mutex.Unlock()
+			e.preparingCount--
+			sendSignal(e.wakeups)
+		})
+	}
+}
+
 // runJob fails at once if the tier does not answer, so that it logs no intent and holds no body in vain.
 func (e *executor) runJob(ctx context.Context, j *submittedJob) error {
+	if j.prepared != nil {
+		<-j.prepared
+	}
 	if e.tier != "" {
 		client, err := e.service.config.Tiers.GetClient(e.tier)
 		if err == nil && client.IsUnresponsive() {
@@ -270,6 +300,7 @@ func (e *executor) finishJob(ctx context.Context, j *submittedJob, revision uint
 	case err == nil:
 		result, e.consecutiveFailures = "done", 0
 		e.pauseDelays.Reset()
+		e.queue.recordSuccess(j.class)
 		e.failures.recordSuccess(j.id)
 	case isObsolete(err):
 		result = "obsolete"

@@ -196,10 +196,14 @@ func (h *historyScan) applyRules(version *versionState) {
 		}})
 	} else if !version.isBodyElsewhere {
 		intent := catalog.Task{Target: target, Version: version.sequence, Remote: record.Remote{Tier: due.tier}}
-		uploads := h.getUploadLimiter(h.set.ID(), due.tier)
-		run := func(ctx context.Context) error {
-			return service.transitionVersion(ctx, decided, uploads, writes, &catalog.Transition{Intent: intent, Selector: selector, Conditions: conditions})
+		transition := &transitionJob{
+			Service: service, Transition: catalog.Transition{Intent: intent, Selector: selector, Conditions: conditions},
+			set: h.set, decision: decided, uploads: h.getUploadLimiter(h.set.ID(), due.tier), writes: writes,
 		}
-		h.submitTransition(due.tier, job{name: "transition", target: target, sequence: version.sequence, bodyBytes: version.size, run: run})
+		j := job{name: "transition", target: target, sequence: version.sequence, bodyBytes: version.size, run: transition.run}
+		if h.set.HasArchive() {
+			j.prepare = transition.prepare
+		}
+		h.submitTransition(due.tier, j)
 	}
 }

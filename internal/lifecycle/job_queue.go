@@ -1,6 +1,10 @@
 package lifecycle
 
-import "math/bits"
+import (
+	"math"
+	"math/bits"
+	"time"
+)
 
 // jobClass groups the jobs of a similar duration. The classes below classTimedOut
 // hold the bodies below 1 MiB, 16 MiB, 256 MiB and 4 GiB, and all larger ones.
@@ -26,9 +30,40 @@ type jobQueue struct {
 	classWeights [classCount]int64 // of the running jobs
 	totalWeight  int64
 	nextIndex    uint64
+	// preparedCounts has how many jobs at the front of waiting were returned by takeUnprepared.
+	preparedCounts [classCount]int
+	successes      [classCount]decayingCount
 }
 
-func (q *jobQueue) isFull(class jobClass) bool { return len(q.waiting[class]) >= maxQueuedJobs }
+// decayingCount counts events, each decayed with the time constant preparationTime.
+type decayingCount struct {
+	count      float64
+	updateTime time.Time
+}
+
+func (c *decayingCount) getCount() float64 {
+	return c.count * math.Exp(-float64(time.Since(c.updateTime))/float64(preparationTime))
+}
+
+func (q *jobQueue) recordSuccess(class jobClass) {
+	q.successes[class] = decayingCount{q.successes[class].getCount() + 1, time.Now()}
+}
+
+// takeUnprepared returns a job that has a prepare function and will probably start within preparationTime, or nil.
+func (q *jobQueue) takeUnprepared() *submittedJob {
+	for class, jobs := range q.waiting[:classTimedOut] {
+		if count := q.preparedCounts[class]; count < len(jobs) && jobs[count].prepare != nil &&
+			count < min(int(q.successes[class].getCount()), maxPreparedJobs) {
+			q.preparedCounts[class]++
+			return jobs[count]
+		}
+	}
+	return nil
+}
+
+func (q *jobQueue) isFull(class jobClass) bool {
+	return len(q.waiting[class])-q.preparedCounts[class] >= maxQueuedJobs
+}
 
 func (q *jobQueue) pushJob(j *submittedJob) {
 	j.index = q.nextIndex
@@ -42,6 +77,7 @@ func (q *jobQueue) popJob(maxWeight int64) *submittedJob {
 	if j != nil {
 		q.waiting[j.class][0] = nil
 		q.waiting[j.class] = q.waiting[j.class][1:]
+		q.preparedCounts[j.class] = max(q.preparedCounts[j.class]-1, 0)
 		q.classWeights[j.class] += j.weight
 		q.totalWeight += j.weight
 	}

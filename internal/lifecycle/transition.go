@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/tier"
 )
 
@@ -25,50 +28,140 @@ func (s *Service) abandonUpload(ctx context.Context, intent *catalog.Task) error
 	return s.config.Objects.AbandonTransition(ctx, intent, repeatTime)
 }
 
-// transitionVersion logs an intent, uploads and verifies the body, and commits the remote pointer.
+var errOwnerChanged = errors.New("the key has changed its owner during the transition")
+
+// transitionJob moves the body of one version to a tier. Its methods run one at a time.
+type transitionJob struct {
+	*Service
+	catalog.Transition
+	set      *catalogserver.Set // whose leader runs the job
+	decision decision
+	uploads  *uploadLimiter
+	writes   serialQueue
+
+	// logIntent sets these. logTime is zero unless the intent is logged, and nothing is uploaded for it.
+	logTime time.Time
+	timeout time.Duration
+	owner   clustermap.SetID
+	client  *tier.Client
+	version *catalog.Version
+}
+
+// run logs an intent, uploads and verifies the body, and commits the remote pointer.
 // Only that commit gives up the local body, after the tier has confirmed its copy.
-func (s *Service) transitionVersion(
-	ctx context.Context, d decision, uploads *uploadLimiter, writes serialQueue, transition *catalog.Transition,
-) error {
+func (j *transitionJob) run(ctx context.Context) error {
+	if j.logTime.IsZero() || time.Since(j.logTime) > maxIntentAge || j.checkIntent() != nil {
+		j.discardIntent(ctx)
+		if err := j.logIntent(ctx, true); err != nil {
+			return err
+		}
+	}
+	if err := j.waitUntilIntentIsArchived(ctx); err != nil {
+		j.discardIntent(ctx)
+		return err
+	}
+	return j.uploadAndCommit(ctx)
+}
+
+// prepare logs the intent before run, so that one block of the archive covers many waiting jobs. Those hold no body.
+func (j *transitionJob) prepare(ctx context.Context) error { return j.logIntent(ctx, false) }
+
+func (j *transitionJob) logIntent(ctx context.Context, withBody bool) (err error) {
 	// The rules may have changed, and the tier may have been removed, while the job was queued.
-	if err := d.checkSettings(s.config.View.GetSettings()); err != nil {
+	if err := j.decision.checkSettings(j.config.View.GetSettings()); err != nil {
 		return err
 	}
-	intent, service := &transition.Intent, s.config.Objects
-	client, err := s.config.Tiers.GetClient(intent.Remote.Tier)
-	if err != nil {
+	intent, service := &j.Intent, j.config.Objects
+	if j.client, err = j.config.Tiers.GetClient(intent.Remote.Tier); err != nil {
 		return err
 	}
-	version, err := service.GetVersion(ctx, &catalog.GetRequest{Target: intent.Target, Version: catalog.Selector{Sequence: intent.Version}, WithBody: true})
-	if err != nil {
-		return err
-	}
-	intent.Remote.Object = client.NewObjectName(s.config.View.GetMap().ClusterID, version.GetStoredSize())
-	d.tier, d.isSameTier = intent.Remote.Tier, client.HasLocation
-	var startTime time.Time
-	var timeout time.Duration
-	err = writes.runCall(func() error {
-		startTime, timeout = time.Now(), uploads.getTimeout(version.GetStoredSize())
-		intent.DueTime = s.config.Now().Add(timeout + intentGracePeriod).UnixNano()
-		return s.writeGuarded(ctx, d, func(guard catalog.Guard) error { return service.BeginTransition(ctx, transition, guard) })
+	j.version, err = service.GetVersion(ctx, &catalog.GetRequest{
+		Target: intent.Target, Version: catalog.Selector{Sequence: intent.Version}, WithBody: withBody,
 	})
 	if err != nil {
 		return err
 	}
-	uploadCtx, cancel := context.WithDeadline(ctx, startTime.Add(timeout))
+	intent.Remote.Object = j.client.NewObjectName(j.config.View.GetMap().ClusterID, j.version.GetStoredSize())
+	return j.writes.runCall(func() error {
+		startTime := time.Now()
+		j.timeout, j.owner = j.uploads.getTimeout(j.version.GetStoredSize()), j.getOwner()
+		intent.DueTime = j.config.Now().Add(j.timeout + intentGracePeriod).UnixNano()
+		err := j.writeGuarded(ctx, j.getTierDecision(), func(guard catalog.Guard) error { return service.BeginTransition(ctx, &j.Transition, guard) })
+		if err == nil {
+			j.logTime = startTime
+		}
+		return err
+	})
+}
+
+func (j *transitionJob) getOwner() clustermap.SetID {
+	_, owner := j.config.Objects.GetOwner(j.Intent.Bucket, j.Intent.Key)
+	return owner
+}
+
+// getTierDecision adds to decision that the tier is still the one of client.
+func (j *transitionJob) getTierDecision() decision {
+	d := j.decision
+	d.tier, d.isSameTier = j.Intent.Remote.Tier, j.client.HasLocation
+	return d
+}
+
+// checkIntent fails if the settings have changed since logIntent, or if another set than owner may have logged the intent.
+func (j *transitionJob) checkIntent() error {
+	if j.getOwner() != j.owner {
+		return errOwnerChanged
+	}
+	d := j.getTierDecision()
+	return d.checkSettings(j.config.View.GetSettings())
+}
+
+// discardIntent removes an intent for which nothing was uploaded, if there is one.
+func (j *transitionJob) discardIntent(ctx context.Context) {
+	if !j.logTime.IsZero() {
+		j.logTime = time.Time{}
+		_ = j.config.Objects.FinishTask(ctx, &j.Intent) // Otherwise it is abandoned at its DueTime.
+	}
+}
+
+// getDeadline returns when the upload must have ended.
+func (j *transitionJob) getDeadline() time.Time { return j.logTime.Add(maxIntentAge + j.timeout) }
+
+// waitUntilIntentIsArchived must precede the upload. After a restore that lost the intent, no record would name the remote object.
+func (j *transitionJob) waitUntilIntentIsArchived(ctx context.Context) (err error) {
+	if j.getOwner() != j.owner {
+		return errOwnerChanged
+	}
+	ctx, cancel := context.WithDeadline(ctx, j.getDeadline().Add(-j.timeout/2))
 	defer cancel()
-	err = client.Upload(uploadCtx, intent.Remote.Object, tier.Source{
+	if position := j.Intent.Sequence.Position; j.owner == j.set.ID() {
+		err = j.set.WaitUntilPositionArchived(ctx, position)
+	} else {
+		err = j.config.Reports.WaitUntilPositionArchived(ctx, j.owner, position)
+	}
+	if err != nil {
+		return fmt.Errorf("wait until set %d has archived the intent: %w", j.owner, err)
+	}
+	return nil
+}
+
+func (j *transitionJob) uploadAndCommit(ctx context.Context) error {
+	intent, service, client, version := &j.Intent, j.config.Objects, j.client, j.version
+	startTime, timeout := time.Now(), min(j.timeout, time.Until(j.getDeadline()))
+	j.logTime = time.Time{} // From here on, only a commit or an abandonment may end the intent.
+	uploadCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	err := client.Upload(uploadCtx, intent.Remote.Object, tier.Source{
 		Size: version.GetStoredSize(), CRC: version.BodyCRC,
 		Open: func(offset, length int64) (io.ReadCloser, error) {
 			return service.OpenStoredBody(uploadCtx, version, offset, length)
 		},
 	})
-	uploads.recordUpload(version.GetStoredSize(), startTime, timeout, err)
+	j.uploads.recordUpload(version.GetStoredSize(), startTime, timeout, err)
 	if err != nil {
-		return errors.Join(err, s.abandonUpload(ctx, intent))
+		return errors.Join(err, j.abandonUpload(ctx, intent))
 	}
-	err = writes.runCall(func() error {
-		return s.writeGuarded(ctx, d, func(guard catalog.Guard) error { return service.CommitTransition(ctx, transition, guard) })
+	err = j.writes.runCall(func() error {
+		return j.writeGuarded(ctx, j.getTierDecision(), func(guard catalog.Guard) error { return service.CommitTransition(ctx, &j.Transition, guard) })
 	})
 	if err == nil {
 		return nil
@@ -76,7 +169,7 @@ func (s *Service) transitionVersion(
 	// This is safe after a commit with an unknown outcome: the two exclude each other at apply.
 	abandonErr := service.AbandonTransition(ctx, intent, 0)
 	if abandonErr == nil && (errors.Is(err, errTierChanged) || errors.Is(err, catalog.ErrSettingsChanged)) {
-		abandonErr = s.deleteAbandonedUpload(uploadCtx, client, intent)
+		abandonErr = j.deleteAbandonedUpload(uploadCtx, client, intent)
 	}
 	return errors.Join(err, abandonErr)
 }

@@ -47,6 +47,12 @@ const (
 	uploadBaseTimeout       = 20 * time.Second
 	minUploadBytesPerSecond = 64 << 10
 	intentGracePeriod       = 10 * time.Second
+	// maxIntentAge is the part of intentGracePeriod that may pass before the upload without shortening its timeout.
+	maxIntentAge = 8 * time.Second
+	// An executor prepares as many waiting jobs as it has finished in preparationTime, which exceeds the 3 s between
+	// two blocks of an archive on hard disks. maxPreparedJobs then allows 1,300 transitions a second.
+	preparationTime = maxIntentAge / 2
+	maxPreparedJobs = 4096
 	// maxUploadTimeoutFactor lowers that rate to 4 KiB/s for a set whose uploads are too slow even one at a time.
 	maxUploadTimeoutFactor = 16
 	// uploadIncreaseInterval lets a slow upload show an overload before fast, small ones add much to it.

@@ -21,6 +21,10 @@ func listGuardGroups() []guardGroup {
 	return []guardGroup{
 		{"repair", "archive DroppedExtent", [][2]string{{"set.WaitUntilArchived(ctx)", "ctx.Err()"}}},
 		{"lifecycle", "archive RemoteObjectStays", [][2]string{{"s.set.WaitUntilArchived(ctx)", "ctx.Err()"}}},
+		{"lifecycle", "HasArchivedItsIntent", [][2]string{
+			{"j.set.WaitUntilPositionArchived(ctx, position)", "ctx.Err()"},
+			{"j.config.Reports.WaitUntilPositionArchived(ctx, j.owner, position)", "ctx.Err()"},
+		}},
 		{"migration", "archive RemoteObjectStays", [][2]string{{"set.WaitUntilArchived(ctx)", "ctx.Err()"}}},
 		{"catalog/catalogclient", "archive SourceKeepsItsCopies", [][2]string{{"c.WaitUntilArchived(ctx, fence.Target, receipts)", "ctx.Err()"}}},
 		{"catalog/catalogserver", "archive SourceStaysListed|RefusesTheReceipts|VotersKeep", [][2]string{

@@ -25,6 +25,14 @@ func (c *ReportClient) WaitUntilStateArchived(ctx context.Context, set clusterma
 	return c.waitForArchivedPositions(ctx, set, []uint64{summary.Position})
 }
 
+// WaitUntilPositionArchived returns once a restore of set would keep its entries up to position.
+func (c *ReportClient) WaitUntilPositionArchived(ctx context.Context, set clustermap.SetID, position uint64) error {
+	if c.view.GetMap().GetFormatVersion() < clustermap.FormatVersion5 {
+		return nil
+	}
+	return c.waitForArchivedPositions(ctx, set, []uint64{position})
+}
+
 func (c *router) waitForArchivedPositions(ctx context.Context, set clustermap.SetID, positions []uint64) error {
 	for len(positions) > 0 {
 		if isArchived, err := callSetJSON[bool](ctx, c, set, catalog.OpWaitUntilArchived, positions); isArchived || err != nil {

@@ -177,7 +177,15 @@ func (s *Set) WaitUntilArchived(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.waitForArchivedPosition(ctx, progress.Position, s.IsArchiveSuspended)
+	return s.WaitUntilPositionArchived(ctx, progress.Position)
+}
+
+// WaitUntilPositionArchived is WaitUntilArchived for the entries up to position.
+func (s *Set) WaitUntilPositionArchived(ctx context.Context, position uint64) error {
+	if !s.HasArchive() {
+		return nil
+	}
+	return s.waitForArchivedPosition(ctx, position, s.IsArchiveSuspended)
 }
 
 func (s *Set) waitForArchivedPosition(ctx context.Context, position uint64, isWaived func() bool) error {
