@@ -9,6 +9,8 @@ of writing; [docs/](../docs) describes the current product.
 |---|---|
 | [abandon](abandon.md) | Abandoning a set or pool |
 | [accept-loss](accept-loss.md) | Moving a version without its body |
+| [archived-intents](archived-intents.md) | A transition waits for the archive, with its intent logged ahead |
+| [extent-packages](extent-packages.md) | The packages of `extent`, and what was not split |
 | [budgets](budgets.md) | Budgets for links and capped volumes |
 | [where-the-time-goes](where-the-time-goes.md) | The main job on 80 machines beside its limits: what machines do and wait for |
 | [least-busy-shards](least-busy-shards.md) | Reading any k shards, and a model of 80 machines on one |
@@ -132,6 +134,7 @@ of writing; [docs/](../docs) describes the current product.
 | [moves-and-recovery](reviews/moves-and-recovery.md) | A model's reading of the new moves, the archive and the ways out |
 | [access-sites-and-faults](reviews/access-sites-and-faults.md) | A model's review of access, the archive and the second site, and its runs under faults on real processes |
 | [encryption-speed-and-archive](reviews/encryption-speed-and-archive.md) | A model's review of encryption, the faster moves and the archive's files |
+| [byte-path](reviews/byte-path.md) | A model's review of least busy shards, the retry without parity and slow nodes |
 | [format-5](reviews/format-5.md) | A model's review of each change for format version 5, and of each changed fault test |
 | [format-5-faults](reviews/format-5-faults.md) | A model's check of the promises on real processes, after the changes for format version 5 |
 | [independent-check](independent-check.md) | A second client and checker for the promises, and its runs |

@@ -13,3 +13,6 @@ which is up to 6 minutes for that workload. The run kills four nodes just before
 
 No path to a lasting leak was found by reading the entries that name a remote object, other than [a tier's old URL](../bugs/bug-transition-to-old-tier.md), which that run did not have.
 Four runs of `run-local.sh` with the strict audit had equal counts, of 1,836 to 2,006 objects, and none had to wait.
+
+**A lasting leak did exist,** by another path: `set restore` lost the intents after its recovery point. [It is fixed](../archived-intents.md).
+The run above had no restore, so the interrupted transition remains its explanation.
