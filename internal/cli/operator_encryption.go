@@ -138,8 +138,12 @@ func (s *operatorSession) printRootKeyStatus(status *control.EncryptionStatus) {
 	default:
 		s.printLine("New bodies are encrypted. The root key is %s; losing it loses every encrypted body.", status.RootKeyID)
 	}
-	if s.printPreviousRootKeys(status); status.RootKeyID != "" && len(status.NeededRootKeyIDs) == 0 {
+	if s.printPreviousRootKeys(status); status.RootKeyID != "" && len(status.NeededRootKeyIDs)+len(status.NodesWithUnusedKey) == 0 {
 		s.printLine("No other root key is needed.")
+	}
+	if len(status.NodesWithUnusedKey) > 0 {
+		s.printLine("Nodes whose --encryption-key-file the cluster does not use yet: %s. Once all have it, run `poolstore encryption rotate`.",
+			strings.Join(status.NodesWithUnusedKey, ", "))
 	}
 	for _, id := range status.AbandonedRootKeyIDs {
 		s.printLine("Root key %s is abandoned. Its bodies return if the nodes get it in --previous-encryption-key-file.", id)

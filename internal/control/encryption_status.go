@@ -25,8 +25,10 @@ type EncryptionStatus struct {
 	WaitingSets  []clustermap.SetID `json:"waiting_sets"`
 	WaitingNodes []string           `json:"waiting_nodes"`
 	// LockedNodes lack a root key, and answer clients with 503.
-	LockedNodes []string         `json:"nodes_without_root_key"`
-	Keys        []NamedKeyStatus `json:"keys"`
+	LockedNodes []string `json:"nodes_without_root_key"`
+	// NodesWithUnusedKey have another key than RootKeyID in --encryption-key-file, as before a rotation.
+	NodesWithUnusedKey []string         `json:"nodes_with_unused_root_key"`
+	Keys               []NamedKeyStatus `json:"keys"`
 }
 
 // NamedKeyStatus describes one named key.
@@ -52,7 +54,7 @@ func describeEncryption(current *settings.Settings) EncryptionStatus {
 	state := current.GetEncryption()
 	status := EncryptionStatus{IsEncrypting: current.IsEncrypting(), RootKeyID: state.RootKeyID,
 		IsRewrapping: state.RootKeyID != "" && state.RewrapRevision == 0, NeededRootKeyIDs: []encryption.RootKeyID{},
-		WaitingSets: []clustermap.SetID{}, WaitingNodes: []string{}, LockedNodes: []string{}, Keys: []NamedKeyStatus{}}
+		WaitingSets: []clustermap.SetID{}, WaitingNodes: []string{}, LockedNodes: []string{}, NodesWithUnusedKey: []string{}, Keys: []NamedKeyStatus{}}
 	for _, id := range current.ListOtherRootKeyIDs() {
 		if slices.Contains(state.AbandonedRootKeyIDs, id) {
 			status.AbandonedRootKeyIDs = append(status.AbandonedRootKeyIDs, id)
@@ -85,6 +87,8 @@ func (c *coordinator) handleGetEncryptionStatus(ctx context.Context, _ struct{})
 	for _, node := range s.Map.ListMemberNodes() {
 		if report := c.monitor.getNodeObservation(node.ID).Report; lacksRootKey(&report) {
 			status.LockedNodes = append(status.LockedNodes, node.Name)
+		} else if report.RootKeyID != "" && report.RootKeyID != status.RootKeyID {
+			status.NodesWithUnusedKey = append(status.NodesWithUnusedKey, node.Name)
 		}
 	}
 	releaseRevision := s.Settings.GetReleaseRevision()

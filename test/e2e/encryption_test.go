@@ -66,8 +66,15 @@ func TestOperatorReplacesTheRootKeyOfALocalCluster(t *testing.T) {
 	require.NoError(t, os.Rename(cluster.GetRootKeyPath(), cluster.GetPreviousRootKeyPath()))
 	require.NoError(t, os.WriteFile(cluster.GetRootKeyPath(), []byte(rootKey+"\r\n"), 0o600))
 	restartNodes()
-	cluster.MustRunCLI("encryption", "rotate")
 	const released = "No other root key is needed"
+	harness.WaitUntil(t, time.Minute, "a node reports its new root key", func() error {
+		if len(getStatus().NodesWithUnusedKey) == 0 {
+			return errors.New("no node has an unused key")
+		}
+		return nil
+	})
+	require.NotContains(t, cluster.MustRunCLI("encryption", "status"), released, "the operator would remove the only key in use")
+	cluster.MustRunCLI("encryption", "rotate")
 	harness.WaitUntil(t, 2*time.Minute, "the previous root key is not needed", func() error {
 		if output := cluster.MustRunCLI("encryption", "status"); !strings.Contains(output, released) {
 			return errors.New(output)
