@@ -27,7 +27,7 @@ test-upgrade:
 # Needs root, and the programs in docs/internals/testing.md#installation on PATH.
 test-install: dist
 	$(MAKE) image
-	CGO_ENABLED=0 go test -tags install -count 1 -timeout 15m ./test/install \
+	CGO_ENABLED=0 go test -tags install -count 1 -timeout 30m ./test/install \
 		-exec 'unshare --net --mount --pid --fork --kill-child --mount-proc'
 
 # Checks the history of 13 local servers under faults, on 26 ports from BASE_PORT. A failed run keeps its directory.

@@ -14,6 +14,9 @@ join: []
 # The same secret on every node.
 cluster-secret-file: /etc/poolstore/secret
 
+# To encrypt bodies and secrets, the same root key on every node. Losing it loses every encrypted body.
+# encryption-key-file: /etc/poolstore/root.key
+
 listen: ":9000"
 peer-listen: ":9001"
 

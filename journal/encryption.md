@@ -63,6 +63,7 @@ The cost of [policies](policies.md) was measured again, in one run on 12 reserve
 - An ARN with an empty name selected the default key. The table of bad inputs found that.
 - **The search of the drives was flaky twice,** each time in its control run without a root key, where it must find every secret. Compression had replaced four bytes of one. So a search for whole secrets could also have missed a leak. It now looks for each piece of ten bytes.
 - **`encryption status` named a replaced root key again** whenever a node or set did not answer, as after a restart of every node: it asked them each time. The control leader now logs the end of the replacement, by clearing the previous key's ID.
+- Between the restart with a new root key and `encryption rotate`, `encryption status` said that no other root key was needed, which is the manual's signal to remove the old one. It now names the nodes whose key is unused.
 - I first had no way out of a lost root key. It also locks the access keys, and with them the plain bodies of an upgraded cluster. `encryption abandon-root-key` is that way.
 
 ## Left open
@@ -73,4 +74,4 @@ The cost of [policies](policies.md) was measured again, in one run on 12 reserve
 - `encryption status` does not count the parts of open uploads, nor the versions of an abandoned root key.
 - A gateway that has missed the start of encryption in an existing cluster writes plain bodies until it learns of it.
 - A node without the root key that leads a set stalls its transitions, events and replication, and does not hand the set over.
-- The Ansible role and the Helm chart do not install the key's file. The console and `object inspect` do not show a version's key.
+- The console and `object inspect` do not show a version's key.

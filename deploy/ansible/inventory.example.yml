@@ -2,8 +2,9 @@ poolstore:
   vars:
     poolstore_archive: /srv/dist/poolstore-0.1.0-linux-{{ poolstore_architecture }}.tar.gz
     poolstore_drives: [/mnt/disk1, /mnt/disk2]
-    # Keep these three in Ansible Vault.
+    # Keep these four in Ansible Vault.
     poolstore_cluster_secret: "{{ vault_poolstore_cluster_secret }}"
+    poolstore_root_key: "{{ vault_poolstore_root_key }}"
     poolstore_access_key: "{{ vault_poolstore_access_key }}"
     poolstore_secret_key: "{{ vault_poolstore_secret_key }}"
   children:

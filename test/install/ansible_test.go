@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/bench"
+	"github.com/poolstore/poolstore/internal/encryption"
 )
 
 // ansibleSite runs the playbook on hosts that are overlays of this machine's root directory, which stays unchanged.
@@ -97,9 +98,10 @@ func TestAnsibleRoleConvergesAndRestartsSafely(t *testing.T) {
 	archive, err := filepath.Abs(archives[0])
 	require.NoError(t, err)
 	certificate, key := writeCertificate(t)
+	rootKey, nextRootKey := encryption.GenerateRootKey(), encryption.GenerateRootKey()
 	site := &ansibleSite{t: t, directory: t.TempDir(), hosts: map[string]any{}, variables: map[string]any{
 		"ansible_connection": "local", "ansible_become": false, "poolstore_archive": archive, "poolstore_drives": []string{"/mnt/disk1"},
-		"poolstore_cluster_secret": clusterSecret, "poolstore_access_key": accessKey, "poolstore_secret_key": secretKey,
+		"poolstore_cluster_secret": clusterSecret, "poolstore_access_key": accessKey, "poolstore_secret_key": secretKey, "poolstore_root_key": rootKey + "\r\n",
 		"poolstore_tls_cert": certificate, "poolstore_tls_key": key, "poolstore_ca_cert": certificate, "poolstore_restart_timeout_seconds": 120,
 		"poolstore_keys": []any{map[string]any{"id": "studio", "secret": "the-studio-secret", "buckets": []string{"one", "two"}}},
 	}}
@@ -112,9 +114,13 @@ func TestAnsibleRoleConvergesAndRestartsSafely(t *testing.T) {
 	}
 	site.addPool("pool-1")
 	requireFailure(map[string]any{"poolstore_drives": []string{"/mnt/disk1", "/mnt/disk2"}}, "/mnt/disk2 is not a mount point")
-	require.NotRegexp(t, clusterSecret+"|administrator.*s-secret|studio-secret", site.mustRunPlaybook("-vvv", "--diff"))
+	requireFailure(map[string]any{"poolstore_root_key": "a passphrase"}, "must be 32 bytes")
+	require.NotRegexp(t, rootKey+"|"+clusterSecret+"|administrator.*s-secret|studio-secret", site.mustRunPlaybook("-vvv", "--diff"))
 	require.NotRegexp(t, `changed=[1-9]`, site.mustRunPlaybook())
 	requireFailure(map[string]any{"poolstore_cluster_secret": "another-secret-by-mistake"}, "set poolstore_previous_cluster_secret")
+	for _, mistake := range []string{nextRootKey, ""} {
+		requireFailure(map[string]any{"poolstore_root_key": mistake}, "set the old one as poolstore_previous_root_key")
+	}
 
 	session := loadVersions(t, func(network, _ string) (connection net.Conn, err error) {
 		for _, index := range rand.Perm(3) {
@@ -128,11 +134,15 @@ func TestAnsibleRoleConvergesAndRestartsSafely(t *testing.T) {
 	site.addPool("pool-2")
 	site.mustRunPlaybook()
 	require.Equal(t, firstIDs, site.listProcessIDs(3), "adding a pool restarts nothing")
-	require.Contains(t, mustRunProgram(t, "chroot", site.getRoot(4), "/usr/local/sbin/poolstore-admin", "pool", "list"), "pool-2")
+	runCLI := func(arguments ...string) string {
+		return mustRunProgram(t, "chroot", append([]string{site.getRoot(4), "/usr/local/sbin/poolstore-admin"}, arguments...)...)
+	}
+	require.Contains(t, runCLI("pool", "list"), "pool-2")
 
 	// The sets are 2+1, so no node of pool-1 may restart while another is down.
 	site.variables["poolstore_config"] = map[string]any{"cache-size": "64MiB"}
 	site.variables["poolstore_cluster_secret"], site.variables["poolstore_previous_cluster_secret"] = "the-rotated-cluster-secret", clusterSecret
+	site.variables["poolstore_root_key"], site.variables["poolstore_previous_root_key"] = nextRootKey, rootKey
 	mustRunProgram(t, "chroot", site.getRoot(2), "/usr/local/bin/systemctl", "stop")
 	output, err := site.runPlaybook(map[string]any{"poolstore_restart_timeout_seconds": 4}, "--limit=host-0,host-1")
 	require.Error(t, err, output)
@@ -143,6 +153,11 @@ func TestAnsibleRoleConvergesAndRestartsSafely(t *testing.T) {
 	for index, id := range site.listProcessIDs(3) {
 		require.NotEqual(t, firstIDs[index], id, "the restart must outlive the failed run")
 	}
+	delete(site.variables, "poolstore_previous_root_key")
+	requireFailure(nil, "previous-root.key is still needed")
+	rotateRootKey(t, runCLI)
+	site.mustRunPlaybook()
+	require.NoFileExists(t, site.getRoot(0)+"/etc/poolstore/previous-root.key")
 	require.Zero(t, traffic.Stop().RefusalCount)
 	requireCleanAudit(t, session)
 	require.NotRegexp(t, `changed=[1-9]`, site.mustRunPlaybook("--check"))

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/bench"
+	"github.com/poolstore/poolstore/internal/encryption"
 )
 
 const chartDirectory = "../../deploy/helm/poolstore"
@@ -47,6 +48,7 @@ func TestChartInstallsRollsOutAndRetiresAPool(t *testing.T) {
 	key, _ := os.ReadFile(keyPath)
 	for name, data := range map[string]object{
 		"poolstore": {"cluster-secret": clusterSecret, "access-key": accessKey, "secret-key": secretKey},
+		"root-keys": {"root-key": encryption.GenerateRootKey(), "next-key": encryption.GenerateRootKey()},
 		"tls":       {"tls.crt": string(certificate), "ca.crt": string(certificate), "tls.key": string(key)},
 	} {
 		require.NoError(t, callAPI(http.MethodPost, namespacePath+"/secrets", object{"metadata": object{"name": name}, "stringData": data}, nil))
@@ -54,13 +56,14 @@ func TestChartInstallsRollsOutAndRetiresAPool(t *testing.T) {
 	upgradeRelease := func(pools string, arguments ...string) error {
 		_, err := runProgram("helm", append([]string{"upgrade", "--install", "poolstore", chartDirectory, "--kubeconfig=" + kubeconfig,
 			"--wait", "--wait-for-jobs", "--timeout=" + waitTimeout.String(), "--set-json=pools=[" + pools + "]",
-			"--set=image.repository=poolstore,image.tag=test,tlsSecretName=tls"}, arguments...)...)
+			"--set=image.repository=poolstore,image.tag=test,tlsSecretName=tls,encryption.secretName=root-keys"}, arguments...)...)
 		return err
 	}
-	runCLI := func(arguments ...string) {
+	runCLI := func(arguments ...string) string {
 		pod := k.listEndpoints()[0]
 		output, err := k.newCommand(pod, pod.Spec.Containers[0], append([]string{"/usr/bin/poolstore"}, arguments...)...).CombinedOutput()
 		require.NoError(t, err, "%s", output)
+		return string(output)
 	}
 	listRunningPods := func(prefix string) []*runningPod {
 		return k.listPods(func(pod *runningPod) bool {
@@ -75,9 +78,11 @@ func TestChartInstallsRollsOutAndRetiresAPool(t *testing.T) {
 	require.Equal(t, firstPods, listRunningPods("pool-1"), "adding a pool restarts nothing")
 	require.ErrorContains(t, upgradeRelease(secondPool), "pool-1 is missing")
 	require.ErrorContains(t, upgradeRelease(strings.Replace(bothPools, `"count":2`, `"count":1`, 1)), "cannot change to")
+	require.ErrorContains(t, upgradeRelease(bothPools, "--set=encryption.rootKey=next-key"), "name it in previousRootKey")
+	require.ErrorContains(t, upgradeRelease(bothPools, "--set=encryption.secretName="), "keep secretName")
 
 	// The sets are 2+1, so the rollout must stop no pod of pool-1 while another is down.
-	const newConfig = "--set=poolDefaults.config.cache-size=64MiB"
+	const newConfig = "--set=poolDefaults.config.cache-size=64MiB,encryption.rootKey=next-key,encryption.previousRootKey=root-key"
 	k.heldPod.Store("poolstore-pool-1-0")
 	require.NoError(t, callAPI(http.MethodDelete, namespacePath+"/pods/poolstore-pool-1-0", object{}, nil))
 	require.Eventually(t, func() bool { return len(listRunningPods("pool-1")) == 2 }, waitTimeout, pollInterval)
@@ -91,12 +96,14 @@ func TestChartInstallsRollsOutAndRetiresAPool(t *testing.T) {
 		require.False(t, pod.isRunning.Load(), pod.Metadata.Name)
 	}
 
+	rotateRootKey(t, runCLI)
 	runCLI("decommission", "start", "pool-1", "--wait")
 	runCLI("pool", "remove", "pool-1")
 	secondPods := listRunningPods("pool-2")
 	require.NoError(t, upgradeRelease(secondPool, newConfig, "--set=removedPools={pool-1}"))
 	require.Eventually(t, func() bool { return len(listRunningPods("pool-1")) == 0 }, waitTimeout, pollInterval)
 	require.Equal(t, secondPods, listRunningPods("pool-2"), "removing a pool restarts nothing")
+	require.NoError(t, upgradeRelease(secondPool, newConfig, "--set=removedPools={pool-1},encryption.previousRootKey="))
 	result := traffic.Stop()
 	t.Log("client errors:", result.Err())
 	require.Zero(t, result.RefusalCount)

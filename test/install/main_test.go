@@ -10,6 +10,7 @@ import (
 	"crypto/rand"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -120,4 +121,16 @@ func requireCleanAudit(t *testing.T, session *bench.Session) {
 	report, err := session.Audit(t.Context(), bench.AuditOptions{Linearizability: true})
 	require.NoError(t, err)
 	require.NoError(t, report.Err())
+}
+
+// rotateRootKey needs a cluster that has encrypted every body, and whose nodes have just got a new root key.
+func rotateRootKey(t *testing.T, runCLI func(arguments ...string) string) {
+	require.Regexp(t, `pool-1 +[1-9][\d,]* +\S+ \S+ +0 `, runCLI("encryption", "status"), "encrypted, and no plain versions")
+	runCLI("encryption", "rotate")
+	harness.WaitUntil(t, waitTimeout, "the previous root key is not needed", func() error {
+		if output := runCLI("encryption", "status"); !strings.Contains(output, "No other root key is needed") {
+			return errors.New(output)
+		}
+		return nil
+	})
 }

@@ -12,6 +12,13 @@ secretName: poolstore
 # The certificate must cover NAME.NAMESPACE.svc and *.NAME-nodes.NAMESPACE.svc, where NAME is the client Service's.
 tlsSecretName: ""
 
+# With a root key, from `openssl rand -hex 32`, the cluster encrypts. Losing it loses every encrypted body.
+encryption:
+  secretName: "" # an existing Secret; empty means no encryption
+  rootKey: root-key # the Secret's key that holds it
+  # To replace it, add the new one to the Secret, name that in rootKey and the old one here, and run `poolstore encryption rotate`.
+  previousRootKey: ""
+
 # One StatefulSet for each pool. Append a pool to add it. A pool's nodes, drives and erasure code never change.
 # A pool may override any field of poolDefaults.
 pools:

@@ -23,6 +23,12 @@
 {{- if $.Values.tlsSecretName }}
   {{- $_ := merge $config (dict "tls-cert" "/etc/poolstore/tls/tls.crt" "tls-key" "/etc/poolstore/tls/tls.key") }}
 {{- end }}
+{{- if $.Values.encryption.secretName }}
+  {{- $_ := set $config "encryption-key-file" (print "/etc/poolstore/encryption/" $.Values.encryption.rootKey) }}
+  {{- with $.Values.encryption.previousRootKey }}
+    {{- $_ := set $config "previous-encryption-key-file" (print "/etc/poolstore/encryption/" .) }}
+  {{- end }}
+{{- end }}
 {{- range $field, $_ := .config }}
   {{- if has ($field | lower | replace "_" "-") (concat (keys $config) (list "name" "join" "listen" "peer-listen" "advertise-host")) }}
     {{- fail (printf "pools: config of %s sets %s, which the chart sets" $pool.name $field) }}
@@ -57,6 +63,9 @@ metadata:
   labels: {{- $labels | nindent 4 }}
   annotations:
     poolstore/layout: {{ include "poolstore.layout" . | quote }}
+    {{- if $.Values.encryption.secretName }}
+    poolstore/root-key: {{ quote $.Values.encryption.rootKey }}
+    {{- end }}
 spec:
   serviceName: {{ include "poolstore.name" $ }}-nodes
   replicas: {{ .nodes }}
@@ -123,12 +132,18 @@ spec:
             - {name: {{ $name }}, mountPath: /mnt/{{ $name }}}
             {{- end }}
             {{- include "poolstore.tlsMount" $ | nindent 12 }}
+            {{- if $.Values.encryption.secretName }}
+            - {name: encryption, mountPath: /etc/poolstore/encryption, readOnly: true}
+            {{- end }}
             {{- range .extraVolumeMounts }}
             - {{ toJson . }}
             {{- end }}
       volumes:
         - {name: config, configMap: {name: {{ .statefulSetName }}}}
         {{- include "poolstore.tlsVolume" $ | nindent 8 }}
+        {{- with $.Values.encryption.secretName }}
+        - {name: encryption, secret: {secretName: {{ quote . }}, defaultMode: 0440}}
+        {{- end }}
         {{- range .extraVolumes }}
         - {{ toJson . }}
         {{- end }}

@@ -14,6 +14,11 @@
   {{- $labels := .metadata.labels | default dict }}
   {{- $name := get $labels "poolstore/pool" }}
   {{- if and $name (eq (get $labels "app.kubernetes.io/instance") $.Release.Name) }}
+    {{- with get .metadata.annotations "poolstore/root-key" }}
+      {{- if not (and $.Values.encryption.secretName (has . (list $.Values.encryption.rootKey $.Values.encryption.previousRootKey))) }}
+        {{- fail (printf "encryption: the nodes use the root key %s, and would refuse clients without it; keep secretName, and to replace the key, name it in previousRootKey" .) }}
+      {{- end }}
+    {{- end }}
     {{- $installed := get .metadata.annotations "poolstore/layout" }}
     {{- if hasKey $pools $name }}
       {{- $requested := include "poolstore.layout" (get $pools $name) }}

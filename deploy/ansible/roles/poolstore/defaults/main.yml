@@ -29,6 +29,11 @@ poolstore_ca_cert: "" # only for a private authority
 # To rotate the cluster secret, run once with the old one here, and once more without it.
 poolstore_previous_cluster_secret: ""
 
+# With a root key, from `openssl rand -hex 32`, the cluster encrypts. Losing it loses every encrypted body.
+poolstore_root_key: ""
+# To replace it, run once with the old one here, then run `poolstore encryption rotate`, and run once more without it.
+poolstore_previous_root_key: ""
+
 # Access keys to create, such as {id: prometheus, secret: "...", permission: metrics, buckets: []}.
 poolstore_keys: []
 

@@ -18,6 +18,9 @@
     fail_msg: poolstore_cluster_secret differs from /etc/poolstore/secret; to rotate it, set poolstore_previous_cluster_secret
     quiet: true
 
+- name: Check the root keys
+  ansible.builtin.import_tasks: check_root_keys.yml
+
 # ansible_mounts omits some filesystems.
 - name: Find the mounted drives
   ansible.builtin.command: {argv: [mountpoint, -q, "{{ item }}"]}
@@ -81,6 +84,15 @@
   no_log: true
   when: poolstore_previous_cluster_secret | length > 0
 
+# The previous one comes first, so that an interrupted run leaves the key in use on the host.
+- name: Install the root keys
+  ansible.builtin.copy: {content: "{{ item.key | trim }}\n", dest: "/etc/poolstore/{{ item.file }}", group: poolstore, mode: "0440"}
+  loop:
+    - {file: previous-root.key, key: "{{ poolstore_previous_root_key }}"}
+    - {file: root.key, key: "{{ poolstore_root_key }}"}
+  no_log: true
+  when: item.key | length > 0
+
 - name: Write the configuration
   ansible.builtin.template:
     src: poolstore.yaml.j2
@@ -95,6 +107,10 @@
 - name: Remove the previous cluster secret
   ansible.builtin.file: {path: /etc/poolstore/previous-secret, state: absent}
   when: poolstore_previous_cluster_secret | length == 0
+
+- name: Remove the previous root key
+  ansible.builtin.file: {path: /etc/poolstore/previous-root.key, state: absent}
+  when: poolstore_previous_root_key | length == 0
 
 - name: Install the command that has the admin key
   ansible.builtin.template: {src: poolstore-admin.j2, dest: /usr/local/sbin/poolstore-admin, mode: "0700"}
