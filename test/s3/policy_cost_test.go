@@ -2,6 +2,7 @@ package s3_test
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -22,7 +23,7 @@ import (
 
 const (
 	costBucketCount, costConnectionCount = 10000, 192
-	costRoundCount, costRoundDuration    = 4, 8 * time.Second
+	costRoundCount, costRoundDuration    = 3, 5 * time.Second
 
 	costKeyPolicy = `{"Version": "2012-10-17", "Statement": [
 		{"Effect": "Allow", "Action": "s3:ListBucket", "Resource": "arn:aws:s3:::bucket-*", "Condition": {"StringLike": {"s3:prefix": "${aws:username}/*"}}},
@@ -39,8 +40,9 @@ const (
 // costCluster has costBucketCount buckets with one object each.
 type costCluster struct {
 	*harness.Cluster
-	b      *testing.B
-	studio s3client.Credentials
+	b           *testing.B
+	studio      s3client.Credentials
+	hasPolicies bool
 }
 
 // runConnections calls work concurrently, with a connection of its own for each call.
@@ -56,32 +58,37 @@ func (c *costCluster) runConnections(count int, credentials s3client.Credentials
 	workers.Wait()
 }
 
-func (c *costCluster) createBuckets(hasPolicies bool) {
-	flags := []string{"--permission", "write"}
-	if hasPolicies {
-		flags = []string{"--policy", filepath.Join(c.b.TempDir(), "policy.json")}
-		assert.NoError(c.b, os.WriteFile(flags[1], []byte(costKeyPolicy), 0o600))
-	}
-	c.studio = s3client.Credentials{AccessKey: "studio", SecretKey: c.CreateKey("studio", flags...)}
+// sendToEveryBucket sends request as the admin. In body, BUCKET stands for the bucket's name.
+func (c *costCluster) sendToEveryBucket(request s3client.Request, body string) {
 	const workerCount = 16
 	c.runConnections(workerCount, s3client.Credentials{AccessKey: c.AccessKey, SecretKey: c.SecretKey}, func(index int, conn *s3client.Conn) {
-		send := func(request s3client.Request, body string) {
-			_, err := conn.Exchange(request, body)
+		for request := request; index < costBucketCount && !c.b.Failed(); index += workerCount {
+			request.Bucket = fmt.Sprint("bucket-", index)
+			_, err := conn.Exchange(request, strings.ReplaceAll(body, "BUCKET", request.Bucket))
 			for attempt := 0; s3client.GetStatus(err) == http.StatusServiceUnavailable && attempt < 5; attempt++ {
-				_, err = conn.Exchange(request, body)
+				_, err = conn.Exchange(request, strings.ReplaceAll(body, "BUCKET", request.Bucket))
 			}
 			if s3client.GetStatus(err) != http.StatusConflict { // An earlier attempt has created the bucket.
 				assert.NoError(c.b, err)
 			}
 		}
-		for ; index < costBucketCount && !c.b.Failed(); index += workerCount {
-			name := fmt.Sprint("bucket-", index)
-			if send(s3client.Request{Method: http.MethodPut, Bucket: name}, ""); hasPolicies {
-				send(s3client.Request{Method: http.MethodPut, Bucket: name, Query: []s3client.Field{{Name: "policy"}}}, strings.ReplaceAll(costBucketPolicy, "BUCKET", name))
-			}
-			send(s3client.Request{Method: http.MethodPut, Bucket: name, Key: "studio/take.mov"}, strings.Repeat("a", 1<<10))
-		}
 	})
+}
+
+// setPolicies gives the key and every bucket a policy, or none.
+func (c *costCluster) setPolicies(hasPolicies bool) {
+	request := s3client.Request{Method: http.MethodPut, Query: []s3client.Field{{Name: "policy"}}}
+	if hasPolicies {
+		path := filepath.Join(c.b.TempDir(), "policy.json")
+		assert.NoError(c.b, os.WriteFile(path, []byte(costKeyPolicy), 0o600))
+		assert.Zero(c.b, c.RunCLI("key", "policy", "set", "studio", path).ExitCode)
+		c.sendToEveryBucket(request, costBucketPolicy)
+	} else if c.hasPolicies {
+		request.Method = http.MethodDelete
+		assert.Zero(c.b, c.RunCLI("key", "policy", "clear", "studio").ExitCode)
+		c.sendToEveryBucket(request, "")
+	}
+	c.hasPolicies = hasPolicies
 }
 
 func (c *costCluster) readCPUSeconds() (seconds float64) {
@@ -108,8 +115,8 @@ func (c *costCluster) measureRequests(method, body string) float64 {
 	return (c.readCPUSeconds() - startSeconds) * 1e6 / float64(requestCount.Load())
 }
 
-// BenchmarkPolicyCost loads two clusters at the same time, so that other work on the machine disturbs both alike.
-// In the second, the key and every bucket have a policy. Run it with -benchtime 1x -v.
+// BenchmarkPolicyCost loads two clusters at the same time, so that other work on the machine disturbs both alike. In one, the key and every
+// bucket have a policy. They then exchange those roles, because two clusters differ by more than policies cost. Run it with -benchtime 1x -v.
 func BenchmarkPolicyCost(b *testing.B) {
 	var clusters [2]*costCluster
 	runOnBoth := func(work func(index int)) {
@@ -118,17 +125,31 @@ func BenchmarkPolicyCost(b *testing.B) {
 			group.Go(func() { work(index) })
 		}
 		group.Wait()
+		require.False(b, b.Failed())
 	}
 	for index := range clusters {
-		clusters[index] = &costCluster{Cluster: harness.StartCluster(b, 1, harness.SmallShape), b: b}
+		cluster := harness.StartCluster(b, 1, harness.SmallShape)
+		clusters[index] = &costCluster{Cluster: cluster, b: b, studio: s3client.Credentials{AccessKey: "studio", SecretKey: cluster.CreateKey("studio", "--permission", "write")}}
 	}
-	runOnBoth(func(index int) { clusters[index].createBuckets(index == 1) })
-	require.False(b, b.Failed())
-	for _, load := range [][2]string{{http.MethodGet, ""}, {http.MethodPut, strings.Repeat("a", 1<<10)}} {
-		for range costRoundCount {
-			var microseconds [2]float64
-			runOnBoth(func(index int) { microseconds[index] = clusters[index].measureRequests(load[0], load[1]) })
-			b.Logf("%s: %.1f us without policies, %.1f us with them: %+.1f%%", load[0], microseconds[0], microseconds[1], 100*(microseconds[1]/microseconds[0]-1))
+	bodies := map[string]string{http.MethodPut: strings.Repeat("a", 1<<10)}
+	runOnBoth(func(index int) {
+		clusters[index].sendToEveryBucket(s3client.Request{Method: http.MethodPut}, "")
+		clusters[index].sendToEveryBucket(s3client.Request{Method: http.MethodPut, Key: "studio/take.mov"}, bodies[http.MethodPut])
+	})
+	logRatios := map[string]float64{}
+	for withPolicies := range clusters {
+		runOnBoth(func(index int) { clusters[index].setPolicies(index == withPolicies) })
+		for _, method := range []string{http.MethodPut, http.MethodGet} {
+			for range costRoundCount {
+				var microseconds [2]float64
+				runOnBoth(func(index int) { microseconds[index] = clusters[index].measureRequests(method, bodies[method]) })
+				ratio := microseconds[withPolicies] / microseconds[1-withPolicies]
+				b.Logf("%s: %.1f us without policies, %.1f us with them: %+.1f%%", method, microseconds[1-withPolicies], microseconds[withPolicies], 100*(ratio-1))
+				logRatios[method] += math.Log(ratio)
+			}
 		}
+	}
+	for method, sum := range logRatios {
+		b.ReportMetric(100*math.Expm1(sum/(2*costRoundCount)), "%/"+method)
 	}
 }
