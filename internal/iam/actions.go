@@ -152,11 +152,11 @@ func (a Action) HasExistingTags() bool { return a >= GetObject && a <= PutObject
 
 func (a Action) isOnBucket() bool { return a >= ListBucket && a < ListAllMyBuckets }
 
-type actionSet [(actionCount + 63) / 64]uint64
+type actionSet [(actionCount + 7) / 8]byte
 
-func (s *actionSet) add(action Action) { s[action/64] |= 1 << (action % 64) }
+func (s *actionSet) add(action Action) { s[action/8] |= 1 << (action % 8) }
 
-func (s *actionSet) contains(action Action) bool { return s[action/64]&(1<<(action%64)) != 0 }
+func (s *actionSet) contains(action Action) bool { return s[action/8]&(1<<(action%8)) != 0 }
 
 func (s *actionSet) containsAny(isSelected func(Action) bool) bool {
 	for action := GetObject; action < actionCount; action++ {

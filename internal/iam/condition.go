@@ -55,15 +55,14 @@ var operatorsByName = func() map[string]operator {
 	return operators
 }()
 
-// condition tests one key. It has the policy's values in the one slice that its operator's type uses.
+// condition tests one key.
 type condition struct {
 	operator
 	isOptional, isForAll, isForAny bool // IfExists, ForAllValues and ForAnyValue
 	key                            Key
 	argument                       string
-	patterns                       []pattern
-	numbers                        []float64 // a date is in Unix milliseconds
-	networks                       []netip.Prefix
+	// values are patterns, networks or numbers, by the operator's type. A date is in Unix milliseconds.
+	values list
 }
 
 func parseCondition(operatorName, keyName string, values []string, hasVariables bool) (c condition, err error) {
@@ -81,11 +80,13 @@ func parseCondition(operatorName, keyName string, values []string, hasVariables 
 	if keyType := keyDefinitions[c.key].valueType; !c.acceptsType(keyType) {
 		return c, fmt.Errorf("operator %s does not apply to %s, which is %s", operatorName, keyName, typeNames[keyType])
 	}
-	for _, text := range values {
-		if err := c.addValue(text, hasVariables); err != nil {
+	packed := make([]string, len(values))
+	for index, text := range values {
+		if packed[index], err = c.parseValue(text, hasVariables); err != nil {
 			return c, fmt.Errorf("%s %s: %w", operatorName, keyName, err)
 		}
 	}
+	c.values = newList(packed...)
 	return c, nil
 }
 
@@ -95,26 +96,26 @@ func (c *condition) acceptsType(keyType valueType) bool {
 		c.valueType == typeString && (keyType == typeNumber || keyType == typeBoolean) || c.valueType == typeDate && c.key == KeyEpochTime
 }
 
-func (c *condition) addValue(text string, hasVariables bool) error {
+// parseValue returns an item of c.values.
+func (c *condition) parseValue(text string, hasVariables bool) (packed string, _ error) {
 	isValid := true
 	switch c.valueType {
 	case typeString:
 		compiled, err := patternSyntax{c.hasWildcards, hasVariables}.compilePattern(text)
-		c.patterns = append(c.patterns, compiled)
-		return err
+		return string(compiled), err
 	case typeBoolean:
-		c.patterns, isValid = append(c.patterns, pattern(text)), strings.EqualFold(text, "true") || strings.EqualFold(text, "false")
+		packed, isValid = text, strings.EqualFold(text, "true") || strings.EqualFold(text, "false")
 	case typeAddress:
 		network, err := ParseNetwork(text)
-		c.networks, isValid = append(c.networks, network), err == nil
+		packed, isValid = packNetwork(network), err == nil
 	case typeNumber, typeDate:
 		number, ok := parseNumber(c.valueType, text)
-		c.numbers, isValid = append(c.numbers, number), ok
+		packed, isValid = packNumber(number), ok
 	}
 	if !isValid {
-		return fmt.Errorf("%.100q is not %s", text, typeNames[c.valueType])
+		return "", fmt.Errorf("%.100q is not %s", text, typeNames[c.valueType])
 	}
-	return nil
+	return packed, nil
 }
 
 // ParseNetwork parses a CIDR block or one address. An IPv4-mapped one becomes IPv4.
@@ -177,17 +178,17 @@ func (c *condition) matchesText(text string, principal *Principal) bool {
 	switch {
 	case c.valueType == typeAddress:
 		address, _ := netip.ParseAddr(text) // no network contains the zero address
-		return slices.ContainsFunc(c.networks, func(network netip.Prefix) bool { return network.Contains(address) })
+		return c.values.containsAny(func(network string) bool { return unpackNetwork(network).Contains(address) })
 	case c.accepted != 0:
 		number, ok := parseNumber(c.valueType, text)
-		return ok && slices.ContainsFunc(c.numbers, func(bound float64) bool { return c.accepted&(1<<(cmp.Compare(number, bound)+1)) != 0 })
+		return ok && c.values.containsAny(func(bound string) bool { return c.accepted&(1<<(cmp.Compare(number, unpackNumber(bound))+1)) != 0 })
 	case c.ignoresCase:
-		return slices.ContainsFunc(c.patterns, func(candidate pattern) bool {
+		return c.values.containsPattern(func(candidate pattern) bool {
 			expanded, ok := candidate.expandVariables(principal)
 			return ok && strings.EqualFold(string(expanded), text)
 		})
 	}
-	return matchesAnyPattern(c.patterns, principal, text)
+	return matchesAnyPattern(c.values, principal, text)
 }
 
 // isPublicNetwork reports whether network is wider than /8 in IPv4 or /32 in IPv6, and not within fc00::/7.
@@ -204,10 +205,10 @@ func (c *condition) excludesPublic() bool {
 		return false
 	}
 	if c.key == KeySourceIP {
-		return !slices.ContainsFunc(c.networks, isPublicNetwork)
+		return !c.values.containsAny(func(network string) bool { return isPublicNetwork(unpackNetwork(network)) })
 	}
 	return slices.Contains([]Key{KeyUserName, KeyUserID, KeyPrincipalARN, KeyPrincipalAccount, KeySubject}, c.key) &&
-		!slices.ContainsFunc(c.patterns, func(value pattern) bool {
+		!c.values.containsPattern(func(value pattern) bool {
 			text, isLiteral := value.getLiteralPrefix()
 			isRole := c.key == KeyUserID && strings.HasSuffix(text, ":") // ROLE_ID:*
 			return !isLiteral && !isRole || strings.EqualFold(text, anonymousName)

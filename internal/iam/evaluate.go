@@ -1,7 +1,5 @@
 package iam
 
-import "slices"
-
 // anonymousName is the aws:userid and aws:PrincipalAccount of an unsigned request.
 const anonymousName = "anonymous"
 
@@ -99,9 +97,9 @@ func (p *Policy) Evaluate(request *Request) (result Result) {
 	if p == nil {
 		return result
 	}
-	for index := range p.statements {
-		s := &p.statements[index]
-		switch {
+	var s statement
+	for rest := p.statements; rest != ""; {
+		switch s.unpack(rest.removeFirst()); {
 		case !s.actions.contains(request.Action):
 		case s.isDeny:
 			if result.Deny = max(result.Deny, s.match(request)); result.Deny == Matched {
@@ -116,12 +114,12 @@ func (p *Policy) Evaluate(request *Request) (result Result) {
 
 func (s *statement) match(request *Request) Match {
 	switch {
-	case s.principals != nil && !s.principals.matches(&request.Principal, s.isDeny):
+	case s.principals.isPresent && !s.principals.matches(&request.Principal, s.isDeny):
 		return NoMatch
 	case request.IsForAnyObject:
 		return Undetermined
 	}
-	// Each part costs cache misses, so the one that usually fails comes first: a Deny's conditions, and an Allow's resources.
+	// The part that usually fails comes first: a Deny's conditions, and an Allow's resources.
 	if s.isDeny {
 		if match := s.matchConditions(request); match != NoMatch && s.matchesResource(request) {
 			return match
@@ -138,8 +136,9 @@ func (s *statement) matchesResource(request *Request) bool {
 
 func (s *statement) matchConditions(request *Request) Match {
 	match := Matched
-	for index := range s.conditions {
-		c := &s.conditions[index]
+	var c condition
+	for rest := s.conditions; rest != ""; {
+		c.unpack(rest.removeFirst())
 		if value := request.getValue(c.key, c.argument); value.IsUnknown {
 			match = Undetermined
 		} else if !c.holds(&value, &request.Principal) {
@@ -161,12 +160,10 @@ func (r *Request) getValue(key Key, argument string) Value {
 
 // principalSet is a Principal or NotPrincipal element.
 type principalSet struct {
+	isPresent                          bool // false in the policy of a key, a role or a session
 	isNegated, hasEveryone, hasAccount bool
-	names                              []PrincipalName
+	names                              list // of PrincipalName
 }
-
-// everyone is shared by all statements with the Principal "*", so it stays in the CPU's cache. It is never modified.
-var everyone = &principalSet{hasEveryone: true}
 
 // PrincipalName is a key, a role or one session of a role that a policy names.
 type PrincipalName struct{ KeyID, RoleName, SessionName string }
@@ -175,7 +172,8 @@ type PrincipalName struct{ KeyID, RoleName, SessionName string }
 // decision to their own policies. In a NotPrincipal it exempts nobody, since there is no root user.
 func (s *principalSet) matches(principal *Principal, isDeny bool) bool {
 	isNamed := s.hasEveryone || s.hasAccount && isDeny && !s.isNegated && !principal.IsAnonymous() ||
-		slices.ContainsFunc(s.names, func(name PrincipalName) bool {
+		s.names.containsAny(func(packed string) bool {
+			name := unpackPrincipalName(packed)
 			return name.KeyID == principal.KeyID && name.RoleName == principal.RoleName &&
 				(name.SessionName == "" || name.SessionName == principal.SessionName)
 		})

@@ -60,15 +60,15 @@ func parsePolicy(text string) (*Policy, error) {
 	if !slices.Contains([]string{"", "2008-10-17", "2012-10-17"}, version) {
 		return nil, fmt.Errorf("element Version must be 2012-10-17 or 2008-10-17, not %.100q", version)
 	}
-	policy := &Policy{text: text}
+	policy, statements := &Policy{text: text}, []string{}
 	for index, element := range splitArray(members["Statement"]) {
 		s := statement{name: strconv.Itoa(index + 1)}
 		if err := s.parse(element, version == "2012-10-17"); err != nil {
 			return nil, fmt.Errorf("statement %s: %w", s.name, err)
 		}
-		policy.statements, policy.isPublic = append(policy.statements, s), policy.isPublic || s.isPublic
+		statements, policy.isPublic = append(statements, s.pack()), policy.isPublic || s.isPublic
 	}
-	if len(policy.statements) == 0 {
+	if policy.statements = newList(statements...); len(statements) == 0 {
 		return nil, errors.New("element Statement is missing or empty")
 	}
 	return policy, nil
@@ -187,14 +187,14 @@ func (s *statement) parse(data json.RawMessage, hasVariables bool) error {
 		s.parseConditions(members["Condition"], hasVariables)); err != nil {
 		return err
 	}
-	s.isPublic = !s.isDeny && s.principals != nil && s.principals.hasEveryone &&
-		!slices.ContainsFunc(s.conditions, func(c condition) bool { return c.excludesPublic() })
+	s.isPublic = !s.isDeny && s.principals.hasEveryone && !s.hasCondition(func(c condition) bool { return c.excludesPublic() })
 	return s.checkEffective()
 }
 
 func (s *statement) parseResources(members map[string]json.RawMessage, hasVariables bool) error {
 	arns, isNegated, err := decodeNegatable(members, "Resource")
 	s.negatesResources = isNegated
+	var patterns []string
 	for _, arn := range arns {
 		// A role's ARN may have a wildcard for the account.
 		arn = strings.Replace(arn, "arn:aws:iam::*:", iamARNPrefix, 1)
@@ -205,8 +205,9 @@ func (s *statement) parseResources(members map[string]json.RawMessage, hasVariab
 		if err != nil {
 			return err
 		}
-		s.resources = append(s.resources, compiled)
+		patterns = append(patterns, string(compiled))
 	}
+	s.resources = newList(patterns...)
 	return err
 }
 
@@ -214,6 +215,7 @@ func (s *statement) parseConditions(data json.RawMessage, hasVariables bool) err
 	if data == nil {
 		return nil
 	}
+	var conditions []string
 	operators, err := decodeObject(data)
 	for _, operatorName := range slices.Sorted(maps.Keys(operators)) {
 		keys, err := decodeObject(operators[operatorName])
@@ -226,9 +228,10 @@ func (s *statement) parseConditions(data json.RawMessage, hasVariables bool) err
 			if err := cmp.Or(err, valuesErr); err != nil {
 				return err
 			}
-			s.conditions = append(s.conditions, parsed)
+			conditions = append(conditions, parsed.pack())
 		}
 	}
+	s.conditions = newList(conditions...)
 	return err
 }
 
@@ -240,11 +243,8 @@ func (s *statement) parsePrincipals(members map[string]json.RawMessage) error {
 	if isNegated && !s.isDeny {
 		return errors.New("element NotPrincipal needs the Effect Deny")
 	}
-	s.principals = &principalSet{isNegated: isNegated, hasEveryone: string(data) == `"*"`}
+	s.principals = principalSet{isPresent: true, isNegated: isNegated, hasEveryone: string(data) == `"*"`}
 	if s.principals.hasEveryone {
-		if !isNegated {
-			s.principals = everyone
-		}
 		return nil
 	}
 	types, err := decodeObject(data, "AWS")
@@ -275,6 +275,6 @@ func (s *principalSet) addARN(arn string) (isValid bool) {
 			return false
 		}
 	}
-	s.names = append(s.names, name)
+	s.names += newList(name.pack())
 	return name.KeyID+name.RoleName != "" && !strings.ContainsAny(arn, "*?")
 }

@@ -60,7 +60,7 @@ func (p pattern) expandVariables(principal *Principal) (expanded pattern, ok boo
 		if value == "" || !utf8.ValidString(value) {
 			return "", false
 		}
-		expanded, rest = expanded+pattern(literal+value), variable[1:]
+		expanded, rest = expanded+pattern(literal)+pattern(value), variable[1:]
 	}
 }
 
@@ -101,9 +101,9 @@ func (p pattern) matches(text string) bool {
 	return strings.Count(string(p[patternIndex:]), anyTextMarker) == len(p)-patternIndex
 }
 
-func matchesAnyPattern(patterns []pattern, principal *Principal, text string) bool {
-	for _, candidate := range patterns {
-		if expanded, ok := candidate.expandVariables(principal); ok && expanded.matches(text) {
+func matchesAnyPattern(patterns list, principal *Principal, text string) bool {
+	for patterns != "" {
+		if expanded, ok := pattern(patterns.removeFirst()).expandVariables(principal); ok && expanded.matches(text) {
 			return true
 		}
 	}

@@ -4,26 +4,24 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"reflect"
-	"slices"
 	"strings"
 )
 
 // Policy is a parsed policy. In JSON it is a string with its text.
 type Policy struct {
 	text       string
-	statements []statement
+	statements list
 	isPublic   bool
 }
 
 type statement struct {
 	name             string
 	isDeny, isPublic bool
-	principals       *principalSet // nil in the policy of a key, a role or a session
+	principals       principalSet
 	actions          actionSet
-	resources        []pattern
+	resources        list // of patterns
 	negatesResources bool
-	conditions       []condition
+	conditions       list
 }
 
 // GetText returns the policy as it was given to Parse, or "" for a nil Policy.
@@ -52,7 +50,7 @@ func (p *Policy) UnmarshalJSON(data []byte) error {
 
 // IsEquivalent reports whether both policies are nil, or have the same statements in any layout.
 func (p *Policy) IsEquivalent(other *Policy) bool {
-	return p == other || p != nil && other != nil && reflect.DeepEqual(p.statements, other.statements)
+	return p == other || p != nil && other != nil && p.statements == other.statements
 }
 
 // IsPublic reports whether a statement allows something to everyone, without a condition that fixes the principals or networks.
@@ -60,9 +58,9 @@ func (p *Policy) IsPublic() bool { return p != nil && p.isPublic }
 
 // ListPrincipals returns the keys and roles that the statements name.
 func (p *Policy) ListPrincipals() (names []PrincipalName) {
-	for _, s := range p.statements {
-		if s.principals != nil {
-			names = append(names, s.principals.names...)
+	for s := range p.listStatements() {
+		for s.principals.names != "" {
+			names = append(names, unpackPrincipalName(s.principals.names.removeFirst()))
 		}
 	}
 	return names
@@ -71,7 +69,7 @@ func (p *Policy) ListPrincipals() (names []PrincipalName) {
 // CheckForIdentity returns an error unless p can be the policy of a key, a role or a session.
 func (p *Policy) CheckForIdentity() error {
 	return p.checkStatements(func(s *statement) error {
-		if s.principals != nil {
+		if s.principals.isPresent {
 			return errors.New("only a bucket's policy has a Principal or NotPrincipal")
 		}
 		return nil
@@ -81,13 +79,13 @@ func (p *Policy) CheckForIdentity() error {
 // CheckForBucket returns an error unless p can be the policy of the named bucket.
 func (p *Policy) CheckForBucket(name string) error {
 	return p.checkStatements(func(s *statement) error {
-		if s.principals == nil {
+		if !s.principals.isPresent {
 			return errors.New("a bucket's policy needs a Principal or NotPrincipal")
 		}
 		if !s.actions.containsAny(func(action Action) bool { return action < ListAllMyBuckets }) {
 			return errors.New("no action applies to a bucket or an object")
 		}
-		if slices.ContainsFunc(s.resources, func(resource pattern) bool { return !resource.mayMatchBucket(name) }) {
+		if s.resources.containsPattern(func(resource pattern) bool { return !resource.mayMatchBucket(name) }) {
 			return fmt.Errorf("a resource is outside this bucket; use %s%s or %[1]s%[2]s/KEY", S3ARNPrefix, name)
 		}
 		return nil
@@ -95,9 +93,9 @@ func (p *Policy) CheckForBucket(name string) error {
 }
 
 func (p *Policy) checkStatements(check func(*statement) error) error {
-	for index := range p.statements {
-		if err := check(&p.statements[index]); err != nil {
-			return fmt.Errorf("%w: statement %s: %w", ErrMalformed, p.statements[index].name, err)
+	for s := range p.listStatements() {
+		if err := check(&s); err != nil {
+			return fmt.Errorf("%w: statement %s: %w", ErrMalformed, s.name, err)
 		}
 	}
 	return nil
@@ -115,14 +113,14 @@ func (s *statement) checkEffective() error {
 	if !s.isDeny && s.actions.contains(DestroyVersion) {
 		return fmt.Errorf("%s can only be denied", DestroyVersion)
 	}
-	if slices.ContainsFunc(s.conditions, func(c condition) bool { return c.key == KeyExistingTag }) && !s.actions.containsAny(Action.HasExistingTags) {
+	if s.hasCondition(func(c condition) bool { return c.key == KeyExistingTag }) && !s.actions.containsAny(Action.HasExistingTags) {
 		return errors.New("s3:ExistingObjectTag applies to none of its actions; as on AWS, a PUT or DELETE of an object does not have it")
 	}
 	if !s.isDeny || s.negatesResources {
 		return nil
 	}
-	for _, resource := range s.resources {
-		prefix, isLiteral := resource.getLiteralPrefix()
+	for rest := s.resources; rest != ""; {
+		prefix, isLiteral := pattern(rest.removeFirst()).getLiteralPrefix()
 		isObject := strings.Contains(prefix, "/")
 		if !strings.HasPrefix(prefix, S3ARNPrefix) || !isLiteral && !isObject ||
 			isObject && s.actions.containsAny(Action.IsOnObject) || !isObject && s.actions.containsAny(Action.isOnBucket) {
