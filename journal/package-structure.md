@@ -61,3 +61,20 @@ The rest of the six holds no such penalty:
 | `rpc`'s check of a link | It exists only while a goroutine probes that link, and its result is a relay, not a node to avoid. |
 
 One shared instance was rejected again: a node that has failed one job would be avoided by all, which is a change of behaviour that nothing has asked for.
+
+## Fixtures and repeated code, a third pass
+
+The rule that only four fixtures start nodes was in the manual, and nine test files broke it without need. They now use `nodetest.StartServerWith` or `harness.StartConfiguredCluster`, and
+`test/architecture` enforces the rule, with the simulation and seven files as listed exceptions. The packages' wrappers remain, about 20 types. They hold a package's service and its
+helpers, and the order of imports forbids `catalogtest` to know those services.
+
+`waittest.WaitUntil` replaced the hand-written loops that wait for a condition, each with its timeout and interval. These stay:
+
+- The simulation's loop, which backs off and collects garbage, and loops that work between their checks.
+- 83 calls of testify's `Eventually`. It also fails if the condition blocks past the timeout, so replacing it would make those tests less strict.
+
+With declarations blanked, product code has 34 pairs of six or more similar lines. Two are equal to the letter: a function's parameters, and the bounds of the scans of outbox and
+fence records. Of the others that were read, all are rows of tables, flags of commands, or a lock or an error check around different work. The repeats that mattered
+shared no lines, so the search missed them: three maps of penalties, which are described above.
+
+One pair differs in behaviour. The catalog's `matchesETag` takes a quoted `"*"` for the wildcard, and that of `s3api` does not. They were not merged, because log entries apply the first.

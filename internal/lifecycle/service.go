@@ -18,7 +18,8 @@
 //   - That deletion waits until the archive has the entry, so that a restore brings back no pointer, and until no read has a lease on the object.
 //   - An expired intent is not abandoned while any set has lost log entries or does not answer, because its commit may be among them.
 //
-// An upload with an unknown outcome may create its object late, so its deletion is repeated after LateUploadWindow.
+// An upload starts once the archive has its intent, so a restore leaks no object. One with an unknown outcome may
+// create its object late, so its deletion is repeated after LateUploadWindow.
 package lifecycle
 
 import (

@@ -7,7 +7,7 @@
 // # Why this is safe
 //
 //   - Only a logged delete deletes at the replica. A version that the primary merely lacks is copied to a quarantine bucket
-//     before it leaves the replica's history.
+//     before it leaves the replica's history. No message shortens a compliance retention, so a scan gives the primary each longer one.
 //   - A message names its link, which is new in each generation, and the position of its read. The replica's sets refuse
 //     another link, and an earlier read than one that they have applied to the key.
 //   - Each change of role is a compare-and-swap of the bucket's settings, which every set applies before the call returns.
