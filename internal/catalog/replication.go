@@ -110,8 +110,11 @@ type HistoryPage struct {
 
 // PendingChanges describes a key's undelivered records.
 type PendingChanges struct {
-	Exists     bool     `json:"exists"`
-	DeletedIDs []string `json:"deleted_ids"` // among the newest thousand
+	Exists bool `json:"exists"`
+	// These have only the newest thousand changes, newest first.
+	DeletedIDs      []string          `json:"deleted_ids"`
+	CreatedVersions []record.Sequence `json:"created_versions,omitempty"`
+	IsTruncated     bool              `json:"is_truncated,omitempty"`
 }
 
 // MirrorVersions makes Versions follow Anchor in a replica's history, in that order and with these tags and locks. It deletes no other version.
@@ -195,7 +198,8 @@ func DecodeMirrorVersions(payload []byte) (m MirrorVersions, err error) {
 			return m, cmp.Or(r.Err(), err)
 		}
 		mutable, _ := version.Value.DecodeMutable() // ParseNewValue has read it
-		switch id := version.Value.DecodeSummary().External.ID; {
+		id := version.Value.DecodeSummary().External.ID
+		switch {
 		case !version.Value.IsImported() || version.Value.IsNull() != (id == "") || id == record.NullVersionID:
 			r.Failf("a mirrored version needs either an external ID or the null flag")
 		case mutable.IsTiered() || mutable.RestoreOngoing || mutable.RestoreExpiry != 0 || !mutable.Revision.IsZero():
@@ -203,7 +207,7 @@ func DecodeMirrorVersions(payload []byte) (m MirrorVersions, err error) {
 		case version.Value.IsMarker() && version.Value.StoredSize() != 0 || version.HasBody && mutable.IsBodyLost:
 			r.Failf("a mirrored marker has a size, or a lost body is sent")
 		}
-		ids.addID(r, version.GetID())
+		ids.addID(r, cmp.Or(id, record.NullVersionID))
 		m.Versions = append(m.Versions, version)
 	}
 	return m, r.Finish()

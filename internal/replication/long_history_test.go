@@ -1,6 +1,7 @@
 package replication_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net/http"
@@ -145,5 +146,29 @@ func TestUpdatesCostNoMoreInALongHistory(t *testing.T) {
 		east.waitUntilSynchronized(bucketName)
 		assert.Less(t, west.receivedBytes.Load(), int64(updateCount*messageBytes))
 		east.requireEqualRecords(versionCount + 1)
+	})
+}
+
+func TestNewVersionBringsItsKeysBacklogInOneMessage(t *testing.T) {
+	runWithReplica(t, []int{3}, func(t *testing.T, east, west *site) {
+		const versionCount = 100
+		east.putVersions("key", versionCount, "body")
+		east.waitUntilSynchronized(bucketName)
+		var requestCount atomic.Int64
+		west.setInterceptor(func(request siteRequest) error {
+			if request.route != "messages" {
+				return nil
+			} else if requestCount.Load() == 0 && !bytes.Contains(request.body, []byte("newest")) {
+				return errors.New("the link has lost the request")
+			}
+			requestCount.Add(1)
+			return nil
+		})
+		east.putVersions("key", versionCount, "body")
+		time.Sleep(time.Minute) // the outbox now sends one record at a time
+		east.putVersion("key", "newest")
+		east.waitUntilSynchronized(bucketName)
+		require.EqualValues(t, 2, requestCount.Load(), "the first message lacks its anchor")
+		east.requireMirrored(bucketName, 2*versionCount+1)
 	})
 }

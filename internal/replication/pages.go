@@ -21,7 +21,7 @@ type page struct {
 	selected []record.Sequence
 	// isResync sends the versions down to oldest, even if the replica has the page's anchor.
 	isResync bool
-	// isAnchorPage means that the page is sent only because the replica lacks the anchor of the one above it.
+	// isAnchorPage means that the page has versions that are sent only because the replica lacks the anchor of a newer one.
 	isAnchorPage bool
 	// followsMissing means that the replica has lacked the anchor, and so needs every body of the page.
 	followsMissing bool
@@ -118,15 +118,34 @@ func (t *keyTransfer) sendTopPage(stack []page) ([]page, error) {
 	case top.attemptCount == maxPageAttempts:
 		return stack, err
 	case isAnchorMissing:
-		if older.isAnchorPage, top.followsMissing = true, true; !top.isAnchorPage {
-			return append(stack, older), nil
+		if top.selected != nil && !top.isAnchorPage {
+			if err := t.addPendingCreations(top, read); err != nil || top.isAnchorPage {
+				return stack, err
+			}
 		}
+		older.isAnchorPage, top.followsMissing = true, true
 		missing, err := t.findMissingPages(older)
 		return append(stack, missing...), err
 	case matchesAny(err, catalog.ErrAnchorMissing, catalog.ErrStaleMessage, objects.ErrDeletedDuringRead):
 		return stack, nil
 	}
 	return stack, err
+}
+
+// addPendingCreations extends a page whose anchor is missing by the older versions that still have a record in the outbox,
+// and makes it an anchor page. It leaves the page as it is if there are none, or too many for one message.
+func (t *keyTransfer) addPendingCreations(p *page, read *pageRead) error {
+	pending, err := t.config.Catalog.ReadPending(t.ctx, t.source)
+	older := slices.DeleteFunc(pending.CreatedVersions, func(version record.Sequence) bool {
+		return version.Compare(read.anchor.Sequence) > 0 || version.Compare(t.known.newest) <= 0
+	})
+	if limit := len(read.versions) + len(older); err == nil && len(older) > 0 && !pending.IsTruncated && limit <= catalog.MaxMirroredVersions {
+		p.selected, p.limit, p.isAnchorPage = older, limit, true
+		for index := 0; index < len(older) && len(t.created) > 0; index++ {
+			t.created[older[index]] = true
+		}
+	}
+	return err
 }
 
 func (t *keyTransfer) recordSentPage(sent *page, read *pageRead) {

@@ -193,8 +193,11 @@ func evaluateReadPending(k *keyContext, _ []byte) ([]byte, error) {
 		if err := k.scanChanges(kind, func(_ record.Sequence, change catalog.Change) bool {
 			if pending.Exists = true; change.Type == catalog.ChangeDeleted {
 				pending.DeletedIDs = append(pending.DeletedIDs, change.VersionID)
+			} else if change.Type == catalog.ChangeCreated && !change.Version.IsZero() { // a corrupt record has no version
+				pending.CreatedVersions = append(pending.CreatedVersions, change.Version)
 			}
 			visitedCount++
+			pending.IsTruncated = pending.IsTruncated || visitedCount == maxListedChanges
 			return visitedCount < maxListedChanges
 		}); err != nil {
 			return nil, err

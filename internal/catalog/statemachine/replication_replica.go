@@ -140,7 +140,7 @@ func (k *keyContext) addSourceQueries(err error, idCount int, getID func(index i
 // mirrorVersion returns the version's local sequence, which is at least previous, or zero if it needs the body.
 func (w *mirrorWrite) mirrorVersion(version *catalog.MirroredVersion, location record.Location, previous record.Sequence) (record.Sequence, error) {
 	value, summary := version.Value, version.Value.DecodeSummary()
-	existing, err := w.findVersionByID(version.GetID())
+	existing, err := w.findVersionByID(cmp.Or(summary.External.ID, record.NullVersionID))
 	if err != nil {
 		return record.Sequence{}, err
 	}
