@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -31,6 +32,33 @@ func (s *Service) GetVersion(ctx context.Context, request *catalog.GetRequest) (
 		return nil, err
 	}
 	return version, nil
+}
+
+// AttachBodies sets the Body of small versions, with one request for each drive. It omits those that it cannot
+// read intact from their extents, and OpenBody then handles the error.
+func (s *Service) AttachBodies(ctx context.Context, versions []*catalog.Version) {
+	bySet := map[clustermap.SetID][]*catalog.Version{}
+	for _, version := range versions {
+		bySet[version.BodySet] = append(bySet[version.BodySet], version)
+	}
+	for _, set := range slices.Sorted(maps.Keys(bySet)) {
+		var ranges record.Location
+		for _, version := range bySet[set] {
+			ranges = append(ranges, version.Location...)
+		}
+		if len(ranges) == 0 {
+			continue
+		}
+		bodies := make([]byte, ranges.Size())
+		s.extents.ReadRanges(ctx, set, ranges, bodies) // the CRCs show each error
+		for _, version := range bySet[set] {
+			size := version.Location.Size()
+			if body := bodies[:size:size]; size > 0 && size == version.GetStoredSize() && checksum.ComputeCRC64(body) == version.BodyCRC {
+				version.Body = body
+			}
+			bodies = bodies[size:]
+		}
+	}
 }
 
 // OpenStoredBody streams length stored bytes of a version's body from offset, from its extents

@@ -312,6 +312,15 @@ func (t *keyTransfer) sendVersions(request *catalog.MirrorVersions, versions []c
 		return 0, err
 	}
 	defer t.sentBytes.Release(bodyBytes)
+	var small []*catalog.Version
+	for index := range request.Versions {
+		if version := &versions[index]; request.Versions[index].HasBody && version.Body == nil && version.Size <= catalog.MaxSmallBodyBytes {
+			small = append(small, version)
+		}
+	}
+	if len(small) > 0 {
+		t.config.Objects.AttachBodies(t.ctx, small)
+	}
 	m.body = make([]byte, bodyBytes)
 	var reads errgroup.Group
 	reads.SetLimit(maxBodyReads)
@@ -325,7 +334,11 @@ func (t *keyTransfer) sendVersions(request *catalog.MirrorVersions, versions []c
 			}
 		}
 	}
-	if err := reads.Wait(); err != nil {
+	err := reads.Wait()
+	for _, version := range small {
+		version.Body = nil // a page keeps no more bodies than sentBytes has admitted
+	}
+	if err != nil {
 		return 0, err
 	}
 	return t.site.exchangeMessage(t.ctx, &m)
