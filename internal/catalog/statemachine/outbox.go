@@ -180,16 +180,27 @@ func copyOutboxRecord(key record.Key, value record.Value) catalog.OutboxRecord {
 // applyFinishOutbox is idempotent. It needs no source: a tombstone covers the record wherever it is.
 // It finishes the records of the slots that the set owns even if it returns ErrNotOwner for another.
 func applyFinishOutbox(a *applyContext, references []catalog.OutboxReference) (_ []byte, err error) {
+	var unread []catalog.OutboxReference
 	for _, reference := range references {
-		slot := a.state.Slots.GetState(reference.Slot)
-		if slot.Status != catalog.SlotOwned {
+		if slot := a.state.Slots.GetState(reference.Slot); slot.Status != catalog.SlotOwned {
 			err = fmt.Errorf("%w: slot %d", catalog.ErrNotOwner, reference.Slot)
-			continue
+		} else if !a.deleteRecentRecord(reference.Key, slot) {
+			unread = append(unread, reference)
 		}
-		if a.deleteRecentRecord(reference.Key, slot) {
-			continue
-		}
-		switch key, stored := reference.Key, a.getStored(reference.Key); {
+	}
+	// The records of a backlog are neighbours, so one iterator finds each with a few steps in place of a search.
+	slices.SortStableFunc(unread, func(a, b catalog.OutboxReference) int { return bytes.Compare(a.Key, b.Key) })
+	unread = slices.CompactFunc(unread, func(a, b catalog.OutboxReference) bool { return bytes.Equal(a.Key, b.Key) })
+	keys, values := make([]record.Key, len(unread)), make(map[string]record.Value, len(unread))
+	for index, reference := range unread {
+		keys[index] = reference.Key
+	}
+	a.visitStored(keys, func(key record.Key, value record.Value) bool {
+		values[string(key)] = value.Clone()
+		return true
+	})
+	for _, reference := range unread {
+		switch key, stored, slot := reference.Key, values[string(reference.Key)], a.state.Slots.GetState(reference.Slot); {
 		case stored.IsTombstone():
 		case len(slot.Sources) > 0 && key.Sequence().Epoch < slot.Epoch:
 			a.putRecord(key, stored, record.NewTombstone(reference.Slot))
