@@ -11,6 +11,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/outbox"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 // sender implements outbox.Sender for one kind of record, whose target is a bucket's name.
@@ -134,6 +135,7 @@ func (s *Service) submitChanges(ctx context.Context, records []catalog.OutboxRec
 }
 
 func (s *Service) runKeyWorker(id keyWorkerID, bucketName string, w *keyWorker) {
+	wait.GrowStack()
 	for {
 		s.mutex.Lock()
 		changes := w.waiting

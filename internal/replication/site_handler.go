@@ -24,6 +24,7 @@ import (
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/encryption"
 	"github.com/poolstore/poolstore/internal/settings"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 // siteRoute serves a JSON request of the other site.
@@ -180,6 +181,7 @@ func (s *Service) receiveMessages(ctx context.Context, body []byte, keyID string
 	var applications sync.WaitGroup
 	for index := range messages {
 		applications.Go(func() {
+			wait.GrowStack()
 			m := &messages[index]
 			results[index].count, results[index].err = s.applyMessage(ctx, m, keyID, bytes.NewReader(m.body))
 		})
