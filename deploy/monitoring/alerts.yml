@@ -126,6 +126,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Changes in {{ $labels.target }} have waited for the other site for over 5 minutes. See `poolstore replication status`."
+      - alert: PoolstoreReplicationCopiesFail
+        expr: >-
+          max by (target) (poolstore_outbox_backlog_age_seconds{target=~"resync/.*"}) > 300
+          and sum by (target) (increase(poolstore_outbox_failed_requests_total[5m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Copies of existing versions in {{ $labels.target }} keep failing. `poolstore replication status` shows the last error."
       - alert: PoolstoreSlowCatalogDisk
         expr: histogram_quantile(0.99, sum by (instance, le) (rate(poolstore_raft_log_write_seconds_bucket[5m]))) > 0.25
         for: 15m
