@@ -210,7 +210,11 @@ func listGuardGroups() []guardGroup {
 			{"b.db.NewBatch(), position-1", "b.db.NewBatch(), position"},
 			{"joined.Apply(b.indexed, nil), joined.Apply(b.unindexed, nil)", "joined.Apply(b.unindexed, nil), joined.Apply(b.indexed, nil)"},
 			{"return position < l.forgottenPosition", "return false"},
-			{"t.spans.mayHaveWritten(afterPosition, key, key)", "false"},
+			{"t.spans.mayHaveWritten(afterPosition, prefix, key)", "false"},
+		}},
+		{"catalog/statemachine", "PrefetchedMessage", [][2]string{
+			{"key.Kind() == record.KindAlias || key.Kind() == record.KindFence) {", "key.Kind() == record.KindAlias) {"},
+			{"(key.Kind() == record.KindAlias || key.Kind() == record.KindFence)", "key.Kind() == record.KindFence"},
 		}},
 		{"catalog/statemachine", "UnreadRemoval", [][2]string{
 			{"a.state.checkRun(u.fence.Run), ", ""},
