@@ -38,6 +38,7 @@ func TestAbandonmentDuringAMoveOfControlVotesWaitsForNoElection(t *testing.T) {
 		for _, s := range successors {
 			s.Drives[0].SetFaultHook(nil)
 		}
+		time.Sleep(30 * time.Second) // Their replicas start at the next retry. An override refuses a voter whose replica does not run.
 		require.True(t, requireAbandonedWithin(c, "pool-1", 10*time.Second).OverridesControlGroup)
 	})
 }
