@@ -3,11 +3,13 @@ package simulation
 import (
 	"bytes"
 	"context"
+	"crypto/md5"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -67,12 +69,14 @@ func TestLostSSDs(t *testing.T) {
 		o.executeUntilApplied(control.Request{Kind: control.KindThrottle, Throttle: clustermap.Throttle{BytesPerSecond: 200_000}})
 		o.executeUntilApplied(decommission)
 		for _, pool := range o.random.Perm(poolCount) {
+			uploads := tracker.openUploads(pool)
 			time.Sleep(o.drawDuration(time.Second << (2 * o.random.IntN(3))))
 			if o.random.IntN(2) == 0 {
 				o.drainStaging() // Only closed extents are dropped and compacted.
 				time.Sleep(o.drawDuration(8 * time.Second))
 			}
 			tracker.loseSSDs(getPoolName(pool))
+			tracker.completeUploads(uploads)
 		}
 		stopTraffic()
 		for path := range tracker.listed { // They would keep the run from completing.
@@ -155,6 +159,37 @@ func (k *versionTracker) putVersion(random *rand.Rand) *acknowledgedVersion {
 	return version
 }
 
+// openUploads returns the paths of uploads that each have one acknowledged part, whose body is the path.
+func (k *versionTracker) openUploads(round int) (paths []string) {
+	for index := range 6 {
+		path := fmt.Sprintf("/%s/upload-%d-%d", restoredBucket, round, index)
+		if match := regexp.MustCompile("<UploadId>(.*)</UploadId>").FindStringSubmatch(k.sendRequest(http.MethodPost, path+"?uploads", nil).Body.String()); match != nil {
+			if path += "?uploadId=" + match[1]; k.sendRequest(http.MethodPut, path+"&partNumber=1", []byte(path)).Code == http.StatusOK {
+				paths = append(paths, path)
+			}
+		}
+	}
+	return paths
+}
+
+// completeUploads requires that each completion is refused, or has created a readable version.
+func (k *versionTracker) completeUploads(paths []string) {
+	for _, path := range paths {
+		request := fmt.Appendf(nil, "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>%x</ETag></Part></CompleteMultipartUpload>", md5.Sum([]byte(path)))
+		k.waitUntil("an upload is completed or refused", func() error {
+			response := k.sendRequest(http.MethodPost, path, request)
+			if strings.Contains(response.Body.String(), "CompleteMultipartUploadResult") {
+				response = k.sendRequest(http.MethodGet, strings.Split(path, "?")[0], nil)
+				require.True(k.test, response.Code == http.StatusServiceUnavailable || response.Body.String() == path, "the completed upload %s has lost its body: %s", path, response.Body)
+			}
+			if response.Code == http.StatusOK && response.Body.String() == path || regexp.MustCompile("InvalidPart|NoSuchUpload").Match(response.Body.Bytes()) {
+				return nil
+			}
+			return fmt.Errorf("%s: %d %s", path, response.Code, response.Body)
+		})
+	}
+}
+
 // loseSSDs restores each set of a pool, in half of the cases after a crash of one of its nodes.
 func (k *versionTracker) loseSSDs(pool string) {
 	servers, current := k.getPoolServers(pool), k.getMap()
@@ -210,7 +245,9 @@ func (k *versionTracker) recordLosses(service *archive.Service, set clustermap.S
 		count, k.reports = page.PageCount, append(k.reports, page.Restores...)
 		for _, version := range page.Versions {
 			require.Equal(k.test, restoredBucket, version.Bucket, "a version from before the move has lost its body: %+v", version)
-			k.listed[fmt.Sprintf("/%s/%s?versionId=%s", version.Bucket, version.Key, version.VersionID)] = true
+			if version.PartNumber == 0 {
+				k.listed[fmt.Sprintf("/%s/%s?versionId=%s", version.Bucket, version.Key, version.VersionID)] = true
+			}
 		}
 	}
 	return nil
@@ -245,5 +282,6 @@ func listLostSSDMutations() []mutation {
 	return []mutation{
 		{"removal precedes the archive", []edit{insertAtStart("catalog/catalogclient", "WalkClient", "WaitUntilArchived", "if ctx != nil { return nil }")}, symptom},
 		{"files are deleted before their drop is archived", []edit{{"repair", `set\.WaitUntilArchived\(ctx\)`, "ctx.Err()"}}, symptom},
+		{"lost parts stay in their uploads", []edit{{"archive", `last\.HasParts \{`, "last.HasParts && false {"}}, `the completed upload \S+ has lost its body`},
 	}
 }
