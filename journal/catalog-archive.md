@@ -63,7 +63,6 @@ With 32,000 records for each extent, the loader's leases expire, and repair repo
 
 ## Limits
 
-- `staging drain` returns before the bodies are written, and only a metric shows its progress.
 - Deleting a bucket does not wait for the archive. A restore may bring back versions of that bucket, which nothing can reach or delete.
 - If a source is lost between its seal and the seal's block, an owner's change to one of the lost versions has no body, and `set lost` does not list it. It lies in the reported interval.
 - The reclaimer of deleted versions waits for a block after each 512 records, so on hard disks it is slow outside runs.

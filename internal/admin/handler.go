@@ -96,6 +96,7 @@ func NewHandler(config Config) *Handler {
 		routeTargets:        newQueryRoute(h.listTargets),
 		routeCheckNodes:     newQueryRoute(h.checkNodes),
 		routeFailures:       newQueryRoute(h.ListFailures),
+		routeDrainProgress:  newQueryRoute(h.pollDrains),
 		routeScrub:          newQueryRoute(h.listScrubStatuses),
 		routeUsage:          newQueryRoute(h.GetUsage),
 		routeLostVersions:   newQueryRoute(h.listLostVersions),

@@ -23,10 +23,22 @@ func newScrubCommand() *cobra.Command {
 
 func newStagingCommand() *cobra.Command {
 	return newParentCommand("staging", "Manage the bodies that wait on the SSDs",
-		newOperatorCommand("drain", "Start to write all staged bodies to the drives", func(s *operatorSession) error {
-			return s.executeCommand(control.Request{Kind: control.KindStagingDrain},
-				"Asked every set to write its staged bodies to its drives. They are not written yet: keep the SSDs until the metric poolstore_extent_staged_bytes stops falling.")
-		}))
+		newOperatorCommand("drain", "Write all staged bodies to the drives, and wait for that", drainStaging))
+}
+
+func drainStaging(s *operatorSession) error {
+	operation, err := s.client.Execute(s.ctx, control.Request{Kind: control.KindStagingDrain})
+	if err != nil {
+		return err
+	}
+	progress := s.newProgressDisplay()
+	err = s.client.WaitUntilDrained(s.ctx, func(extentCount int, pollErr error) {
+		progress.showLine("", fmt.Sprintf("Extents with staged bodies: %d", extentCount), pollErr)
+	})
+	if progress.endDisplay(); err != nil {
+		return fmt.Errorf("some bodies may still be only on the SSDs: %w", err)
+	}
+	return s.printResult(operation, func() { s.printLine("Every body that was stored before the command is on the drives.") })
 }
 
 func showScrubStatus(s *operatorSession) error {

@@ -161,6 +161,14 @@ func (q *repairQueue) isRetryDelayed(id record.ExtentID) bool {
 	return state.retryDelay > 0
 }
 
+// isUnrecoverable reports whether the last repair of an extent has found too few shards.
+func (q *repairQueue) isUnrecoverable(id record.ExtentID) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	state, _ := q.findWaiting(id)
+	return state.isUnrecoverable
+}
+
 func (q *repairQueue) addDamage(descriptor extent.Descriptor, found damage) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

@@ -23,7 +23,7 @@ type releaseRequest struct {
 
 // ReleaseRetainedExtentsForKey lets any set delete the files that it has kept since it lost log entries, unless accessKey is revoked.
 func (s *Service) ReleaseRetainedExtentsForKey(ctx context.Context, set clustermap.SetID, accessKey string) error {
-	_, err := s.sendToLeader(ctx, set, methodReleaseForKey, releaseRequest{set, accessKey})
+	_, err := sendToLeader[Status](ctx, s, set, methodReleaseForKey, releaseRequest{set, accessKey})
 	return err
 }
 

@@ -47,6 +47,7 @@ const (
 	_
 	methodCopyRanges
 	methodReleaseForKey
+	methodPollDrain
 )
 
 const (
@@ -95,6 +96,7 @@ func NewService(config Config) *Service {
 		return worker.scrubber.start(ctx, true)
 	})
 	rpc.HandleJSON(config.Transport, methodReleaseForKey, s.handleReleaseForKey)
+	rpc.HandleJSON(config.Transport, methodPollDrain, s.handlePollDrain)
 	rpc.HandleJSON(config.Transport, methodRepairExtents, s.handleRepairExtents)
 	config.Transport.Handle(methodCopyRanges, s.handleCopyRanges)
 	return s
@@ -128,7 +130,7 @@ func (s *Service) StartScrub(ctx context.Context, set clustermap.SetID) error {
 	return err
 }
 
-// CloseSharedExtents asks the Packers to write the staged bytes of a set as stripes now. It does not wait for that.
+// CloseSharedExtents asks the Packers to write the staged bytes of a set as stripes now. PollDrain follows that.
 func (s *Service) CloseSharedExtents(ctx context.Context, set clustermap.SetID) error {
 	drives, err := s.config.Extents.NewMaintainer(ctx, set)
 	if err == nil {
@@ -158,26 +160,26 @@ func (s *Service) handleOnLeader(method rpc.Method, action func(context.Context,
 
 // callLeader asks every member of a set and returns the reply of the one that leads it.
 func (s *Service) callLeader(ctx context.Context, id clustermap.SetID, method rpc.Method) (Status, error) {
-	return s.sendToLeader(ctx, id, method, id)
+	return sendToLeader[Status](ctx, s, id, method, id)
 }
 
 // sendToLeader is callLeader for a request other than the set's ID.
-func (s *Service) sendToLeader(ctx context.Context, id clustermap.SetID, method rpc.Method, request any) (Status, error) {
+func sendToLeader[Reply any](ctx context.Context, s *Service, id clustermap.SetID, method rpc.Method, request any) (reply Reply, _ error) {
 	set := s.config.View.GetMap().GetSet(id)
 	if set == nil {
-		return Status{}, fmt.Errorf("set %d does not exist", id)
+		return reply, fmt.Errorf("set %d does not exist", id)
 	}
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
 	defer cancel()
-	replies, refusals := make(chan Status, len(set.Members)), make(chan error, len(set.Members))
+	replies, refusals := make(chan Reply, len(set.Members)), make(chan error, len(set.Members))
 	for _, member := range set.Members {
 		calls.Go(func() {
 			for {
-				status, err := rpc.CallJSON[Status](ctx, s.config.Transport, member.Node, rpc.ClassInteractive, method, request)
+				reply, err := rpc.CallJSON[Reply](ctx, s.config.Transport, member.Node, rpc.ClassInteractive, method, request)
 				if err == nil {
-					replies <- status
+					replies <- reply
 				} else if errors.Is(err, catalog.ErrAccessKeyRevoked) {
 					refusals <- err
 				}
@@ -188,11 +190,11 @@ func (s *Service) sendToLeader(ctx context.Context, id clustermap.SetID, method 
 		})
 	}
 	select {
-	case status := <-replies:
-		return status, nil
+	case reply = <-replies:
+		return reply, nil
 	case err := <-refusals:
-		return Status{}, err
+		return reply, err
 	case <-ctx.Done():
-		return Status{}, fmt.Errorf("set %d has no reachable leader: %w", id, ctx.Err())
+		return reply, fmt.Errorf("set %d has no reachable leader: %w", id, ctx.Err())
 	}
 }

@@ -48,6 +48,8 @@ type setWorker struct {
 	mutex   sync.Mutex
 	members []memberState
 	orphans []record.ExtentID // see deleteOrphans
+	// closeRequestTime is that of the last request of repeatCloseRequest.
+	closeRequestTime time.Time
 }
 
 type memberState struct {
