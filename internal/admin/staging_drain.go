@@ -9,6 +9,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/repair"
+	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
@@ -37,6 +38,10 @@ func (h *Handler) pollDrains(ctx context.Context, previous []repair.DrainProgres
 			next[index] = previous[findPrevious(set)]
 		}
 		next[index], err = h.config.GetDataServices().Repair.PollDrain(ctx, next[index])
+		if errors.Is(err, rpc.ErrUnknownMethod) {
+			return &Error{Code: CodeInvalidRequest, Message: fmt.Sprintf(
+				"a node of set %d runs the previous release, which cannot report a drain's progress; restart it with this release", set)}
+		}
 		return err
 	})
 }

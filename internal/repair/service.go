@@ -180,7 +180,7 @@ func sendToLeader[Reply any](ctx context.Context, s *Service, id clustermap.SetI
 				reply, err := rpc.CallJSON[Reply](ctx, s.config.Transport, member.Node, rpc.ClassInteractive, method, request)
 				if err == nil {
 					replies <- reply
-				} else if errors.Is(err, catalog.ErrAccessKeyRevoked) {
+				} else if errors.Is(err, catalog.ErrAccessKeyRevoked) || errors.Is(err, rpc.ErrUnknownMethod) {
 					refusals <- err
 				}
 				if !errors.Is(err, errNotLeader) || wait.Sleep(ctx, leaderRetryInterval) != nil {
