@@ -50,7 +50,11 @@ func (c *client) auditBucket(bucket string) {
 func (c *client) auditKey(key string, versionIDs []string) {
 	for _, id := range versionIDs {
 		read := &operation{Kind: kindGet, Endpoint: c.chooseEndpoint(), Key: key, VersionID: id, IsAudit: true}
-		if c.executeOperation(read); read.HasTag {
+		if c.executeOperation(read); read.lacksBody() {
+			read = &operation{Kind: kindHead, Endpoint: c.chooseEndpoint(), Key: key, VersionID: id, IsAudit: true}
+			c.executeOperation(read)
+		}
+		if read.HasTag {
 			c.executeOperation(&operation{Kind: kindGetTag, Endpoint: c.chooseEndpoint(), Key: key, VersionID: id, IsAudit: true})
 		}
 	}

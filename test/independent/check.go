@@ -34,12 +34,13 @@ func (o *operation) String() string {
 
 // checkHistory applies every check.
 func checkHistory(h *history, requiredFaults []string) violations {
-	return slices.Concat(checkCommands(h), checkAudit(h.operations), checkOperations(h.operations), checkAvailability(h), checkCoverage(h, requiredFaults),
-		checkAccess(h.operations), checkExits(h.marks), checkNotifications(h))
+	h.excuseOperations()
+	return slices.Concat(checkCommands(h), checkAudit(h.operations), checkOperations(h.operations, h.disasters...), checkAvailability(h),
+		checkCoverage(h, requiredFaults), checkAccess(h.operations), checkExits(h.marks), checkNotifications(h))
 }
 
 // checkOperations applies every check of single replies and of one key's history.
-func checkOperations(operations []*operation) violations {
+func checkOperations(operations []*operation, disasters ...*disaster) violations {
 	found := checkStatuses(operations)
 	var mutex sync.Mutex
 	var workers sync.WaitGroup
@@ -47,7 +48,7 @@ func checkOperations(operations []*operation) violations {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for keyHistory := range keyHistories {
-				keyViolations := checkKey(keyHistory)
+				keyViolations := slices.Concat(checkContent(keyHistory), checkTimes(keyHistory), checkAcrossDisasters(keyHistory, disasters))
 				mutex.Lock()
 				found = append(found, keyViolations...)
 				mutex.Unlock()
@@ -55,22 +56,27 @@ func checkOperations(operations []*operation) violations {
 		})
 	}
 	for _, keyHistory := range groupByKey(operations) {
-		keyHistories <- keyHistory
+		if len(keyHistory) > 0 {
+			keyHistories <- keyHistory
+		}
 	}
 	close(keyHistories)
 	workers.Wait()
 	return found
 }
 
-func checkKey(operations []*operation) violations {
-	found := slices.Concat(checkContent(operations), checkTimes(operations))
-	if len(operations) > 0 && isExpiringKey(operations[0].Key) {
-		return append(found, checkExpiration(operations)...)
+// checkVersionLists checks a history that begins with an empty key, and in which no change may be lost.
+func checkVersionLists(operations []*operation) violations {
+	switch {
+	case len(operations) == 0:
+		return nil
+	case isExpiringKey(operations[0].Key):
+		return checkExpiration(operations)
+	case hasLongHistory(operations[0].Key):
+		return checkLongHistory(operations)
+	default:
+		return slices.Concat(checkListings(operations), checkLinearizability(operations), checkRestores(operations))
 	}
-	if len(operations) > 0 && hasLongHistory(operations[0].Key) {
-		return append(found, checkLongHistory(operations)...)
-	}
-	return slices.Concat(found, checkListings(operations), checkLinearizability(operations), checkRestores(operations))
 }
 
 // groupByKey returns each key's operations, without failed reads. A listing becomes one
@@ -146,7 +152,7 @@ func checkAudit(operations []*operation) (found violations) {
 		case o.IsReplica:
 		case o.Kind == kindListVersions:
 			listings[o.Key] = o
-		case o.Kind == kindGet:
+		case o.Kind == kindGet || o.Kind == kindHead: // A HEAD follows only a failed GET.
 			isRead[[2]string{o.Key, o.VersionID}] = true
 		}
 	}

@@ -43,8 +43,8 @@ func (h *history) listOutages() []outage {
 }
 
 func checkCommands(h *history) violations {
-	return slices.Concat(checkAcknowledgements(h), checkOutcomes(h.commands), checkRunStates(h.commands), checkReports(h.commands),
-		checkScrubs(h.commands), checkPauses(h.commands), checkDrain(h.commands))
+	return slices.Concat(checkAcknowledgements(h), checkOutcomes(h.commands, h.findLastControlOverride()), checkRunStates(h.commands), checkReports(h),
+		checkFailures(h), checkScrubs(h.commands), checkPauses(h.commands), checkDrain(h.commands))
 }
 
 // checkAcknowledgements requires that no start or stop succeeds without a node,
@@ -61,7 +61,7 @@ func checkAcknowledgements(h *history) (found violations) {
 			}
 		}
 		for _, inspected := range c.parseOutput().Versions {
-			if inspected.Pool == c.DrainingPool {
+			if c.DrainingPool != "" && inspected.Pool == c.DrainingPool {
 				found.addf("write-to-draining-pool", "", "%s: %s", c.Line, c.Output)
 			}
 		}
@@ -69,8 +69,8 @@ func checkAcknowledgements(h *history) (found violations) {
 	return found
 }
 
-// checkOutcomes compares the exit status of each start and stop with the cluster's final history.
-func checkOutcomes(commands []*command) (found violations) {
+// checkOutcomes compares the exit status of each start and stop from startTime on with the cluster's final history.
+func checkOutcomes(commands []*command, startTime int64) (found violations) {
 	var entries []commandOutput
 	var lastOutput string
 	for _, c := range commands {
@@ -90,7 +90,7 @@ func checkOutcomes(commands []*command) (found violations) {
 	}
 	expectedCounts := map[int][]int{0: {1}, exitRefused: {0}, exitUnknown: {0, 1}}
 	for _, c := range commands {
-		if !c.isStart() && !c.isStop() {
+		if !c.isStart() && !c.isStop() || c.Start < startTime {
 			continue
 		}
 		if count := appliedCounts[c.parseOutput().OperationID]; !slices.Contains(expectedCounts[c.ExitCode], count) {
@@ -128,6 +128,7 @@ func checkRunStates(commands []*command) (found violations) {
 			if c.ExitCode == exitUnknown || isKnown && earlier.RunID == run.RunID {
 				isStarted, isStopped = isStarted || c.isStart(), isStopped || c.isStop()
 			}
+			isStopped = isStopped || strings.Contains(c.Line, " abandon ")
 			if isKnown && c.End < status.Start && hasRegressed(earlier, run) {
 				found.addf("run-regressed", "", "%q at %d gave %+v, and the status at %d gave %+v", c.Line, c.Start, earlier, status.Start, run)
 			}
@@ -147,11 +148,11 @@ func hasRegressed(earlier, later runStatus) bool {
 	return hasEnded && later.State != earlier.State || later.MovedVersions < earlier.MovedVersions || later.MovedBytes < earlier.MovedBytes
 }
 
-// checkReports requires that every completed run accounts for each version, that no run, eviction
+// checkReports requires that every completed run accounts for each version, that no eviction
 // or replacement fails within the fault model, and that the final decommission is safe to power off.
-func checkReports(commands []*command) (found violations) {
-	isSafe := false
-	for _, c := range commands {
+func checkReports(h *history) (found violations) {
+	isSafe := slices.ContainsFunc(h.disasters, func(d *disaster) bool { return d.Pool == "pool-1" })
+	for _, c := range h.commands {
 		output := c.parseOutput()
 		run := output.Run
 		if c.Line == finalReport {
@@ -168,9 +169,6 @@ func checkReports(commands []*command) (found violations) {
 		isBalanced := a.Remaining.Versions == 0 && a.SourceDigest == a.TargetDigest && a.Sealed == a.Moved.add(a.Deleted)
 		if run.State == "completed" && !isBalanced {
 			found.addf("unbalanced-account", "", "%q at %d: %+v", c.Line, c.Start, run)
-		}
-		if run.State == "failed" || run.FailedVersions > 0 {
-			found.addf("run-failed", "", "%q at %d: %+v", c.Line, c.Start, run)
 		}
 	}
 	if !isSafe {

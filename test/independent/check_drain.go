@@ -17,12 +17,14 @@ func checkDrain(commands []*command) (found violations) {
 			}
 		}
 	}
-	if len(movedCounts) < 2 {
+	if len(movedCounts) < 2 || report.RunID == 0 { // checkReports requires the report.
 		return nil
 	}
 	drain := report.Drain
 	for runID, movedCount := range movedCounts {
-		if !slices.ContainsFunc(drain.Runs, func(r runStatus) bool { return r.RunID == runID && r.Account.Moved.Versions >= movedCount }) {
+		if !slices.ContainsFunc(drain.Runs, func(r runStatus) bool {
+			return r.RunID == runID && r.Account.Moved.add(r.Account.Lost).Versions >= movedCount
+		}) {
 			found.addf("incomplete-report", "", "`%s` lacks run %d or some of its %d moved versions", finalReport, runID, movedCount)
 		}
 	}
@@ -30,7 +32,7 @@ func checkDrain(commands []*command) (found violations) {
 	for _, run := range drain.Runs {
 		moved, deleted = moved.add(run.Account.Moved), deleted.add(run.Account.Deleted)
 	}
-	if drain.Moved != moved || drain.Deleted != deleted || drain.Sealed.add(drain.Changed) != moved.add(deleted) || drain.SourceDigest != drain.TargetDigest {
+	if drain.Moved != moved || drain.Deleted != deleted || drain.Sealed.add(drain.Changed) != moved.add(deleted).add(drain.Lost) || drain.SourceDigest != drain.TargetDigest {
 		found.addf("unbalanced-account", "", "the sum of the runs in `%s`: %+v", finalReport, drain)
 	}
 	return found

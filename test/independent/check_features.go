@@ -43,7 +43,7 @@ func checkNotifications(h *history) (found violations) {
 	sequencers := map[change]string{}
 	for _, n := range h.notifications {
 		c := change{n.Key, n.VersionID, n.Name == "ObjectRemoved:Delete"}
-		if previous := sequencers[c]; previous != "" && previous != n.Sequencer && n.VersionID != nullID {
+		if previous := sequencers[c]; previous != "" && previous != n.Sequencer && n.VersionID != nullID && !h.mayRepeatChange(c) {
 			found.addf("duplicate-event", n.Key, "%+v also has the sequencer %s", n, previous)
 		}
 		sequencers[c] = n.Sequencer
@@ -62,6 +62,7 @@ func checkNotifications(h *history) (found violations) {
 		case o.isUnknown() && !c.isRemoval:
 			unknownCounts[o.Key]++
 		case o.isUnknown() || c.versionID == nullID:
+		case sequencers[c] == "" && h.mayLackEvent(o):
 		case sequencers[c] == "":
 			found.addf("missing-event", o.Key, "%s", o)
 		case !c.isRemoval:

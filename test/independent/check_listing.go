@@ -18,15 +18,27 @@ func (v version) matchesListed(listed version) bool {
 	return (v.ID == listed.ID || v.ID == "" && listed.ID != nullID) && v.IsMarker == listed.IsMarker && v.ETag == listed.ETag && v.Size == listed.Size
 }
 
-// removesVersion reports whether o, if applied, deletes or replaces the version with the given ID.
-func (o *operation) removesVersion(id string) bool {
+// getRemovedID returns the ID of the version that o, if applied, deletes or replaces.
+func (o *operation) getRemovedID() (string, bool) {
 	if o.Kind == kindDeleteVersion {
-		return o.VersionID == id
+		return o.VersionID, true
 	}
-	return id == nullID && o.Versioning != versioningEnabled && (o.isUpload() || o.Kind == kindDelete)
+	return nullID, o.Versioning != versioningEnabled && (o.isUpload() || o.Kind == kindDelete)
 }
 
-func computeLifetimes(operations []*operation) []lifetime {
+func (o *operation) removesVersion(id string) bool {
+	removedID, ok := o.getRemovedID()
+	return ok && removedID == id
+}
+
+// computeLifetimes ends no lifetime with a removal for which mayBeLost returns true.
+func computeLifetimes(operations []*operation, mayBeLost func(removal *operation) bool) []lifetime {
+	removals := map[string][]*operation{}
+	for _, o := range operations {
+		if id, ok := o.getRemovedID(); ok && o.mayHaveApplied() {
+			removals[id] = append(removals[id], o)
+		}
+	}
 	var lifetimes []lifetime
 	for _, write := range operations {
 		created, ok := write.getCreatedVersion()
@@ -34,12 +46,12 @@ func computeLifetimes(operations []*operation) []lifetime {
 			continue
 		}
 		l := lifetime{created, write, math.MaxInt64, math.MaxInt64}
-		for _, o := range operations {
-			if o == write || !o.mayHaveApplied() || !o.removesVersion(created.ID) || o.getDeadline() < write.Start {
+		for _, o := range removals[created.ID] {
+			if o == write || o.getDeadline() < write.Start {
 				continue
 			}
 			l.earliestRemoval = min(l.earliestRemoval, o.Start)
-			if o.Start > write.getDeadline() {
+			if o.Start > write.getDeadline() && !mayBeLost(o) {
 				l.latestRemoval = min(l.latestRemoval, o.getDeadline())
 			}
 		}
@@ -51,7 +63,7 @@ func computeLifetimes(operations []*operation) []lifetime {
 // checkListings checks one key's version listings. A listing is not a snapshot, so each version is
 // judged by itself: it must appear if it existed throughout, and must not if it existed at no time.
 func checkListings(operations []*operation) (found violations) {
-	lifetimes := computeLifetimes(operations)
+	lifetimes := computeLifetimes(operations, func(*operation) bool { return false })
 	precedes := map[[2]string]bool{}
 	for _, o := range operations {
 		if o.Kind != kindListVersions {

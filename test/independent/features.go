@@ -125,7 +125,7 @@ func (r *stressRun) injectPromotions() error {
 		})
 		time.Sleep(rand.N(time.Second))
 		err := errors.Join(killServers(r.chooseTolerated(), "kill"), r.healCluster(), group.Wait())
-		r.histories.client = c
+		r.histories.clients = []*client{c}
 		return err
 	}
 	if err := r.addPrimarySite(); err != nil {

@@ -47,6 +47,7 @@ const (
 	nullID              = "null"
 	faultDestroy        = "destroy" // the machine and its disks are gone for good
 	faultStop           = "stop"    // SIGTERM, after `node check` has allowed it
+	faultCorruption     = "corruption"
 )
 
 // version is an object version or a delete marker, as written or as observed.
@@ -101,6 +102,8 @@ type operation struct {
 	BodyLength   int64   `json:",omitempty"`
 	BodyCRC      uint32  `json:",omitempty"`
 	Entries      []entry `json:",omitempty"`
+
+	isBaseline bool // part of the audit after a disaster; set by excuseOperations
 }
 
 func (o *operation) isSuccess() bool { return o.Status/100 == 2 }
@@ -173,6 +176,7 @@ type event struct {
 	Command   *command    `json:",omitempty"`
 	Outage    *outageMark `json:",omitempty"`
 
+	Disaster     *disaster     `json:",omitempty"`
 	Notification *notification `json:",omitempty"`
 	WatchTime    int64         `json:",omitempty"` // from then on, watchedBuckets send events
 }
@@ -183,6 +187,7 @@ type history struct {
 	commands   []*command
 	marks      []*outageMark
 
+	disasters     []*disaster
 	notifications []*notification
 	watchTime     int64
 	// requiresAvailableSets means that `node check` has allowed every fault, so no set may have stopped serving.
@@ -267,6 +272,8 @@ func (h *history) readFile(path string) (err error) {
 			h.commands = append(h.commands, e.Command)
 		case e.Outage != nil:
 			h.marks = append(h.marks, e.Outage)
+		case e.Disaster != nil:
+			h.disasters = append(h.disasters, e.Disaster)
 		case e.Notification != nil:
 			h.notifications = append(h.notifications, e.Notification)
 		case e.WatchTime != 0:

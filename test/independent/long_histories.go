@@ -33,20 +33,26 @@ func hasLongHistory(key string) bool { return strings.HasPrefix(key, historiesBu
 // longHistories sends many concurrent requests to a few keys with very many versions, and holds many small keys.
 type longHistories struct {
 	lastWriteID *atomic.Uint64
-	// siteGate is locked while client, which is that of the primary site, changes.
+	// siteGate is locked while clients change. There is one for each site that takes writes.
 	siteGate sync.RWMutex
-	client   *client
+	clients  []*client
 
 	mutex      sync.Mutex
 	versionIDs map[string][]string // by key: acknowledged, and no delete was sent
 }
 
 func newLongHistories(w *workload) *longHistories {
-	return &longHistories{lastWriteID: &w.lastWriteID, client: w.client, versionIDs: map[string][]string{}}
+	return &longHistories{lastWriteID: &w.lastWriteID, clients: []*client{w.client}, versionIDs: map[string][]string{}}
+}
+
+func (l *longHistories) setClients(clients ...*client) {
+	l.siteGate.Lock()
+	defer l.siteGate.Unlock()
+	l.clients = clients
 }
 
 func (l *longHistories) preload(historyLength, bulkKeyCount int) error {
-	if err := l.client.configureBucket(historiesBucket, versioningEnabled); err != nil {
+	if err := l.clients[0].configureBucket(historiesBucket, versioningEnabled); err != nil {
 		return err
 	}
 	var group errgroup.Group
@@ -67,11 +73,12 @@ func (l *longHistories) preload(historyLength, bulkKeyCount int) error {
 
 // addVersion writes a small version or, one time in ten, a marker.
 func (l *longHistories) addVersion(key string) *operation {
-	o := &operation{Kind: kindDelete, Endpoint: l.client.chooseEndpoint(), Key: key, Versioning: versioningEnabled}
+	c := chooseOne(l.clients...)
+	o := &operation{Kind: kindDelete, Endpoint: c.chooseEndpoint(), Key: key, Versioning: versioningEnabled}
 	if rand.IntN(10) > 0 {
 		o.Kind, o.Sent = kindPut, version{WriteID: l.lastWriteID.Add(1), Size: 16 + rand.Int64N(500)}
 	}
-	if l.client.executeOperation(o); o.isSuccess() {
+	if c.executeOperation(o); o.isSuccess() {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		l.versionIDs[key] = append(l.versionIDs[key], o.Received.ID)
@@ -98,7 +105,8 @@ func (l *longHistories) chooseVersionID(key string, chooseIndex func(count int) 
 func (l *longHistories) listHotKeys() {
 	l.siteGate.RLock()
 	defer l.siteGate.RUnlock()
-	l.client.executeListing(&operation{Kind: kindListVersions, Endpoint: l.client.chooseEndpoint(), Key: hotPrefix}, 1000)
+	c := chooseOne(l.clients...)
+	c.executeListing(&operation{Kind: kindListVersions, Endpoint: c.chooseEndpoint(), Key: hotPrefix}, 1000)
 }
 
 func (l *longHistories) runLoad(ctx context.Context, operationsPerSecond int) {
@@ -125,7 +133,8 @@ func (l *longHistories) runLoad(ctx context.Context, operationsPerSecond int) {
 func (l *longHistories) sendOperation(name string, chooseIndex func(count int) int) *operation {
 	l.siteGate.RLock()
 	defer l.siteGate.RUnlock()
-	o := &operation{Kind: kindGet, Endpoint: l.client.chooseEndpoint(), Key: hotPrefix + name, Versioning: versioningEnabled}
+	c := chooseOne(l.clients...)
+	o := &operation{Kind: kindGet, Endpoint: c.chooseEndpoint(), Key: hotPrefix + name, Versioning: versioningEnabled}
 	// The key "newest" shrinks for ten seconds, and then grows for five.
 	writePercentage := 30
 	if name == "newest" {
@@ -142,9 +151,9 @@ func (l *longHistories) sendOperation(name string, chooseIndex func(count int) i
 		o.VersionID = l.chooseVersionID(o.Key, chooseIndex, false)
 	case draw < 73:
 		o.Kind, o.Key = kindListLatest, hotPrefix
-		l.client.executeListing(o, 1000)
+		c.executeListing(o, 1000)
 		return o
 	}
-	l.client.executeOperation(o)
+	c.executeOperation(o)
 	return o
 }

@@ -29,7 +29,7 @@ func (w *workload) copyVersion(source, target *keyState, endpoint string) {
 	target.recordOutcome(o)
 }
 
-// executeCopy records one CopyObject as a read of the source version and, unless that was not found, as the write o.
+// executeCopy records one CopyObject as a read of the source version and, unless that has failed, as the write o.
 func (c *client) executeCopy(o *operation, sourceKey, sourceID string) {
 	var result struct{ ETag string }
 	header := http.Header{
@@ -40,12 +40,13 @@ func (c *client) executeCopy(o *operation, sourceKey, sourceID string) {
 	o.Start = getTime()
 	c.sendRequest(o, request{method: http.MethodPut, path: o.Key, header: header, result: &result})
 	o.End, o.Received.ETag = getTime(), strings.Trim(result.ETag, `"`)
-	if o.isSuccess() || o.Status == http.StatusNotFound {
+	isSourceRefused := o.Status == http.StatusNotFound || o.Error == "InvalidObjectState"
+	if o.isSuccess() || isSourceRefused {
 		c.recorder.appendEvent(event{Operation: &operation{
 			Kind: kindCopySource, Endpoint: o.Endpoint, Key: sourceKey, VersionID: sourceID, Start: o.Start, End: o.End, Status: o.Status, Error: o.Error,
 		}})
 	}
-	if o.Status != http.StatusNotFound {
+	if !isSourceRefused {
 		c.recorder.appendEvent(event{Operation: o})
 	}
 }
@@ -115,6 +116,8 @@ func (c *client) executeDeletes(endpoint, bucket string, deletes []*operation) {
 			o.Status = http.StatusServiceUnavailable
 		} else if o.isSuccess() && o.Error == "AccessDenied" {
 			o.Status = http.StatusForbidden
+		} else if o.isSuccess() && o.Error == "InvalidBucketState" {
+			o.Status = http.StatusConflict
 		}
 		c.recorder.appendEvent(event{Operation: o})
 	}

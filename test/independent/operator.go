@@ -28,22 +28,24 @@ func (c versionCounts) add(other versionCounts) versionCounts {
 }
 
 type runStatus struct {
-	RunID          int64   `json:"run_id"`
-	Kind           string  `json:"kind"`
-	Pool           string  `json:"pool"`
-	State          string  `json:"state"`
-	ElapsedSeconds float64 `json:"elapsed_seconds"`
-	TotalBytes     int64   `json:"total_bytes"`
-	MovedBytes     int64   `json:"moved_bytes"`
-	MovedVersions  int64   `json:"moved_versions"`
-	FailedVersions int64   `json:"failed_versions"`
-	SafeToPowerOff bool    `json:"safe_to_power_off"`
+	RunID          int64     `json:"run_id"`
+	Kind           string    `json:"kind"`
+	Pool           string    `json:"pool"`
+	State          string    `json:"state"`
+	ElapsedSeconds float64   `json:"elapsed_seconds"`
+	TotalBytes     int64     `json:"total_bytes"`
+	MovedBytes     int64     `json:"moved_bytes"`
+	MovedVersions  int64     `json:"moved_versions"`
+	FailedVersions int64     `json:"failed_versions"`
+	SafeToPowerOff bool      `json:"safe_to_power_off"`
+	StartTime      time.Time `json:"start_time"`
 	Account        runAccount
 }
 
 type runAccount struct {
 	Sealed, Moved, Remaining versionCounts
 	Deleted                  versionCounts `json:"deleted_by_clients"`
+	Lost                     versionCounts `json:"lost_with_abandoned_sets"`
 	SourceDigest             string        `json:"source_digest"`
 	TargetDigest             string        `json:"target_digest"`
 }

@@ -110,6 +110,10 @@ func printCounts(h *history) {
 			}
 		}
 	}
+	for _, d := range h.disasters {
+		totals["disasters: "+d.Kind]++
+		totals["versions lost or quarantined in disasters"] += int64(len(d.LostVersions))
+	}
 	if h.watchTime != 0 {
 		totals["events"] = int64(len(h.notifications))
 	}

@@ -24,33 +24,36 @@ import (
 
 const (
 	namespaceVariable = "INDEPENDENT_IS_IN_NAMESPACES"
-	// runTimeout bounds a rebalance or a decommission, with its stops and all faults meanwhile.
-	runTimeout = 10 * time.Minute
 	// A run is no longer stopped once maxRunsPerGoal have been started for its rebalance or decommission.
 	maxRunsPerGoal = 4
 )
 
 type stressOptions struct {
 	options
-	dataDirectory  string
-	codes          []string
-	faultNames     []string
-	throttles      []string
-	driveCount     int
-	hasSSDs        bool
-	hasSecondSite  bool
-	historyLength  int
-	bulkKeyCount   int
-	multipartDelay time.Duration
+	dataDirectory       string
+	codes               []string
+	faultNames          []string
+	throttles           []string
+	driveCount          int
+	initialPoolCount    int
+	rebalancePercentage int
+	hasSSDs             bool
+	hasSecondSite       bool
+	historyLength       int
+	bulkKeyCount        int
+	multipartDelay      time.Duration
+	runTimeout          time.Duration
 
 	// These change under stressRun.membershipMutex.
 	rootKeyFile, previousRootKeyFile string
 }
 
 type pool struct {
-	name    string
-	parity  int
-	servers []*server
+	name        string
+	index       int64
+	parity      int
+	servers     []*server
+	isAbandoned atomic.Bool
 }
 
 // stressRun replaces one pool after another, under load and random faults.
@@ -60,11 +63,16 @@ type stressRun struct {
 	remote      *server // a cluster of one node, which is the tier and the second site
 	histories   *longHistories
 	isRunActive atomic.Bool
+	slots       map[string]int // by key
+	endTime     time.Time      // after which no pool is added
+	// lastDamagedPool is the index of the newest pool that may hold a damaged body.
+	lastDamagedPool atomic.Int64
 
-	// membershipMutex is held by a fault, and while pools change. Only the goroutine of replacePools changes them.
+	// membershipMutex is held by a fault, and while pools change.
 	membershipMutex        sync.Mutex
 	pools                  []*pool
 	poolCount, serverCount int
+	hasAbandonedSet        bool
 }
 
 func newStressCommand(outputDirectory *string) *cobra.Command {
@@ -80,12 +88,15 @@ func newStressCommand(outputDirectory *string) *cobra.Command {
 	flags.StringSliceVar(&o.codes, "codes", []string{"2+1"}, "erasure codes of the pools, used in turn")
 	flags.StringSliceVar(&o.faultNames, "faults", slices.Sorted(maps.Keys(faults)), "kinds of fault")
 	flags.StringSliceVar(&o.throttles, "throttles", []string{"auto", "max", "4MiB/s", "16MiB/s"}, "throttles to alternate between")
+	flags.IntVar(&o.initialPoolCount, "pools", 2, "pools between two replacements")
+	flags.IntVar(&o.rebalancePercentage, "rebalances", 50, "percentage of the decommissions that follow a rebalance")
 	flags.IntVar(&o.driveCount, "drives", 2, "drives of each server")
 	flags.BoolVar(&o.hasSSDs, "ssds", true, "give each server a catalog-dir")
 	flags.BoolVar(&o.hasSecondSite, "second-site", true, "replicate some buckets")
 	flags.BoolVar(&o.isEncrypted, "encryption", true, "give each server a root key")
 	flags.DurationVar(&o.duration, "duration", 2*time.Minute, "time after which no further pool is added")
 	flags.DurationVar(&o.multipartDelay, "multipart-delay", 10*time.Second, "delay before each multipart upload; with none, they add about 12 MB a second")
+	flags.DurationVar(&o.runTimeout, "run-timeout", 10*time.Minute, "timeout of a rebalance or a decommission, with its stops and all faults meanwhile")
 	flags.IntVar(&o.rate, "rate", 600, "operations per second, on short histories and again on long ones")
 	flags.IntVar(&o.preloadCount, "preload", 4000, "writes to short histories before the first move")
 	flags.IntVar(&o.prefixCount, "prefixes", 200, "prefixes per bucket, of 8 keys each")
@@ -159,7 +170,7 @@ func (r *stressRun) run() (err error) {
 	if err := errors.Join(r.remote.drives[0].create(), r.remote.start(nil)); err != nil {
 		return err
 	}
-	if err := errors.Join(r.connectToRemote().repeatCommand("cluster init --nodes 1 --set-size 1"), r.addPool(), r.addPool()); err != nil {
+	if err := errors.Join(r.connectToRemote().repeatCommand("cluster init --nodes 1 --set-size 1"), r.addPools(r.initialPoolCount)); err != nil {
 		return err
 	}
 	if err := r.requireCommands(rebalanceStart, "rebalance status --wait"); err != nil {
@@ -172,7 +183,11 @@ func (r *stressRun) run() (err error) {
 		r.configureTier(r.remote.getEndpoint(), listWorkloadRules()), r.writePlaintextMarkers(), r.configureEvents(), r.configureSecondSite()); err != nil {
 		return err
 	}
+	if slices.Contains(r.faultNames, "lost-set") || slices.Contains(r.faultNames, "lost-pool") {
+		r.inspectSlots(w)
+	}
 	log.Print("preload finished")
+	r.endTime = time.Now().Add(r.duration)
 	s := scenario{operator: r.operator, workload: w}
 	defer startTask(s.requestScans)()
 	stopLoad := startTask(func(ctx context.Context) {
@@ -190,7 +205,7 @@ func (r *stressRun) run() (err error) {
 	stopLoad()
 	if err != nil {
 		r.runCommand("status")
-		r.runCommand("migration failures")
+		r.runCommand(migrationFailures)
 		return err
 	}
 	return r.auditCluster(s)
@@ -212,8 +227,12 @@ func (r *stressRun) auditCluster(s scenario) error {
 	}
 	r.setEndpoints(slices.DeleteFunc(r.listMembers(), func(s *server) bool { return slices.Contains(stopped, s) }))
 	r.tierEndpoint = r.remote.getEndpoint()
-	return errors.Join(auditBuckets(r.options, r.client, append(listBucketNames(), historiesBucket)), r.healCluster(),
-		r.repeatCommand("node check "+stopped[0].getName()), runScrub(r.options, r.client), runTierAudit(r.options, r.client), r.requireNoPlaintext(r.listMembers()))
+	err = errors.Join(auditBuckets(r.options, r.client, append(listBucketNames(), historiesBucket)), r.healCluster(),
+		r.repeatCommand("node check "+stopped[0].getName()), runScrub(r.options, r.client), r.requireNoPlaintext(r.listMembers()))
+	if r.hasAbandonedSet { // Its remote objects stay in the tier.
+		return err
+	}
+	return errors.Join(err, runTierAudit(r.options, r.client))
 }
 
 // connectToRemote returns an operator whose commands are not recorded.
@@ -235,10 +254,26 @@ func (r *stressRun) startServers(servers []*server) error {
 	return runOnEach(servers, func(s *server) error { return s.start(peerAddresses) })
 }
 
-func (r *stressRun) addPool() error {
+// addPools adds pools until there are poolCount.
+func (r *stressRun) addPools(poolCount int) (err error) {
 	r.membershipMutex.Lock()
 	defer r.membershipMutex.Unlock()
-	p, code, dataShards := &pool{name: fmt.Sprint("pool-", r.poolCount+1)}, r.codes[r.poolCount%len(r.codes)], 0
+	for err == nil && len(r.pools) < poolCount {
+		err = r.addPool()
+	}
+	return err
+}
+
+func (r *stressRun) getOldestPool() *pool {
+	r.membershipMutex.Lock()
+	defer r.membershipMutex.Unlock()
+	return r.pools[0]
+}
+
+func (r *stressRun) isEnding() bool { return time.Now().After(r.endTime) }
+
+func (r *stressRun) addPool() error {
+	p, code, dataShards := &pool{name: fmt.Sprint("pool-", r.poolCount+1), index: int64(r.poolCount + 1)}, r.codes[r.poolCount%len(r.codes)], 0
 	if _, err := fmt.Sscanf(code, "%d+%d", &dataShards, &p.parity); err != nil {
 		return fmt.Errorf("%q in --codes is not of the form 4+2: %w", code, err)
 	}
@@ -256,11 +291,13 @@ func (r *stressRun) addPool() error {
 	return err
 }
 
-// removeOldestPool deletes a retired pool's devices as soon as its report allows that.
-func (r *stressRun) removeOldestPool() error {
+// removeOldestPool deletes the devices of p, which is retired, as soon as its report allows that.
+func (r *stressRun) removeOldestPool(p *pool) error {
 	r.membershipMutex.Lock()
 	defer r.membershipMutex.Unlock()
-	p := r.pools[0]
+	if p.isAbandoned.Load() {
+		return nil
+	}
 	for startTime := time.Now(); !r.runCommand("migration report " + p.name).parseOutput().SafeToPowerOff; time.Sleep(time.Second) {
 		if time.Since(startTime) > recoveryTimeout {
 			return fmt.Errorf("%s is not safe to power off %s after its decommission", p.name, recoveryTimeout)
@@ -273,17 +310,18 @@ func (r *stressRun) removeOldestPool() error {
 	return errors.Join(r.requireNoPlaintext(p.servers), runOnEach(p.servers, (*server).destroy), r.repeatCommand("pool remove "+p.name))
 }
 
+// replacePools goes on after the duration until no pool can hold a damaged body.
 func (r *stressRun) replacePools(ctx context.Context) error {
-	for startTime := time.Now(); time.Since(startTime) < r.duration; {
-		err := r.addPool()
-		if err == nil && mathrand.IntN(2) == 0 {
-			err = r.completeRun(ctx, rebalanceStart)
+	for p := r.getOldestPool(); !r.isEnding() || p.index <= r.lastDamagedPool.Load(); p = r.getOldestPool() {
+		err := r.addPools(r.initialPoolCount + 1)
+		if err == nil && mathrand.IntN(100) < r.rebalancePercentage {
+			err = r.completeRun(ctx, rebalanceStart, p)
 		}
 		if err == nil {
-			err = r.completeRun(ctx, "decommission start "+r.pools[0].name)
+			err = r.completeRun(ctx, "decommission start "+p.name, p)
 		}
 		if err == nil {
-			err = r.removeOldestPool()
+			err = r.removeOldestPool(p)
 		}
 		if err != nil {
 			return err
@@ -292,21 +330,26 @@ func (r *stressRun) replacePools(ctx context.Context) error {
 	return nil
 }
 
-// completeRun returns when a run of startLine has completed. Meanwhile it changes the throttle, and stops and reverses the run.
-func (r *stressRun) completeRun(ctx context.Context, startLine string) error {
+// completeRun returns when a run of startLine has completed, or oldest is abandoned. Meanwhile it changes the throttle, and stops and reverses the run.
+func (r *stressRun) completeRun(ctx context.Context, startLine string, oldest *pool) error {
 	defer r.isRunActive.Store(false)
 	previousID := r.getRun(ctx).RunID
 	isOwn := func(run runStatus) bool {
 		return run.RunID > previousID && strings.TrimSpace(run.Kind+" start "+run.Pool) == startLine
 	}
-	changeTime := time.Now()
-	for startTime := time.Now(); time.Since(startTime) < runTimeout && ctx.Err() == nil; time.Sleep(300 * time.Millisecond) {
+	changeTime, resolvedID := time.Now(), previousID
+	for startTime := time.Now(); time.Since(startTime) < r.runTimeout && ctx.Err() == nil; time.Sleep(300 * time.Millisecond) {
 		run := r.getRun(ctx)
 		isActive := run.RunID > previousID && run.State != "stopped" && !run.hasEnded()
 		r.isRunActive.Store(isActive)
 		switch {
-		case run.State == "failed" && run.FailedVersions > 0:
-			return fmt.Errorf("run %d has failed: %s", run.RunID, r.runCommand("migration failures").Output)
+		case oldest.isAbandoned.Load():
+			return nil
+		case run.State == "failed" && run.FailedVersions > 0 && run.RunID > resolvedID:
+			if err := r.resolveFailures(); err != nil {
+				return err
+			}
+			resolvedID = run.RunID
 		case run.State == "completed" && isOwn(run):
 			log.Printf("run %d has completed, and moved %d versions", run.RunID, run.MovedVersions)
 			return nil

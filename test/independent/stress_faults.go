@@ -26,27 +26,33 @@ const recoveryTimeout = 3 * time.Minute
 
 // faults has each kind of fault by name. It returns at the end of its outage, and healCluster follows.
 var faults = map[string]func(*stressRun) error{
-	"kill":             func(r *stressRun) error { return holdFault(killServers(r.chooseTolerated(), "kill")) },
-	"kill-many":        func(r *stressRun) error { return holdFault(killServers(r.chooseAny(), "kill")) },
-	"pause":            func(r *stressRun) error { return holdFault(pauseServers(r.chooseTolerated())) },
-	"short-pauses":     (*stressRun).injectShortPauses,
-	"power-loss":       func(r *stressRun) error { return cutPower(r.chooseAny()) },
-	"power-losses":     (*stressRun).injectPowerLosses,
-	"isolation":        func(r *stressRun) error { return holdFault(r.cutLinks(r.chooseTolerated(), 100, true)) },
-	"split":            func(r *stressRun) error { return holdFault(r.cutLinks(r.chooseAny(), 100, rand.IntN(2) == 0)) },
-	"packet-loss":      func(r *stressRun) error { return holdFault(r.cutLinks(r.chooseTolerated(), 15, true)) },
-	"empty-devices":    (*stressRun).injectEmptyDevices,
-	"old-devices":      (*stressRun).injectOldDevices,
-	"full-devices":     func(r *stressRun) error { return fillDevices(r.chooseTolerated()) },
-	"full-many":        func(r *stressRun) error { return fillDevices(r.chooseAny()) },
-	"frozen-devices":   (*stressRun).injectFrozenDevices,
-	"failed-devices":   (*stressRun).injectFailedDevices,
-	"corruption":       (*stressRun).injectCorruption,
-	"lost-ssds":        (*stressRun).injectLostSSDs,
-	"root-key-change":  (*stressRun).injectRootKeyChange,
-	"missing-root-key": (*stressRun).injectMissingRootKey,
-	"promotions":       (*stressRun).injectPromotions,
-	"remote-failure":   (*stressRun).injectRemoteFailure,
+	"kill":                 func(r *stressRun) error { return holdFault(killServers(r.chooseTolerated(), "kill")) },
+	"kill-many":            func(r *stressRun) error { return holdFault(killServers(r.chooseAny(), "kill")) },
+	"pause":                func(r *stressRun) error { return holdFault(pauseServers(r.chooseTolerated())) },
+	"short-pauses":         (*stressRun).injectShortPauses,
+	"power-loss":           func(r *stressRun) error { return cutPower(r.chooseAny()) },
+	"power-losses":         (*stressRun).injectPowerLosses,
+	"isolation":            func(r *stressRun) error { return holdFault(r.cutLinks(r.chooseTolerated(), 100, true)) },
+	"split":                func(r *stressRun) error { return holdFault(r.cutLinks(r.chooseAny(), 100, rand.IntN(2) == 0)) },
+	"packet-loss":          func(r *stressRun) error { return holdFault(r.cutLinks(r.chooseTolerated(), 15, true)) },
+	"empty-devices":        (*stressRun).injectEmptyDevices,
+	"old-devices":          (*stressRun).injectOldDevices,
+	"full-devices":         func(r *stressRun) error { return fillDevices(r.chooseTolerated()) },
+	"full-many":            func(r *stressRun) error { return fillDevices(r.chooseAny()) },
+	"frozen-devices":       (*stressRun).injectFrozenDevices,
+	"failed-devices":       (*stressRun).injectFailedDevices,
+	"corruption":           (*stressRun).injectCorruption,
+	"lost-ssds":            (*stressRun).injectLostSSDs,
+	"root-key-change":      (*stressRun).injectRootKeyChange,
+	"missing-root-key":     (*stressRun).injectMissingRootKey,
+	"promotions":           (*stressRun).injectPromotions,
+	"remote-failure":       (*stressRun).injectRemoteFailure,
+	"lost-ssds-and-writes": (*stressRun).injectLossyRestore,
+	"override":             (*stressRun).injectOverride,
+	"damaged-body":         (*stressRun).injectDamagedBody,
+	"forced-promotion":     (*stressRun).injectForcedPromotion,
+	"lost-set":             func(r *stressRun) error { return r.injectAbandonment(false) },
+	"lost-pool":            func(r *stressRun) error { return r.injectAbandonment(true) },
 }
 
 // injectFaults runs one of the selected faults at a time, preferably during a move, until ctx ends or a fault fails.
@@ -192,27 +198,26 @@ func (r *stressRun) injectShortPauses() error {
 // cutLinks drops a percentage of the packets on the connections that side opens to the other members, and optionally on theirs to side.
 func (r *stressRun) cutLinks(side []*server, percentage int, isSymmetric bool) error {
 	log.Printf("drop %d%% of the packets, in both directions: %t: %s", percentage, isSymmetric, joinNames(side))
-	var rules string
-	addRule := func(from, to *server) {
-		rules += fmt.Sprintf("add rule ip faults output meta skgid %d tcp dport %d numgen random mod 100 <= %d meta mark set 1\n",
-			firstGroupID+from.index, to.getPeerPort(), percentage-1)
-	}
 	others := slices.DeleteFunc(r.listMembers(), func(s *server) bool { return slices.Contains(side, s) })
 	if len(others) == 0 {
 		side, others = side[:1], side[1:]
 	}
-	for _, inside := range side {
-		for _, outside := range others {
-			if addRule(inside, outside); isSymmetric {
-				addRule(outside, inside)
-			}
-		}
+	rules := formatDropRule(side, others, (*server).getPeerPort, percentage)
+	if isSymmetric {
+		rules += formatDropRule(others, side, (*server).getPeerPort, percentage)
 	}
 	if len(side) > 1 && !r.isTolerated(side) { // The other side may have lost the control quorum.
 		markDegraded(others, "partition")
 	}
 	markDegraded(side, "partition")
 	return runTool("nft", rules)
+}
+
+func formatDropRule(senders, receivers []*server, getPort func(*server) int, percentage int) string {
+	groupIDs := mapItems(senders, func(s *server) string { return fmt.Sprint(firstGroupID + s.index) })
+	ports := mapItems(receivers, func(s *server) string { return fmt.Sprint(getPort(s)) })
+	return fmt.Sprintf("add rule ip faults output meta skgid { %s } tcp dport { %s } numgen random mod 100 <= %d meta mark set 1\n",
+		strings.Join(groupIDs, ", "), strings.Join(ports, ", "), percentage-1)
 }
 
 func (r *stressRun) isTolerated(servers []*server) bool {
@@ -278,8 +283,8 @@ func (r *stressRun) injectCorruption() error {
 	if err != nil {
 		return err
 	}
-	err = errors.Join(killServers(servers, "corruption"), runOnEach(chooseDevices(servers), device.corrupt), r.startServers(servers))
-	markDegraded(servers, "corruption")
+	err = errors.Join(killServers(servers, faultCorruption), runOnEach(chooseDevices(servers), device.corrupt), r.startServers(servers))
+	markDegraded(servers, faultCorruption)
 	if err := errors.Join(err, r.waitForSets("rebuild", setStatus.awaitsRebuild), r.repeatCommand(scrubStart)); err != nil {
 		return err
 	}
@@ -301,24 +306,42 @@ func (r *stressRun) injectRemoteFailure() error {
 // injectLostSSDs empties every SSD of a pool and restores its sets. The clients wait from before the recovery point,
 // while moves and other background work go on. So the restore must lose nothing that a client can see.
 func (r *stressRun) injectLostSSDs() error {
-	if !r.hasSSDs {
-		return nil
-	}
 	p := chooseOne(r.pools...)
-	r.runCommand("migration throttle 256KiB/s") // The run is to outlast the preparation.
-	if _, err := r.chooseExpendable(r.chooseParity); err != nil {
-		return err
-	}
 	r.client.requestGate.Lock()
 	defer r.client.requestGate.Unlock()
+	sets, err := r.drainStaging(p)
+	if err != nil || len(sets) == 0 {
+		return err
+	}
+	time.Sleep(rand.N(2 * time.Second))
+	if err := errors.Join(r.eraseSSDs(p), r.restoreSets(p, sets)); err != nil {
+		return err
+	}
+	for _, set := range sets {
+		r.runCommand(fmt.Sprint("set lost ", set.ID))
+	}
+	return r.releaseHolds(sets)
+}
+
+// drainStaging returns the sets of p once their drives have all their bodies and records, or none if p is retired or has no SSDs.
+// The caller keeps the clients waiting.
+func (r *stressRun) drainStaging(p *pool) ([]poolSet, error) {
+	if !r.hasSSDs {
+		return nil, nil
+	}
+	r.runCommand("migration throttle 256KiB/s") // The run is to outlast the preparation.
+	defer r.runCommand("migration throttle max")
+	if _, err := r.chooseExpendable(r.chooseParity); err != nil {
+		return nil, err
+	}
 	for startTime := time.Now(); slices.ContainsFunc(p.servers, r.mayHaveStagedBytes); time.Sleep(300 * time.Millisecond) {
 		sets := r.listSets(p)
 		if len(sets) == 0 {
-			return nil
+			return nil, nil
 		}
 		r.releaseExtents(sets) // The quarantine of a cold start counts as staged.
 		if r.runCommand("staging drain"); time.Since(startTime) > recoveryTimeout {
-			return fmt.Errorf("%s still has staged bytes after %s", p.name, recoveryTimeout)
+			return nil, fmt.Errorf("%s still has staged bytes after %s", p.name, recoveryTimeout)
 		}
 	}
 	drainTime := time.Now()
@@ -326,23 +349,21 @@ func (r *stressRun) injectLostSSDs() error {
 	sets := r.listSets(p)
 	for ; slices.ContainsFunc(sets, isBehind); sets = r.listSets(p) {
 		if time.Sleep(pollInterval); time.Since(drainTime) > recoveryTimeout {
-			return fmt.Errorf("a recovery point of %s is still before %s: %+v", p.name, drainTime, sets)
+			return nil, fmt.Errorf("a recovery point of %s is still before %s: %+v", p.name, drainTime, sets)
 		}
 	}
-	r.runCommand("migration throttle max")
-	time.Sleep(rand.N(2 * time.Second))
-	if err := errors.Join(cutPower(p.servers), runOnEach(listDevices(p.servers, (*server).listSSDs), device.erase), r.startServers(p.servers)); err != nil {
-		return err
-	}
-	markDegraded(p.servers, "lost-ssds")
-	if err := runOnEach(sets, func(set poolSet) error {
-		return r.repeatCommandUnless(fmt.Sprintf("set restore %d --yes", set.ID), func(*command) bool { return len(r.listSets(p)) == 0 })
-	}); err != nil {
-		return err
-	}
+	return sets, nil
+}
+
+func (r *stressRun) eraseSSDs(p *pool) error {
+	defer markDegraded(p.servers, "lost-ssds")
+	return errors.Join(cutPower(p.servers), runOnEach(listDevices(p.servers, (*server).listSSDs), device.erase), r.startServers(p.servers))
+}
+
+// restoreSets also returns once p is retired.
+func (r *stressRun) restoreSets(p *pool, sets []poolSet) error {
 	return runOnEach(sets, func(set poolSet) error {
-		r.runCommand(fmt.Sprint("set lost ", set.ID))
-		return r.repeatCommandUnless(fmt.Sprintf("set release-hold %d --yes", set.ID), func(c *command) bool { return strings.Contains(c.Output, "no deletion hold") })
+		return r.repeatCommandUnless(fmt.Sprintf("set restore %d --yes", set.ID), func(*command) bool { return len(r.listSets(p)) == 0 })
 	})
 }
 

@@ -101,19 +101,20 @@ func (d device) corrupt() error {
 	})
 	paths = shuffleItems(paths)[:min(len(paths), 1+rand.IntN(maxFileCount))]
 	log.Printf("corrupt %s", paths)
-	return errors.Join(err, runOnEach(paths, invertRandomByte), d.remount())
+	return errors.Join(err, runOnEach(paths, func(path string) error { return invertByte(path, rand.Int64N) }), d.remount())
 }
 
-func invertRandomByte(path string) error {
+func invertByte(path string, chooseOffset func(fileSize int64) int64) error {
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return err
 	}
 	size, seekErr := file.Seek(0, io.SeekEnd)
-	offset, data := rand.Int64N(max(size, 1)), []byte{0}
-	_, readErr := file.ReadAt(data, offset)
-	_, err = file.WriteAt([]byte{^data[0]}, offset)
-	return errors.Join(seekErr, readErr, err, file.Close())
+	offset, data := chooseOffset(max(size, 1)), []byte{0}
+	if _, err = file.ReadAt(data, offset); err == nil {
+		_, err = file.WriteAt([]byte{^data[0]}, offset)
+	}
+	return errors.Join(seekErr, err, file.Sync(), file.Close())
 }
 
 func (d device) restoreSnapshot() error {
@@ -141,6 +142,8 @@ type server struct {
 	process  *os.Process
 	exited   chan struct{}
 	isKilled atomic.Bool
+	// isKeptOff makes start do nothing, and lets the outage last.
+	isKeptOff bool
 }
 
 func newServer(index int, o *stressOptions, r *recorder) *server {
@@ -173,6 +176,9 @@ func (s *server) listDevices() []device { return append(s.listSSDs(), s.drives..
 
 // markOutage records the start of a fault, or its end if fault is empty.
 func (s *server) markOutage(fault string, isReachable bool) {
+	if s.isKeptOff {
+		return
+	}
 	s.recorder.appendEvent(event{Outage: &outageMark{Node: s.getName(), Fault: fault, Time: getTime(), IsReachable: isReachable || s.index == remoteIndex}})
 }
 
@@ -187,6 +193,9 @@ func (s *server) isRunning() bool {
 
 // start also resumes a paused server, and ends its outage.
 func (s *server) start(peerAddresses []string) error {
+	if s.isKeptOff {
+		return nil
+	}
 	if s.markOutage("", false); s.isRunning() {
 		return s.process.Signal(syscall.SIGCONT)
 	}

@@ -35,8 +35,9 @@ var buckets = []struct {
 }
 
 // listBucketNames returns every bucket that the audit reads.
-func listBucketNames() []string {
-	names := []string{expiringBucket}
+func listBucketNames() []string { return append([]string{expiringBucket}, listWorkloadBuckets()...) }
+
+func listWorkloadBuckets() (names []string) {
 	for _, bucket := range buckets {
 		names = append(names, bucket.name)
 	}
