@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"strings"
+
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/encryption"
 	"github.com/poolstore/poolstore/internal/record"
@@ -51,7 +53,7 @@ func ParseSelector(versionID string) (selector Selector, ok bool) {
 // (for a put, the latest). A zero field is not tested. A condition that fails
 // gives ErrPreconditionFailed; IfMatch on an absent key gives ErrNoSuchKey.
 type Conditions struct {
-	IfMatch     string // "*" or comma-separated entity tags, quoted or not
+	IfMatch     string // a list for MatchesETag
 	IfNoneMatch string // likewise
 	IfSize      *int64
 	IfModTime   *int64 // Unix seconds
@@ -60,6 +62,17 @@ type Conditions struct {
 	IfRevision    *record.Sequence // its mutable part has this revision
 	MinNewerCount int              // the key has at least this many newer versions and markers
 	IfOnlyVersion bool             // the key has no other version
+}
+
+// MatchesETag reports whether a comma-separated list has etag or an asterisk, quoted or not. A weak entity tag never matches.
+// Replicas call it when they apply a log entry, so its results must not change.
+func MatchesETag(list, etag string) bool {
+	for candidate := range strings.SplitSeq(list, ",") {
+		if candidate = strings.Trim(candidate, " \t\""); candidate == "*" || candidate == etag {
+			return true
+		}
+	}
+	return false
 }
 
 // Body is the body of a write: either Data, which the owner's leader appends to a

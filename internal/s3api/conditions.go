@@ -2,7 +2,6 @@ package s3api
 
 import (
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -27,14 +26,14 @@ func parseReadConditions(r *request, prefix string) readConditions {
 // entity tag overrides the corresponding date, and an invalid date is ignored.
 func (c readConditions) evaluate(etag string, modTime int64) int {
 	if c.ifMatch != "" {
-		if !matchesETag(c.ifMatch, etag) {
+		if !catalog.MatchesETag(escapeQuotedAsterisks(c.ifMatch), etag) {
 			return http.StatusPreconditionFailed
 		}
 	} else if modified, valid := isModifiedSince(c.ifUnmodifiedSince, modTime); valid && modified {
 		return http.StatusPreconditionFailed
 	}
 	if c.ifNoneMatch != "" {
-		if matchesETag(removeWeakPrefixes(c.ifNoneMatch), etag) {
+		if catalog.MatchesETag(escapeQuotedAsterisks(removeWeakPrefixes(c.ifNoneMatch)), etag) {
 			return http.StatusNotModified
 		}
 	} else if modified, valid := isModifiedSince(c.ifModifiedSince, modTime); valid && !modified {
@@ -51,11 +50,19 @@ func (r *request) getListHeader(canonicalName string) string {
 // removeWeakPrefixes turns a strong comparison of entity tags into the weak one of If-None-Match.
 func removeWeakPrefixes(list string) string { return strings.ReplaceAll(list, `W/"`, `"`) }
 
-// matchesETag compares strongly: a weak entity tag never matches.
-func matchesETag(list, etag string) bool {
-	return slices.ContainsFunc(splitList(list), func(element string) bool {
-		return element == "*" || strings.Trim(element, `"`) == etag
-	})
+// escapeQuotedAsterisks replaces each "*" with a weak entity tag, which matches nothing.
+// In RFC 9110, "*" is an entity tag, but catalog.MatchesETag would take it as the wildcard.
+func escapeQuotedAsterisks(list string) string {
+	if !strings.Contains(list, "*") {
+		return list
+	}
+	elements := strings.Split(list, ",")
+	for i, element := range elements {
+		if strings.TrimSpace(element) != "*" && strings.Trim(element, " \t\"") == "*" {
+			elements[i] = `W/"*"`
+		}
+	}
+	return strings.Join(elements, ",")
 }
 
 func isModifiedSince(date string, modTime int64) (modified, valid bool) {
@@ -67,13 +74,17 @@ func isModifiedSince(date string, modTime int64) (modified, valid bool) {
 }
 
 // parseWriteConditions returns the conditions that the owner of the key decides when it applies a write.
+// In If-None-Match, "*" stays the wildcard: its sender can only mean that no object may be replaced, and MinIO reads it so.
 func parseWriteConditions(r *request) catalog.Conditions {
-	return catalog.Conditions{IfMatch: r.getListHeader("If-Match"), IfNoneMatch: removeWeakPrefixes(r.getListHeader("If-None-Match"))}
+	return catalog.Conditions{
+		IfMatch:     escapeQuotedAsterisks(r.getListHeader("If-Match")),
+		IfNoneMatch: removeWeakPrefixes(r.getListHeader("If-None-Match")),
+	}
 }
 
 // parseDeleteConditions parses the conditions of a delete. An empty one is not tested.
 func parseDeleteConditions(etag, size, modTime string) (catalog.Conditions, error) {
-	conditions := catalog.Conditions{IfMatch: etag}
+	conditions := catalog.Conditions{IfMatch: escapeQuotedAsterisks(etag)}
 	if size != "" {
 		byteCount, err := strconv.ParseInt(size, 10, 64)
 		if err != nil {

@@ -2,7 +2,6 @@ package statemachine
 
 import (
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -36,9 +35,9 @@ func findViolation(c *catalog.Conditions, version *mergedRecord) string {
 	summary, isMarker := version.value.DecodeSummary(), version.value.IsMarker()
 	etag := string(summary.AppendETag(nil))
 	switch {
-	case c.IfMatch != "" && !matchesETag(c.IfMatch, etag):
+	case c.IfMatch != "" && !catalog.MatchesETag(c.IfMatch, etag):
 		return "If-Match"
-	case c.IfNoneMatch != "" && !isMarker && matchesETag(c.IfNoneMatch, etag):
+	case c.IfNoneMatch != "" && !isMarker && catalog.MatchesETag(c.IfNoneMatch, etag):
 		return "If-None-Match"
 	case c.IfSize != nil && *c.IfSize != summary.Size:
 		return "size"
@@ -105,14 +104,4 @@ func (k *keyContext) checkNewerCount(latest, version *mergedRecord, minCount int
 		}
 	}
 	return nil
-}
-
-// matchesETag reports whether a header's list of entity tags matches etag.
-func matchesETag(list, etag string) bool {
-	for candidate := range strings.SplitSeq(list, ",") {
-		if candidate = strings.Trim(candidate, " \t\""); candidate == "*" || candidate == etag {
-			return true
-		}
-	}
-	return false
 }
