@@ -1,6 +1,8 @@
 package s3api
 
 import (
+	"crypto/md5"
+	"fmt"
 	"net/http"
 	"regexp"
 	"testing"
@@ -12,11 +14,12 @@ import (
 func TestIfMatchTakesOnlyAnUnquotedAsteriskAsTheWildcard(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gateway, _ := newStorageGateway(t, Config{})
-		etag := gateway.requireSuccess(t, http.MethodPut, "/videos/key", "first").Header()["ETag"][0]
+		gateway.requireSuccess(t, http.MethodPut, "/videos/key", "first")
+		etag := fmt.Sprintf(`"%x"`, md5.Sum([]byte("first")))
 		upload := regexp.MustCompile("<UploadId>(.*)</UploadId>").FindStringSubmatch(
 			gateway.requireSuccess(t, http.MethodPost, "/videos/key?uploads", "").Body.String())[1]
-		partETag := gateway.requireSuccess(t, http.MethodPut, "/videos/key?partNumber=1&uploadId="+upload, "part").Header()["ETag"][0]
-		partList := "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + partETag + "</ETag></Part></CompleteMultipartUpload>"
+		gateway.requireSuccess(t, http.MethodPut, "/videos/key?partNumber=1&uploadId="+upload, "first")
+		partList := "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + etag + "</ETag></Part></CompleteMultipartUpload>"
 
 		for _, list := range []string{`"*"`, `"other", "*"`, `" * "`, `"*`, `W/"*"`} {
 			for _, request := range []struct{ method, target, body string }{
