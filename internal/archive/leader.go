@@ -124,7 +124,11 @@ func (l *leader) runLogBlocks(ctx context.Context) {
 		if l.hasHardDisks.Load() {
 			minInterval = pace.recordWrite(startTime, l.getTail().logBytes-startBytes)
 		}
-		if wait.Sleep(ctx, minInterval-time.Since(startTime)) == nil {
+		if wait.Sleep(ctx, fastLogInterval-time.Since(startTime)) != nil {
+			return
+		} else if l.set.WaitForExpeditedDemand(ctx, minInterval-time.Since(startTime)) {
+			pace.dueTime = time.Now() // Expedited blocks do not delay the later ones.
+		} else {
 			l.set.WaitForArchiveDemand(ctx, logInterval-time.Since(startTime))
 		}
 	}

@@ -17,6 +17,8 @@ const (
 	OpWaitUntilArchived
 	// OpSuspendArchive has no payload, and undoes OpStartArchive until the next one.
 	OpSuspendArchive
+	// OpExpediteArchive is a query without arguments. For a second, the archive serves its waiters without its usual spacing.
+	OpExpediteArchive
 )
 
 // UncheckedExtentsProperty exists from a restore until its lost parts are dropped. Its value is the first extent ID

@@ -167,7 +167,7 @@ func (w *walk) moveRanges() {
 	hasBorder := false
 	for _, t := range w.targets {
 		hasBorder = hasBorder || t.ranges[0].isBorder
-		w.goroutines.Go(func() { w.moveToTarget(t) })
+		w.goroutines.Go(func() { w.runFlow(t) })
 	}
 	if w.borders.Wait(); hasBorder && w.needsSpace && w.ctx.Err() == nil {
 		w.logCompactionFailure(w.compactor.CompactReleased(w.ctx))

@@ -16,6 +16,12 @@ func (c *WalkClient) WaitUntilArchived(ctx context.Context, target clustermap.Se
 	return c.waitForArchivedPositions(ctx, target, catalog.ListReceiptPositions(receipts))
 }
 
+// ExpediteArchive sends catalog.OpExpediteArchive, which needs format version 5.
+func (c *WalkClient) ExpediteArchive(ctx context.Context, set clustermap.SetID) error {
+	_, err := callSetJSON[struct{}](ctx, c.router, set, catalog.OpExpediteArchive, struct{}{})
+	return err
+}
+
 // WaitUntilStateArchived returns once a restore of set would keep its present state.
 func (c *ReportClient) WaitUntilStateArchived(ctx context.Context, set clustermap.SetID) error {
 	summary, err := callSetJSON[clustermap.SetSummary](ctx, c.router, set, catalog.OpGetSummary, struct{}{})

@@ -20,6 +20,9 @@ import (
 // archivePollTimeout bounds a remote wait for the archive, which its client repeats.
 const archivePollTimeout = time.Second
 
+// expediteDuration is how long ExpediteArchive has an effect.
+const expediteDuration = time.Second
+
 // ArchivePoint is the state that a restore from the hard disks would reach at least.
 type ArchivePoint struct {
 	Position uint64
@@ -33,7 +36,8 @@ type archiveState struct {
 	mutex            sync.Mutex
 	point            ArchivePoint
 	demandedPosition uint64
-	changed          chan struct{} // closed when either changes; nil while nothing waits
+	expediteTime     time.Time     // of the last ExpediteArchive
+	changed          chan struct{} // closed when one of them changes; nil while nothing waits
 }
 
 func (a *archiveState) update(change func()) {
@@ -152,6 +156,33 @@ func (s *Set) WaitForArchiveDemand(ctx context.Context, timeout time.Duration) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// ExpediteArchive ends the waits of WaitForExpeditedDemand for expediteDuration.
+func (s *Set) ExpediteArchive() { s.archive.update(func() { s.archive.expediteTime = time.Now() }) }
+
+func serveExpediteArchive(_ context.Context, s *Set, _ struct{}) (struct{}, error) {
+	s.ExpediteArchive()
+	return struct{}{}, nil
+}
+
+// WaitForExpeditedDemand reports whether, within timeout, something has waited for the archive while that was expedited.
+func (s *Set) WaitForExpeditedDemand(ctx context.Context, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for ctx.Err() == nil {
+		changed := s.archive.getChannel(func() bool {
+			return s.archive.demandedPosition > s.archive.point.Position && time.Since(s.archive.expediteTime) < expediteDuration
+		})
+		if changed == nil {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return false
 }
 
 // SetArchivedMark lets the replica truncate its log up to mark.
