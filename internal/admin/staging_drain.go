@@ -23,9 +23,14 @@ const (
 	drainStallTimeout = 10 * time.Minute
 )
 
-// pollDrains returns the successors of previous, or the first progress of every set if that is empty. It omits retired sets.
-func (h *Handler) pollDrains(ctx context.Context, previous []repair.DrainProgress) ([]repair.DrainProgress, error) {
-	sets := h.config.Agent.GetMap().ListLiveSets()
+// drainQuery has the last progress of the sets to poll. Without any, every set is polled for the first time.
+type drainQuery struct {
+	Sets []repair.DrainProgress `json:"sets,omitempty"`
+}
+
+// pollDrains omits the sets that are retired by now.
+func (h *Handler) pollDrains(ctx context.Context, query drainQuery) ([]repair.DrainProgress, error) {
+	sets, previous := h.config.Agent.GetMap().ListLiveSets(), query.Sets
 	findPrevious := func(set clustermap.SetID) int {
 		return slices.IndexFunc(previous, func(progress repair.DrainProgress) bool { return progress.Set == set })
 	}
@@ -52,7 +57,7 @@ func (c *Client) WaitUntilDrained(ctx context.Context, observe func(extentCount 
 	var sets []repair.DrainProgress
 	extentCount, replyTime, progressTime := 0, time.Now(), time.Now()
 	for {
-		next, err := queryRoute[[]repair.DrainProgress](ctx, c, routeDrainProgress, sets)
+		next, err := queryRoute[[]repair.DrainProgress](ctx, c, routeDrainProgress, drainQuery{sets})
 		if failure, isFailure := errors.AsType[*Error](err); isFailure && (failure.Code == CodeAccessDenied || failure.Code == CodeInvalidRequest) ||
 			err != nil && time.Since(replyTime) >= drainErrorTimeout {
 			return err
