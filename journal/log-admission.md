@@ -83,3 +83,44 @@ as what it is: 5% of the applier's time on four processors.
 **That share is still a calibrated constant.** The gate's delay hardly sees the move: it was 1.8 ms at 102,000 and 2.3 at 202,000, while the commit grew by 1.4, because the uncontended round that it subtracts rises with the move.
 The cost is spread over every hop's run queue and the tunnels. A gate that learns it from short pauses would have to resolve a tenth of a p99 that drifts by half, and was not built.
 If the applier becomes cheaper and the transfers do not, `queuedApplyTime` must be lowered.
+
+## Against f5cd6ea at 50,000 requests a second
+
+The 12,200 versions a second above looked like a regression from f5cd6ea's 19,000. That run had dense partitions, in which f5cd6ea [moved 12,900](move-benchmarks.md#dense-partitions-and-peak-rates-f5cd6ea-against-4353478d).
+These are alternating runs without them, on quiet 32-core machines, all with clean audits:
+
+```
+poolbench move --versions 1500000 --connections 2048 --rate 50000 --baseline 6s --move-limit 14s --sample 0.01
+```
+
+| Each of three runs | Rebalance, thousands a second | PUT p99 in ms: no move | during it | Servers' cores: no move; during it |
+|---|---|---|---|---|
+| f5cd6ea | 15.7, 17.4, 16.5 | 24.1, 13.8, 14.6 | 23.6, 20.2, 24.3 | 15.5 to 17.0; 18.7 to 19.8 |
+| a5cfc29d | 48.7, 47.7, 45.5 | 17.9, 16.6, 17.7 | 26.6, 31.2, 45.1 | 18.8 to 19.4; 21.6 to 21.8 |
+
+f5cd6ea reached the time limit, so only a5cfc29d has a decommission: 81.6, 91.8 and 90.7 thousand a second, at a p99 of 61, 56 and 69 ms. In the 6 s after it, p99 was still 51, 59 and 36. We did not trace that.
+Those three runs hit our timeout after their summary, while they cleaned up.
+
+**The rate is 2.9 times f5cd6ea's, and the p99 is worse.** We expected that a lower rate would buy the p99 back, and built 460883c2 with larger values of `unseenProcessorTime`, which is 32 ms. On another machine, with 1.2 million versions and a limit of 10 s:
+
+| | Rebalance, thousands a second | PUT p99 in ms: no move | during it | Servers' cores: no move; during it |
+|---|---|---|---|---|
+| f5cd6ea | 14.8, 14.8, 14.4 | 16.6, 14.5, 14.0 | 39.9, 23.6, 23.3 | 15.3 to 16.7; 18.9 to 20.5 |
+| 56 ms, the gate of four processors | 23.4, 24.6, 24.3 | 16.9, 17.2, 18.2 | 39.9, 32.8, 29.2 | 18.3 to 18.6; 21.6 to 21.8 |
+| 150 ms | 7.7, 6.5, 7.2 | 18.9, 17.9, 17.2 | 34.8, 49.2, 26.6 | 18.3 to 18.9; 21.2 to 21.6 |
+
+**That was wrong. From 7,000 to 47,000 versions a second, neither the p99 nor the cores change,** so the gate stays. In a move this short, they follow what does not depend on the gate: a third set's log and journals on the same SSD,
+the clients' reads of their sources, and the first batches' bodies. We did not separate those. Both builds' p99 rises by a similar factor, 1.6 and 1.8 by the medians of the first table.
+The difference is there before the move, where the servers use three more cores.
+
+One pair of profiles, at 18,000 requests a second on 12 cores and in memory, puts most of that difference in two decisions:
+
+| Samples in 8 s, of about 20,000 | f5cd6ea | 9b187fa0 |
+|---|---|---|
+| The HTTP connections' goroutines, without the handler: [the fast path is deleted](s3-http-layer.md#the-second-fast-path-is-deleted) | 1,240 | 2,550 |
+| The handler: S3, authorization and the catalog's client | 3,440 | 4,070 |
+| Appliers and flushes, with [a sixth voter](even-voters.md) | 2,270 | 2,850 |
+
+The totals of that pair differ by only 3%, because the later build spent less on Raft, the links and the scheduler, probably through larger batches.
+In the handler, no addition exceeds 1% of the servers' time. The largest are the upload's timer, the check of the client's socket, the check of a request's arguments, and write deadlines.
+All together are about 3%, which is within the spread of the peak rates, so none was tuned.

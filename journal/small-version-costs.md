@@ -62,6 +62,7 @@ that rewrite the whole base level. So every flush cost each of ten voters a rewr
 
 Disabling them for good would leave the listings of an idle set to step over a mass delete. So the scheduler only defers them. A set with clients usually reaches a regular compaction first, and that drops the deletions.
 An idle one runs a single compaction later, **which the benchmarks' minute after a move mostly does not count.** Meanwhile a scan of a walked partition steps over the deleted records.
+At first only a running reclamation ended the deferral, so a source that was low on space kept its deleted records too. Any level other than the normal one now ends it.
 
 On one machine under 10,000 requests a second the deferral has **no measurable gain**: 110, 126, 130 / 81, 76, 72 µs with it, and 119, 120, 125 / 74, 82, 71 without. A source flushes about once in such a move of 10 s.
 
@@ -112,6 +113,19 @@ An idle decommission of 1.5 to 3.5 s had seemed to run at half its rate. It is n
 | Record lists instead of three scans, for ranges of a million | 22.8 against 25.2 s, in one run each. |
 
 The window of 131,072 records did not limit any run here: on 80 machines the workers spent 2% to 8% of their time on removals, and the rest on imports. It was not measured with both an archive and clients.
+
+## A last profile
+
+460883c2, an idle decommission of 500,000 versions from two dense partitions, in memory on 12 cores: 71 µs for each version, after 63 in the rebalance. One run.
+
+| Share of the servers' time | Stage | Its largest part that is ours |
+|---|---|---|
+| 24% | Pebble's flushes and compactions, a quarter of it Snappy | |
+| 23% | Six appliers on each side | the counters, 2%; the search for a partition's first record, 1.5%; the report's JSON, 1% |
+| 15% | The source leader's scans, and the translation of locations | the search in a saved copy's list, 1.7%, and 0.9% more on the worker |
+| 12% | TLS and sockets | |
+
+Halving the distance between the copies' checkpoints would gain about 1%, for 25 MB in a partition of 33 million. No such change was made: together they would not take 10% off a cost that is three times its target.
 
 ## What stands in the way
 

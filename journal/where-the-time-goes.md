@@ -187,9 +187,9 @@ Each machine runs one node of every pool, so a role's figures include four other
 ### Hard cases
 
 - **The start of a move raises p99 more than its rate does.** Without one starved client, PUT p99 was 105 to 176 ms in the rebalance's first 8 s, and 36 to 63 in nearly all of its last 18, at over 400,000 versions a second. Meanwhile a node's connections rose from 220 to 313.
-  We infer that the handshakes are the cause: every gateway meets 25 new leaders at once, and 100 walks start. Gateways could dial a new pool's leaders slowly when it is added. That is not built.
+  We infer that the handshakes are the cause: every gateway meets 25 new leaders at once, and 100 walks start. Gateways now [dial them ahead](cold-clusters.md).
 - **A cold cluster stalls.** When the traffic first reached all 1,000 nodes, each had about 620 connections, against 220 once the idle ones had closed. PUT p99 was 2.6 to 6.4 s for about 10 s. One gateway with failing dials answered two requests
-  with 503 after 13 s (`replica is not the leader`). No test reproduces that yet.
+  with 503 after 13 s (`replica is not the leader`). [cold-clusters](cold-clusters.md) has the causes and their fixes.
 - **The rate no longer falls near the end of a rebalance.** Its last three tenths ran at 463, 529 and 397 thousand a second. A target imported only 15,000 a second, half of the 31,000 on 80 machines; we did not trace why.
 - The decommission ran at 876,000 to 1,366,000 a second from its third tenth to its sixth. Its first 9 s and last 17 s moved a sixth of its work.
 
