@@ -151,7 +151,7 @@ func (o *devOptions) stopCluster(command *cobra.Command, cluster *devcluster.Clu
 	if err := cluster.Down(); err != nil {
 		return err
 	}
-	return o.printResult(command, cluster.Nodes, "Stopped %d nodes. Their data remains in %s.", len(cluster.Nodes), o.config.Directory)
+	return o.printResult(command, cluster.Nodes, "Stopped the cluster. Its data remains in %s.", o.config.Directory)
 }
 
 func (o *devOptions) printEnvironment(command *cobra.Command, cluster *devcluster.Cluster, _ []*devcluster.Node) error {

@@ -145,7 +145,14 @@ func (o *keyOptions) createKey(s *operatorSession) error {
 		} else if len(key.Prefixes) > 0 {
 			scope += ", under " + formatPrefixes(key.Prefixes)
 		}
-		s.printLine("Created a key with %s permission on %s. The secret is not shown again.", formatPermission(result.KeyInfo), scope)
+		if key.Permission == clustermap.PermissionNone {
+			s.printLine("Created a key that may do only what a policy allows. Its scope is %s.", scope)
+		} else {
+			s.printLine("Created a key with %s permission on %s.", formatPermission(result.KeyInfo), scope)
+		}
+		if key.Secret != "" {
+			s.printLine("Store the secret now; it is not shown again.")
+		}
 		s.printLine("Access key: %s\nSecret key: %s\nExpires: %s", key.ID, cmp.Or(key.Secret, "(in "+o.secretFile+")"),
 			formatExpiry(result.ExpiryTime))
 	})
