@@ -87,7 +87,9 @@ func (f *openedFixture) finishImport() {
 	for range 2 { // one pass copies what is new, and the next finds no change
 		f.DecodeCLI(&status, append(f.listFixtureImportArguments(f.manifest.ImportSourceURL, f.source.archive), "--wait")...)
 	}
-	f.requireNoImportOptionsOfFormat5()
+	if f.manifest.FormatVersion < clustermap.FormatVersion5 {
+		f.requireNoImportOptionsOfFormat5()
+	}
 	f.MustRunCLI("import", "finish", importedBucketName)
 	versions := f.source.listVersions("", 1000)
 	require.Equal(f.t, versions, client.listVersions("", 1000))

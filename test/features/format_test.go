@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
@@ -24,10 +25,12 @@ import (
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/devcluster"
 	"github.com/poolstore/poolstore/internal/drive"
+	"github.com/poolstore/poolstore/internal/encryption"
 	"github.com/poolstore/poolstore/internal/node"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 	"github.com/poolstore/poolstore/internal/tier/tiertest"
+	"github.com/poolstore/poolstore/internal/webhook/webhooktest"
 	"github.com/poolstore/poolstore/test/harness"
 )
 
@@ -45,6 +48,7 @@ const (
 
 // formatManifest is what the build that wrote a fixture answered.
 type formatManifest struct {
+	FormatVersion               clustermap.FormatVersion // zero before version 5
 	Reads                       []capturedRead
 	Commands                    map[string]string // the output of each command line
 	ReaderSecret, RevokedSecret string
@@ -60,11 +64,27 @@ type formatManifest struct {
 // network and tier are in memory and their import is redirected, because the ports in the stored cluster map may be taken.
 type openedFixture struct {
 	*archive
-	manifest formatManifest
-	network  *rpctest.Network
-	remote   *tiertest.Store
-	servers  []*node.Node
-	source   *openedFixture // of the unfinished import, or nil
+	manifest  formatManifest
+	network   *rpctest.Network
+	remote    *tiertest.Store
+	servers   []*node.Node
+	source    *openedFixture // of the unfinished import, or nil
+	receiver  *webhooktest.Receiver
+	otherSite siteTransport
+}
+
+// siteTransport is the link to the other site of a fixture. It is opened once both sites have their endpoints.
+type siteTransport struct {
+	target *openedFixture
+	isOpen atomic.Bool
+}
+
+// RoundTrip implements http.RoundTripper.
+func (s *siteTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if !s.isOpen.Load() {
+		return nil, errors.New("the link to the other site is closed")
+	}
+	return s.target.RoundTrip(request)
 }
 
 func TestFormatFixtures(t *testing.T) {
@@ -81,9 +101,7 @@ func checkFormatFixture(t *testing.T, f *openedFixture) {
 	f.requireEveryKindOfRecord()
 	f.remote.IsDown.Store(false)
 	f.requireManifestReads()
-	for command, expected := range f.manifest.Commands {
-		require.JSONEq(t, expected, f.MustRunCLI(strings.Fields(command)...))
-	}
+	f.requireManifestCommands()
 	client := f.bucketClient
 	client.credentials.AccessKeyID, client.credentials.SecretAccessKey = readerKey, f.manifest.ReaderSecret
 	client.requireBody("locked", "body")
@@ -112,17 +130,25 @@ func checkFormatFixture(t *testing.T, f *openedFixture) {
 	})
 }
 
-func openFormatFixture(t *testing.T, path string) *openedFixture {
-	directory := t.TempDir()
+func extractFixture(t *testing.T, path string) (directory string, manifest formatManifest) {
+	directory = t.TempDir()
 	extractArchive(t, path, directory)
-	var manifest formatManifest
 	encoded, err := os.ReadFile(filepath.Join(directory, manifestName))
 	require.NoError(t, errors.Join(err, json.Unmarshal(encoded, &manifest)))
-	var source *openedFixture
+	return directory, manifest
+}
+
+func openFormatFixture(t *testing.T, path string) *openedFixture {
+	directory, manifest := extractFixture(t, path)
+	f := loadStoredCluster(t, directory, manifest)
 	if manifest.ImportSourceURL != "" {
-		source = openStoredCluster(t, filepath.Join(directory, importSourceDirectory), formatManifest{}, nil)
+		f.source = loadStoredCluster(t, filepath.Join(directory, importSourceDirectory), formatManifest{FormatVersion: manifest.FormatVersion})
+		f.source.startStoredNodes()
+		f.source.waitUntilReady()
 	}
-	return openStoredCluster(t, directory, manifest, source)
+	f.startStoredNodes()
+	f.waitUntilReady()
+	return f
 }
 
 // RoundTrip sends a request to the fixture's first node, whatever its URL says.
@@ -132,12 +158,12 @@ func (f *openedFixture) RoundTrip(request *http.Request) (*http.Response, error)
 	return http.DefaultClient.Transport.RoundTrip(redirected)
 }
 
-func openStoredCluster(t *testing.T, directory string, manifest formatManifest, source *openedFixture) *openedFixture {
+func loadStoredCluster(t *testing.T, directory string, manifest formatManifest) *openedFixture {
 	cluster, err := devcluster.Load(devcluster.Config{Directory: directory})
 	require.NoError(t, err)
 	f := &openedFixture{
 		archive:  &archive{Cluster: harness.WrapCluster(t, cluster), t: t},
-		manifest: manifest, source: source, network: rpctest.NewNetwork(1), remote: tiertest.NewStore(),
+		manifest: manifest, network: rpctest.NewNetwork(1), remote: tiertest.NewStore(), receiver: &webhooktest.Receiver{},
 	}
 	f.remote.SetObjects(f.manifest.RemoteObjects)
 	f.remote.IsDown.Store(true)
@@ -145,14 +171,23 @@ func openStoredCluster(t *testing.T, directory string, manifest formatManifest, 
 		if stored.CatalogDirectory != "" {
 			stored.CatalogDirectory = filepath.Join(directory, ssdDirectory, stored.Name)
 		}
+	}
+	return f
+}
+
+func (f *openedFixture) startStoredNodes() {
+	for _, stored := range f.Nodes {
 		f.startNode(stored)
 	}
-	for _, server := range f.servers {
-		waitUntil(t, "the node is ready", func() bool { return server.CheckReadiness(t.Context()) == nil })
-	}
 	f.bucketClient = f.connectNode(len(f.Nodes) - 1)
-	require.Equal(t, clustermap.OldestActiveFormatVersion, f.servers[0].GetAgent().GetMap().FormatVersion)
-	return f
+}
+
+// waitUntilReady also checks that opening has raised the format version no further than this build requires.
+func (f *openedFixture) waitUntilReady() {
+	for _, server := range f.servers {
+		waitUntil(f.t, "the node is ready", func() bool { return server.CheckReadiness(f.t.Context()) == nil })
+	}
+	require.Equal(f.t, max(f.manifest.FormatVersion, clustermap.OldestActiveFormatVersion), f.servers[0].GetAgent().GetMap().FormatVersion)
 }
 
 // startNode replaces stored.Endpoint with a free port.
@@ -164,6 +199,15 @@ func (f *openedFixture) startNode(stored *devcluster.Node) {
 	config := node.Config{
 		Name: stored.Name, Network: f.network.NewHost(stored.Address), Drives: []node.DriveConfig{{Path: stored.Drives[0], FS: filesystem}},
 		Region: "us-east-1", TierTransport: f.remote, Logger: slog.New(slog.NewTextHandler(log, nil)),
+		WebhookTransport: f.receiver, SiteTransport: &f.otherSite,
+	}
+	secret, err := os.ReadFile(f.GetSecretPath())
+	require.NoError(f.t, err)
+	config.Secret = strings.TrimSpace(string(secret))
+	if text, err := os.ReadFile(f.GetRootKeyPath()); !errors.Is(err, os.ErrNotExist) {
+		key, parseErr := encryption.ParseRootKey(strings.TrimSpace(string(text)))
+		require.NoError(f.t, errors.Join(err, parseErr))
+		config.RootKeys = &encryption.RootKeys{Current: key}
 	}
 	if stored.CatalogDirectory != "" {
 		config.CatalogFS, err = drive.NewOSFS(stored.CatalogDirectory)
@@ -185,6 +229,12 @@ func (f *openedFixture) startNode(stored *devcluster.Node) {
 func (f *openedFixture) requireManifestReads() {
 	f.t.Helper()
 	f.requireCapturedReads(f.manifest.Reads)
+}
+
+func (f *openedFixture) requireManifestCommands() {
+	for command, expected := range f.manifest.Commands {
+		require.JSONEq(f.t, expected, f.MustRunCLI(strings.Fields(command)...))
+	}
 }
 
 // requireCapturedReads allows additional response headers.

@@ -18,6 +18,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/devcluster"
 	"github.com/poolstore/poolstore/internal/tier/tiertest"
 	"github.com/poolstore/poolstore/test/harness"
@@ -57,13 +58,11 @@ func TestWriteFormatFixture(t *testing.T) {
 	w.putVersion("tail", "a body that is only in the journals")
 	w.putVersion("tail-coded", generateCompressibleBody(2, 1<<20+1))
 
-	w.manifest.Reads, w.manifest.Commands = w.captureReads(), map[string]string{}
+	w.manifest.Reads = w.captureReads()
 	for _, query := range []string{"?versioning", "?object-lock", "?lifecycle", "?tagging", "?cors"} {
 		w.manifest.Reads = append(w.manifest.Reads, w.captureRead("GET", query))
 	}
-	for _, command := range []string{"key list --json", "tier list --json"} {
-		w.manifest.Commands[command] = w.MustRunCLI(strings.Fields(command)...)
-	}
+	w.captureCommands("key list --json", "tier list --json")
 	require.NoError(t, devcluster.KillNodes(w.Nodes...))
 	for _, pattern := range []string{
 		"node-*/drive-*/control/*", "node-*/drive-*/extents/*/shards/*/*", catalogPattern + "/log/*", tablePattern, journalPattern,
@@ -71,6 +70,13 @@ func TestWriteFormatFixture(t *testing.T) {
 		require.NotEmpty(t, w.listFiles(pattern), pattern)
 	}
 	w.writeArchive(filepath.Join(formatFixtureDirectory, *formatFixtureName+formatFixtureSuffix))
+}
+
+func (w *fixtureWriter) captureCommands(commands ...string) {
+	w.manifest.Commands = map[string]string{}
+	for _, command := range commands {
+		w.manifest.Commands[command] = w.MustRunCLI(strings.Fields(command)...)
+	}
 }
 
 // generateCompressibleBody repeats with a period that divides no frame, cell or part size.
@@ -186,9 +192,10 @@ func (w *fixtureWriter) listFiles(pattern string) []string {
 }
 
 func (w *fixtureWriter) writeArchive(path string) {
-	for _, logPath := range w.listFiles("*.log") {
+	for _, logPath := range append(w.listFiles("*.log"), w.listFiles("*/*.log")...) {
 		require.NoError(w.t, os.Truncate(logPath, 0))
 	}
+	w.manifest.FormatVersion = clustermap.NewestFormatVersion
 	manifest, err := json.MarshalIndent(w.manifest, "", "  ")
 	require.NoError(w.t, errors.Join(err, os.WriteFile(filepath.Join(w.getDirectory(), manifestName), manifest, 0o600)))
 	file, err := os.Create(path)
