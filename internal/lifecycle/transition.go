@@ -133,7 +133,8 @@ func (j *transitionJob) waitUntilIntentIsArchived(ctx context.Context) (err erro
 	}
 	ctx, cancel := context.WithDeadline(ctx, j.getDeadline().Add(-j.timeout/2))
 	defer cancel()
-	if position := j.Intent.Sequence.Position; j.owner == j.set.ID() {
+	// The sequences of an imported or mirrored bucket are offset by a multiple of ImportSequenceSpan.
+	if position := j.Intent.Sequence.Position % clustermap.ImportSequenceSpan; j.owner == j.set.ID() {
 		err = j.set.WaitUntilPositionArchived(ctx, position)
 	} else {
 		err = j.config.Reports.WaitUntilPositionArchived(ctx, j.owner, position)
