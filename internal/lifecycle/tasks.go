@@ -109,6 +109,7 @@ func (s *Service) pollTasks(ctx context.Context, set *catalogserver.Set, group t
 	}
 	failures := s.newFailureReporter(set.ID(), "polls for "+config.work)
 	defer failures.recordResult(nil)
+	var pace pollPace
 	for hasFailed := false; s.hasTier(group.tier); {
 		startTime := time.Now()
 		readDuration, err := runner.submitDueTasks(ctx)
@@ -119,10 +120,20 @@ func (s *Service) pollTasks(ctx context.Context, set *catalogserver.Set, group t
 			s.config.Logger.Warn("reading the tiering tasks failed", "set", set.ID(), "error", err)
 		}
 		hasFailed = err != nil
-		if wait.Sleep(ctx, min(max(minTaskPollInterval, taskPollIdleRatio*readDuration), maxRetryDelay)) != nil {
+		if wait.Sleep(ctx, pace.recordPass(readDuration)) != nil {
 			return
 		}
 	}
+}
+
+// pollPace spaces the passes by the shorter of the last two, so that one stall of the process is not multiplied by taskPollIdleRatio.
+type pollPace struct{ previousDuration time.Duration }
+
+// recordPass returns the delay before the next pass.
+func (p *pollPace) recordPass(readDuration time.Duration) time.Duration {
+	delay := taskPollIdleRatio * min(readDuration, p.previousDuration)
+	p.previousDuration = readDuration
+	return min(max(minTaskPollInterval, delay), maxRetryDelay)
 }
 
 // submitDueTasks makes one pass.
