@@ -107,7 +107,7 @@ func TestWriteTwoSiteFormatFixture(t *testing.T) {
 	w.putVersion("clip/0", "null version from before replication")
 	w.startReplication(west)
 	receiver := w.addTargets("hook")
-	w.storeEncryptedVersions()
+	w.storeEncryptedVersions(west)
 	w.storeAccessRules()
 	w.waitForReplica()
 	w.waitForEmptyBacklogs()
@@ -131,9 +131,11 @@ func TestWriteTwoSiteFormatFixture(t *testing.T) {
 }
 
 // storeEncryptedVersions uses the default key, and two generations of a named one.
-func (w *fixtureWriter) storeEncryptedVersions() {
+func (w *fixtureWriter) storeEncryptedVersions(replica *archive) {
 	w.putVersion("locked", "body", listAttributeHeaders()...)
-	w.MustRunCLI("encryption", "create-key", namedKey)
+	for _, site := range []*archive{w.archive, replica} {
+		site.MustRunCLI("encryption", "create-key", namedKey)
+	}
 	w.requireSuccess("PUT", "?encryption", "<ServerSideEncryptionConfiguration><Rule><ApplyServerSideEncryptionByDefault><SSEAlgorithm>aws:kms</SSEAlgorithm>"+
 		"<KMSMasterKeyID>"+namedKey+"</KMSMasterKeyID></ApplyServerSideEncryptionByDefault></Rule></ServerSideEncryptionConfiguration>")
 	for index, size := range []int{0, 1000, 30 << 10, 150 << 10} {
