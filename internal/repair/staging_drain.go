@@ -61,7 +61,11 @@ func (w *setWorker) pollDrain(ctx context.Context, end record.ExtentID) (progres
 	if err != nil {
 		return progress, err
 	}
+	reportCount := 0
 	for _, status := range w.pollDrives(ctx, pollInterval) {
+		if status.Incarnation != 0 {
+			reportCount++
+		}
 		ids = append(ids, slices.DeleteFunc(status.Unfinished, w.isTailRetained)...)
 	}
 	if progress.StagedExtentCount, err = w.countStagedExtents(ids, progress.EndExtent); err != nil {
@@ -73,7 +77,7 @@ func (w *setWorker) pollDrain(ctx context.Context, end record.ExtentID) (progres
 	}
 	// Each staged byte is on m+1 members, so the others have reported its extent.
 	pool := w.service.config.View.GetMap().GetSetPool(w.set.ID())
-	hasEnoughReports := pool != nil && w.getOfflineMembers().CountMembers() <= pool.ParityShards
+	hasEnoughReports := pool != nil && reportCount >= pool.DataShards
 	archiveContext, cancel := context.WithTimeout(ctx, drainArchiveTimeout)
 	defer cancel()
 	progress.IsComplete = hasEnoughReports && w.set.WaitUntilArchived(archiveContext) == nil
