@@ -19,7 +19,7 @@ import (
 	"github.com/poolstore/poolstore/internal/settings"
 )
 
-// These limits are listed in docs/reference/limits.md.
+// These limits are listed in docs/reference/limits.md and docs/internals/resource-limits.md.
 const (
 	// defaultMaxConnections take about 200 MiB with TLS.
 	defaultMaxConnections = 8192

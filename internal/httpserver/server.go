@@ -17,7 +17,7 @@ import (
 	"github.com/poolstore/poolstore/internal/socket"
 )
 
-// These limits are listed in docs/reference/limits.md.
+// These limits are listed in docs/reference/limits.md and docs/internals/resource-limits.md.
 const (
 	// maxHeadBytes is twice the limit of AWS, and fits the largest metadata with a long key and copy source.
 	// net/http adds 4 KiB to it, and does not count up to 4 KiB that it has read while the connection was idle.

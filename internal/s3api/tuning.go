@@ -2,7 +2,7 @@ package s3api
 
 import "time"
 
-// Request bodies that are held in memory. The limits are listed in docs/reference/limits.md.
+// Request bodies that are held in memory. The limits are listed in docs/reference/limits.md and docs/internals/resource-limits.md.
 const (
 	// maxSmallDocumentBytes is twice what AWS allows for the largest of them, a CORS configuration.
 	maxSmallDocumentBytes = 128 << 10

@@ -5,7 +5,7 @@ import (
 	"github.com/poolstore/poolstore/internal/queuewait"
 )
 
-// The parts of a listing, from the whole to the smallest. docs/reference/metrics.md describes them.
+// The parts of a listing, from the whole to the smallest. docs/internals/diagnostic-metrics.md describes them.
 var (
 	pageQueue       = queuewait.NewQueue("list_page")
 	firstRoundQueue = queuewait.NewQueue("list_round")
