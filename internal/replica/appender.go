@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"runtime"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -123,14 +124,14 @@ func (l *raftLoop) restartRaft(change func()) {
 	l.createRawNode()
 }
 
+// waitForWrites ends the Raft loop if the replica stops first, because each caller relies on a durable log.
 func (l *raftLoop) waitForWrites() {
 	for l.startWrite(); l.appender.busy; l.startWrite() {
 		select {
 		case write := <-l.appender.results:
 			l.finishWrite(write)
 		case <-l.group.ctx.Done():
-			l.recovery.polling = true // the state is not durable, so accept no further message
-			return
+			runtime.Goexit()
 		}
 	}
 }

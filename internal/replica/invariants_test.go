@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"errors"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
@@ -43,4 +45,22 @@ func TestViolatedInvariantStopsOnlyItsReplica(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Raft would otherwise start from entries that are not written, and the caller would take its change for durable.
+func TestRestartOfRaftEndsTheLoopIfItsWriteFails(t *testing.T) {
+	runCluster(t, 3, 3, func(t *testing.T, c *testCluster) {
+		c.commitCommands(3)
+		leader, hasReturned := c.getReplica(c.findLeader()), false
+		leader.events.push(func() {
+			leader.loop.restartRaft(func() {
+				leader.Fail(errors.New("the drive has failed"))
+				synctest.Wait() // for the end of the appender
+			})
+			hasReturned = true
+		})
+		<-leader.loopDone
+		require.False(t, hasReturned)
+		c.commitCommands(1)
+	})
 }
