@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"cmp"
 	"flag"
 	"io"
 	"net"
@@ -15,6 +16,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"github.com/poolstore/poolstore/internal/admin"
 	"github.com/poolstore/poolstore/internal/bench"
@@ -28,13 +30,19 @@ var (
 	replicatedRateFlag = flag.Float64("replicated-rate", 20_000, "PUTs a second in BenchmarkReplication")
 	existingCountFlag  = flag.Int64("existing-versions", 200_000, "versions that are stored before BenchmarkReplication pairs the sites")
 	siteRoundTripFlag  = flag.Duration("site-round-trip", 80*time.Millisecond, "round trip between the sites in BenchmarkReplication")
+	siteSpeedFlag      = flag.Float64("site-megabytes", 0, "MB a second that the link between the sites carries in the benchmarks of replication, or 0 for no limit")
 	phaseCountFlag     = flag.Int("replicated-phases", 3, "phases with a replica in BenchmarkReplication")
 	outageFlag         = flag.Duration("site-outage", time.Minute, "duration of the link's outage in BenchmarkReplication, or 0 for none")
 	compareFlag        = flag.Bool("compare-sites", true, "end BenchmarkReplication with a comparison of all versions")
 )
 
-// siteLink delays the bytes of each direction, and limits no rate.
-type siteLink struct{ isDown atomic.Bool }
+// siteLink delays the bytes of each direction.
+type siteLink struct {
+	isDown  atomic.Bool
+	limiter *rate.Limiter // of the requests of all connections
+}
+
+const linkChunkBytes = 256 << 10
 
 // listen returns a URL that leads to endpoint.
 func (l *siteLink) listen(b *testing.B, endpoint string) string {
@@ -44,15 +52,15 @@ func (l *siteLink) listen(b *testing.B, endpoint string) string {
 	go func() {
 		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
 			if dialed, err := net.Dial("tcp", endpoint); err == nil {
-				go l.copyDelayed(dialed, accepted)
-				go l.copyDelayed(accepted, dialed)
+				go l.copyDelayed(dialed, accepted, l.limiter)
+				go l.copyDelayed(accepted, dialed, rate.NewLimiter(rate.Inf, 0))
 			}
 		}
 	}()
 	return "http://" + listener.Addr().String()
 }
 
-func (l *siteLink) copyDelayed(destination io.WriteCloser, source io.Reader) {
+func (l *siteLink) copyDelayed(destination io.WriteCloser, source io.Reader, limiter *rate.Limiter) {
 	type chunk struct {
 		data    []byte
 		dueTime time.Time
@@ -60,12 +68,12 @@ func (l *siteLink) copyDelayed(destination io.WriteCloser, source io.Reader) {
 	chunks := make(chan chunk, 1024)
 	go func() {
 		defer close(chunks)
-		for buffer := make([]byte, 256<<10); ; {
+		for buffer := make([]byte, linkChunkBytes); ; {
 			count, err := source.Read(buffer)
 			if err != nil || l.isDown.Load() {
 				return
 			}
-			chunks <- chunk{slices.Clone(buffer[:count]), time.Now().Add(*siteRoundTripFlag / 2)}
+			chunks <- chunk{slices.Clone(buffer[:count]), time.Now().Add(limiter.ReserveN(time.Now(), count).Delay() + *siteRoundTripFlag/2)}
 		}
 	}()
 	for next := range chunks {
@@ -87,6 +95,7 @@ func startSitePair(b *testing.B) *sitePair {
 	shape, p := devcluster.PoolShape{NodeCount: 12, DriveCount: 1, SetSize: 6, Parity: 2}, &sitePair{}
 	p.east = harness.StartConfiguredCluster(b, devcluster.Config{Directory: b.TempDir()}, 1, shape)
 	p.west = harness.StartConfiguredCluster(b, devcluster.Config{Directory: b.TempDir()}, 1, shape)
+	p.link.limiter = rate.NewLimiter(cmp.Or(rate.Limit(*siteSpeedFlag*1e6), rate.Inf), linkChunkBytes)
 	var urls []string
 	for _, node := range p.west.Nodes {
 		urls = append(urls, p.link.listen(b, node.Endpoint))
@@ -107,6 +116,18 @@ func (p *sitePair) startReplication(b *testing.B) {
 		},
 	})
 	require.NoError(b, err)
+}
+
+func (p *sitePair) startTrafficAtWest(b *testing.B, workload bench.Workload) *bench.Traffic {
+	session, err := bench.Open(bench.Config{
+		Endpoints: p.west.GetURLs(), Credentials: bench.Credentials{AccessKey: p.west.AccessKey, SecretKey: p.west.SecretKey},
+		Directory: b.TempDir(), Bucket: "unreplicated", Seed: 2, Workload: workload, Connections: 1000,
+	})
+	require.NoError(b, err)
+	require.NoError(b, session.CreateBucket(b.Context()))
+	_, err = session.Load(b.Context(), *existingCountFlag/10)
+	require.NoError(b, err)
+	return session.StartTraffic(b.Context(), bench.TrafficOptions{Rate: *replicatedRateFlag})
 }
 
 func (p *sitePair) getBacklog(b *testing.B, client *admin.Client) replication.Backlog {
@@ -154,6 +175,10 @@ func BenchmarkReplication(b *testing.B) {
 	}
 
 	count := *existingCountFlag + sendPuts("no replica", *putDurationFlag, func() bool { return false })
+	// The sites share caches and cores, so a busy replica alone makes the primary's PUTs cost more.
+	westTraffic := p.startTrafficAtWest(b, workload)
+	count += sendPuts("no replica, beside PUTs at the other site", *putDurationFlag, func() bool { return false })
+	require.NoError(b, westTraffic.Stop().Err())
 	p.startReplication(b)
 	logRate("existing", count, p.waitForReplica(b))
 	for range *phaseCountFlag {
