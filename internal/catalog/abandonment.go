@@ -1,6 +1,9 @@
 package catalog
 
-import "github.com/poolstore/poolstore/internal/clustermap"
+import (
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/record"
+)
 
 // The opcodes with which an operator gives up what is lost. They need format version 5.
 const (
@@ -8,7 +11,21 @@ const (
 	OpMarkBodyLost
 	// OpDropLostPart deletes a part of an open upload whose body a restore has lost.
 	OpDropLostPart
+	OpRestoreAliases
 )
+
+// LossID changes whenever a set learns that any set has lost changes.
+type LossID struct {
+	SettingsRevision uint64           `json:"SettingsRevision"` // that has recorded the last loss
+	AbandonmentEpoch clustermap.Epoch `json:"AbandonmentEpoch"` // until whose fence a lost target's receipts could still remove aliases
+}
+
+// RestoreAliasesCommand is the payload of OpRestoreAliases. It stores each of Aliases that the set lacks although it has the version.
+type RestoreAliasesCommand struct {
+	Aliases []record.Key `json:"Aliases,omitempty"`
+	// CheckedAfter, unless it is zero, states that a scan which began after this loss has ended.
+	CheckedAfter LossID `json:"CheckedAfter,omitzero"`
+}
 
 // FenceAbandonedSetsCommand is the payload of OpFenceAbandonedSets. It removes Sets from every source list, voids
 // their receipts, and refuses each later seal or acquisition of an epoch up to Epoch. It may be repeated.

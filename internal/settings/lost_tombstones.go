@@ -35,6 +35,17 @@ func (s *Settings) GetTombstoneLossEpoch() (epoch clustermap.Epoch) {
 	return epoch
 }
 
+// GetTombstoneLossRevision returns the revision that has recorded the last loss, or zero if no set has lost changes.
+func (s *Settings) GetTombstoneLossRevision() (revision uint64) {
+	if tombstoneLosses.Count(s) == 0 {
+		return 0
+	}
+	for name := range tombstoneLosses.List(s) {
+		revision = max(revision, tombstoneLosses.GetRevision(s, name))
+	}
+	return revision
+}
+
 // MarkTombstonesLost records a loss of set at c.Epoch. It needs format version 5.
 func (c *Change) MarkTombstonesLost(set clustermap.SetID, generation uint64) {
 	previous := c.GetTombstoneLoss(set)

@@ -212,6 +212,15 @@ func listGuardGroups() []guardGroup {
 			{"return position < l.forgottenPosition", "return false"},
 			{"t.spans.mayHaveWritten(afterPosition, prefix, key)", "false"},
 		}},
+		{"catalog/statemachine", "Alias", [][2]string{
+			{"a.restoreImportedAliases(entries)", ""},
+			{"key.Kind() == record.KindAlias && a.state.hasHadLoss()", "false"},
+			{"if state.mayLackAliases() {", "if false {"},
+			{"== record.KindAlias && s.mayLackAliases()", "== record.KindAlias && false"},
+			{"first != nil { // unlike the scan", "first != nil && false { // unlike the scan"},
+			{"sequences = append(sequences, entry.key.Sequence())", "_ = entry"},
+			{", AbandonmentEpoch: s.AbandonmentEpoch}", "}"},
+		}},
 		{"catalog/statemachine", "PrefetchedMessage", [][2]string{
 			{"key.Kind() == record.KindAlias || key.Kind() == record.KindFence) {", "key.Kind() == record.KindAlias) {"},
 			{"(key.Kind() == record.KindAlias || key.Kind() == record.KindFence)", "key.Kind() == record.KindFence"},

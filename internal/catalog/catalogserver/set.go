@@ -260,6 +260,7 @@ func (s *Set) lead(ctx context.Context, runServices func(context.Context, *Set))
 		services.Go(func() { runServices(ctx, s) })
 	}
 	services.Go(func() { s.copyRetries(ctx) })
+	services.Go(func() { s.restoreAliasesAfterLosses(ctx) })
 	services.Go(func() { s.purgeRetriesPeriodically(ctx) })
 	s.leases.findExpired(nil, false, false)
 	ticker := time.NewTicker(maintenanceInterval)

@@ -12,6 +12,8 @@ func getLossOperation(op catalog.Opcode) operation {
 	switch op {
 	case catalog.OpMarkBodyLost:
 		return operation{keyWrite: newEntryHandler(decodeSequence, evaluateMarkBodyLost), minFormat: clustermap.FormatVersion5}
+	case catalog.OpRestoreAliases:
+		return operation{command: newJSONCommand(applyRestoreAliases), minFormat: clustermap.FormatVersion5}
 	case catalog.OpDropLostPart:
 		return operation{keyWrite: newEntryHandler(decodeLostPart, evaluateDropLostPart), ignoresBucket: true, minFormat: clustermap.FormatVersion5}
 	}

@@ -13,7 +13,7 @@ import (
 // An imported version has an ordinary sequence. If it also has an external ID, an alias record leads
 // from the hash of that ID to the sequence. The alias is under the version's key and has the
 // version's sequence, so it moves, and needs a tombstone, exactly when the version does. One entry
-// creates both, and one entry deletes both.
+// creates both, and one entry deletes both. For the loss of one of them, see lost_aliases.go.
 
 func getImportOperation(op catalog.Opcode) operation {
 	found := operation{isImport: true, minFormat: 2}
@@ -173,8 +173,10 @@ func (k *keyContext) findExternalVersion(externalID string) (*mergedRecord, erro
 	last := identity.AppendKey(nil)
 	if len(k.slotState.Sources) == 0 { // a second alias with that hash is rare
 		alias, err := k.findFirstRecord(last)
-		if alias == nil {
+		if err != nil {
 			return nil, err
+		} else if alias == nil {
+			return k.findVersionOfDeletedAlias(last, externalID)
 		}
 		if version, err := k.getAliasedVersion(alias.key.Sequence(), externalID); version != nil || err != nil {
 			return version, err
@@ -193,7 +195,7 @@ func (k *keyContext) findExternalVersion(externalID string) (*mergedRecord, erro
 			return version, err
 		}
 	}
-	return nil, nil
+	return k.findVersionOfDeletedAlias(last, externalID)
 }
 
 // getAliasedVersion returns the live version with sequence, unless it has another ID than externalID.

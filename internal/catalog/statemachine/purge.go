@@ -21,7 +21,9 @@ func applyPurgeTombstones(a *applyContext, slots clustermap.SlotRange) (hasMore 
 		slot, key := decodeTombstoneIndexKey(indexKey)
 		counters := a.editSlotCounters(slot)
 		counters.Records, counters.Tombstones = counters.Records-1, counters.Tombstones-1
-		a.delete(key)
+		if a.delete(key); key.Kind() == record.KindAlias && a.state.hasHadLoss() {
+			a.restoreAlias(key)
+		}
 		purgedCount++
 		if purgedCount == purgeBatchSize {
 			hasMore, upper = true, record.GetSuccessor(indexKey)

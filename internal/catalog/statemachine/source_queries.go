@@ -167,6 +167,9 @@ func serveReadSource(s *Store, payload []byte) (reply []byte, err error) {
 		if state.Epoch < request.sealEpoch {
 			return catalog.ErrReplicaBehind
 		}
+		if err := view.state.checkAliasesReadable(request.lower, s.set); err != nil {
+			return err
+		}
 		// A source that has released or regained the slot no longer has its bound.
 		if isStillSealed := state.Status == catalog.SlotSealed && request.sealEpoch == state.Epoch; isStillSealed {
 			highestReceipt = view.history.findBounds(request.mayOverlap).FindHighestSequence(

@@ -29,6 +29,8 @@ type setState struct {
 	// AbandonmentEpoch and AbandonedSets are those of the last catalog.FenceAbandonedSetsCommand.
 	AbandonmentEpoch clustermap.Epoch   `json:"AbandonmentEpoch,omitempty"`
 	AbandonedSets    []clustermap.SetID `json:"AbandonedSets,omitempty"`
+	// AliasesCheckedAfter is that of the last catalog.RestoreAliasesCommand that had one.
+	AliasesCheckedAfter catalog.LossID `json:"AliasesCheckedAfter,omitzero"`
 
 	settings *settings.Settings
 	// committed is non-nil while the batch that produced this state is being

@@ -66,6 +66,7 @@ func applyImport(a *applyContext, command importCommand) ([]byte, error) {
 			a.queueRemoteDelete(entry.Key, entry.Value, stored)
 		}
 	})
+	a.restoreImportedAliases(entries)
 	a.updateWalkReport(func(report *clustermap.WalkReport) {
 		if report.IsReceivedCounted {
 			report.Received.Add(received)
