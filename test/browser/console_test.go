@@ -223,14 +223,14 @@ func openLargeConsole(t *testing.T, isLeaderLost *atomic.Bool, buckets ...admin.
 		SampleLatency: func(context.Context) (int64, time.Duration) { return 0, 0 },
 		Now:           time.Now,
 		ListFailures: func(context.Context, admin.FailureCursor) (admin.FailurePage, error) {
-			failure := admin.Failure{Bucket: "videos", Key: markupKey + strings.Repeat("masters/", 20), VersionID: strings.Repeat("0", 32), Cause: markupKey}
+			failure := admin.Failure{Bucket: "videos", Key: markupKey + "\u202e\u200b" + strings.Repeat("masters/", 20), VersionID: strings.Repeat("0", 32), Cause: markupKey}
 			return admin.FailurePage{Failures: slices.Repeat([]admin.Failure{failure}, 1000)}, nil
 		},
 	}))
 	t.Cleanup(server.Close)
 	b.openURL(server.URL + console.PathPrefix)
 	b.submitLogin("admin", "secret")
-	b.waitForText("#failures", regexp.QuoteMeta(markupKey))
+	b.waitForText("#failures", regexp.QuoteMeta(markupKey+`\u202e\u200b`))
 	return b
 }
 

@@ -21,6 +21,11 @@ export function formatBytes(bytes) {
   return `${value.toFixed(exponent > 0 && value < 9.95 ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"][exponent]}`;
 }
 
+// Shows the characters that are invisible or that reorder their neighbours, so that two keys never look alike by them.
+// The joiners stay, because emoji and several scripts need them.
+export const formatKey = (key) =>
+  key.replace(/[\p{Cc}\p{Bidi_Control}\u00ad\u200b\u2060\ufeff]/gu, (character) => `\\u${character.charCodeAt(0).toString(16).padStart(4, "0")}`);
+
 export function createElement(tag, attributes, ...children) {
   const element = SVG_TAGS.has(tag) ? document.createElementNS("http://www.w3.org/2000/svg", tag) : document.createElement(tag);
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);

@@ -1,6 +1,6 @@
 // The object browser: the buckets, the objects under a prefix, or the versions of one object.
 import { formatRoute } from "./api.js";
-import { createBadge, createElement, createNote, createTable, formatBytes, getElement, patchChildren } from "./elements.js";
+import { createBadge, createElement, createNote, createTable, formatBytes, formatKey, getElement, patchChildren } from "./elements.js";
 import { listBuckets, listLatestVersions, listObjects, listVersions, prepareDownload, undeleteObject } from "./s3.js";
 
 // Undefined while the view is hidden. A reply for any earlier view is ignored.
@@ -8,8 +8,6 @@ import { listBuckets, listLatestVersions, listObjects, listVersions, prepareDown
 let view;
 
 const formatTime = (time) => time?.replace(/\.\d+Z$/, "Z") ?? "";
-// Shows the characters that are invisible or that reorder their neighbours, so that two keys never look alike by them.
-const formatKey = (key) => key.replace(/[\p{Cc}\p{Bidi_Control}]/gu, (character) => `\\u${character.charCodeAt(0).toString(16).padStart(4, "0")}`);
 const getDirectory = (path) => path.slice(0, path.lastIndexOf("/") + 1);
 const formatLocation = (parts) => formatRoute({ view: "objects", deleted: view.route.deleted, ...parts });
 const createLink = (parts, kind, text) => createElement("a", { href: formatLocation(parts), class: kind }, formatKey(text));

@@ -1,5 +1,5 @@
 import { formatRoute } from "./api.js";
-import { createBadge, createElement, createHeading, createNote, createNotedTable, createNotice, createStatistic, createTable, getTone } from "./elements.js";
+import { createBadge, createElement, createHeading, createNote, createNotedTable, createNotice, createStatistic, createTable, formatKey, getTone } from "./elements.js";
 
 export function renderRun({ run }) {
   if (!run) return [createHeading("No move has run", createNote("Start one with `poolstore rebalance start` or `poolstore decommission start POOL`."))];
@@ -11,7 +11,11 @@ export function renderRun({ run }) {
   ];
 }
 
-export const renderFailures = ({ failures }) => (failures ? createNotedTable("Failed or waiting versions", failures) : []);
+export function renderFailures({ failures }) {
+  if (!failures) return [];
+  const rows = failures.rows.map(([bucket, key, ...others]) => [bucket, formatKey(key), ...others]);
+  return createNotedTable("Failed or waiting versions", { ...failures, rows });
+}
 
 export function renderReport({ history: { report } }) {
   if (!report) return [];
@@ -19,7 +23,7 @@ export function renderReport({ history: { report } }) {
     createHeading("Report", createNote(report.title)),
     createTable("Account", report.account),
     report.runs ? createTable("Runs of this drain", report.runs) : "",
-    createNotice("neutral", report.verdict.join(" ")),
+    createNotice("neutral", formatKey(report.verdict.join(" "))),
     ...[...report.times, ...report.figures.map((figure) => `${figure.label}: ${figure.value}`)].map((line) => createElement("p", { class: "muted" }, line)),
   ];
 }
