@@ -1,9 +1,10 @@
 package catalogserver_test
 
 import (
+	"bytes"
 	"crypto/rand"
 	"errors"
-	"flag"
+	"log/slog"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -20,8 +21,6 @@ import (
 )
 
 const fillWriterCount = 32
-
-var runsSlowVoter = flag.Bool("slow-voter", false, "run the mass deletes beside a slow voter, whose course depends on the timing of compactions")
 
 // fillSmallCatalogs restarts set 1 on filesystems of capacityBytes, and stores versions with long keys until it refuses them.
 func (f *fixture) fillSmallCatalogs(capacityBytes int64) (deletes []*catalog.DeleteRequest) {
@@ -95,19 +94,45 @@ func TestVoterOfAFullSetHasRoomForASnapshot(t *testing.T) {
 	})
 }
 
-func TestSlowVoterOfAFullSetHasRoomForMassDeletes(t *testing.T) {
-	if !*runsSlowVoter {
-		t.Skip("a stress test; pass -slow-voter")
+// stallAwareDelay delays writes, except during a stall of Pebble's commits. A stalled commit holds a sync.Mutex,
+// whose waiters stop the clock of the synctest bubble, so a flush that slept then would never wake.
+type stallAwareDelay struct {
+	stalled atomic.Pointer[chan struct{}] // closed for a millisecond from the start of a stall
+}
+
+// Write takes the lines of the log.
+func (d *stallAwareDelay) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte("catalog writes wait for the database")) {
+		select {
+		case <-*d.stalled.Load():
+		default:
+			close(*d.stalled.Load())
+			time.AfterFunc(time.Millisecond, d.resetChannel)
+		}
 	}
+	return len(line), nil
+}
+
+func (d *stallAwareDelay) resetChannel() { d.stalled.Store(new(make(chan struct{}))) }
+
+func (d *stallAwareDelay) delayTableWrite(operation drivetest.Operation, name string) error {
+	if operation == drivetest.OperationWrite && strings.HasSuffix(name, ".sst") {
+		select {
+		case <-time.After(4 * time.Millisecond):
+		case <-*d.stalled.Load():
+		}
+	}
+	return nil
+}
+
+func TestSlowVoterOfAFullSetHasRoomForMassDeletes(t *testing.T) {
 	runWithFixture(t, 1, func(_ *testing.T, f *fixture) {
+		var delay stallAwareDelay
+		delay.resetChannel()
+		f.Logger = slog.New(slog.NewTextHandler(&delay, nil))
 		deletes := f.fillSmallCatalogs(32 << 20)
 		slow := f.Nodes[f.WaitForLeader(1).ID%catalogtest.SetSize+1]
-		slow.FS.SetFaultHook(func(operation drivetest.Operation, name string) error {
-			if operation == drivetest.OperationWrite && strings.HasSuffix(name, ".sst") {
-				time.Sleep(4 * time.Millisecond)
-			}
-			return nil
-		})
+		slow.FS.SetFaultHook(delay.delayTableWrite)
 		f.deleteConcurrently(deletes)
 		f.requireReplicaCatchesUp(slow)
 	})

@@ -5,6 +5,7 @@ package catalogtest
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -52,6 +53,8 @@ type Cluster struct {
 	View    *View
 	Gateway *Node
 	Nodes   map[clustermap.NodeID]*Node // those that are running
+	// Logger, if not nil, is that of the catalog servers which start afterwards.
+	Logger *slog.Logger
 
 	test    testing.TB
 	setSize int
@@ -140,6 +143,7 @@ func (c *Cluster) StartNode(id clustermap.NodeID, fs *drivetest.FS) *Node {
 		Packer:    node.Packer,
 		Bodies:    node.Extents,
 		Drives:    node.Extents,
+		Logger:    c.Logger,
 	})
 	c.Nodes[id] = node
 	if set := c.View.GetMap().GetSet(clustermap.SetID(int(id-1)/c.setSize + 1)); set != nil {
