@@ -78,5 +78,8 @@ appending. A full follower now declines appends while its log waits for a flush,
 | Also with one write at a time while it catches up (not kept) | 32 MiB | 3 of 38 |
 | With both changes, and the leader's own backlog | 32 MiB | 0 of 120 |
 
-Its course depends on Pebble's scheduling, so it runs only with `-slow-voter`. I guessed that the last failures were bursts while the follower caught up.
+Its course depends on Pebble's scheduling, so it first ran only with a flag. I guessed that the last failures were bursts while the follower caught up.
 A trace of one showed that the slow voter had become the leader, as the last one that was not full. A leader cannot lag, so its own backlog now always slows the writes.
+
+Repeated later, that test never failed, but hung in 1 of 118 runs. A stalled commit held Pebble's mutex while the slow flush slept, and a waiter for that mutex stops the clock of a synctest bubble.
+The delay now ends during a stall. The test then passed 300 of 300 runs, and is part of `make test`. Its schedule still varies from run to run.

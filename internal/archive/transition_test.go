@@ -1,7 +1,9 @@
 package archive_test
 
 import (
+	"fmt"
 	"net/http"
+	"syscall"
 	"testing"
 	"time"
 
@@ -9,17 +11,21 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/settings"
 	"github.com/poolstore/poolstore/internal/tier/tiertest"
 )
 
-func TestRestoreJustAfterATransitionLeaksNoRemoteObject(t *testing.T) {
+// countRemoteObjectsAfterRestore tiers one version after prepare, and restores its set as soon as the body is uploaded.
+func countRemoteObjectsAfterRestore(t *testing.T, prepare func(*nodetest.Cluster)) (objectCount int) {
 	nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
 		c.RequireApplied(control.Request{Kind: control.KindTierAdd, Name: "COLD", Tier: *tiertest.NewConfig("COLD")})
 		sendRequest(c, http.StatusOK, http.MethodPut, "/masters", nil)
 		sendRequest(c, http.StatusOK, http.MethodPut, "/masters/key", []byte("tiered"))
 		drainStaging(c)
+		prepare(c)
 		sendRequest(c, http.StatusOK, http.MethodPut, "/masters?lifecycle", []byte("<LifecycleConfiguration><Rule><Filter/><Status>Enabled</Status>"+
 			"<Transition><Days>0</Days><StorageClass>COLD</StorageClass></Transition></Rule></LifecycleConfiguration>"))
 		c.WaitUntil("the body is uploaded", func() bool { return len(c.Tier.ListKeys()) > 0 })
@@ -29,6 +35,24 @@ func TestRestoreJustAfterATransitionLeaksNoRemoteObject(t *testing.T) {
 		c.RequireApplied(c.NewSettingsRequest(settings.ReleaseDeletionHold{Sets: []clustermap.SetID{1}}))
 		time.Sleep(2 * time.Minute)
 		require.EqualValues(t, 1, getSummary(c, 1).Stored.Tiered)
-		require.Len(t, c.Tier.ListKeys(), 1)
+		objectCount = len(c.Tier.ListKeys())
 	})
+	return objectCount
+}
+
+func TestRestoreJustAfterATransitionLeaksNoRemoteObject(t *testing.T) {
+	require.Equal(t, 1, countRemoteObjectsAfterRestore(t, func(*nodetest.Cluster) {}))
+}
+
+func TestKnownIssueRestoreOfASuspendedArchiveLeaksRemoteObjects(t *testing.T) {
+	objectCount := countRemoteObjectsAfterRestore(t, func(c *nodetest.Cluster) {
+		failArchiveWrites(c.Servers, syscall.ENOSPC)
+		sendRequest(c, http.StatusOK, http.MethodPut, "/archive/unarchived", nil)
+		c.WaitForProblem(fault.ArchiveSuspended)
+	})
+	var violation error
+	if objectCount != 1 {
+		violation = fmt.Errorf("the tier has %d objects for one version", objectCount)
+	}
+	knownissue.ExpectFailure(t, "bug-suspended-archive-leaks-remote-objects.md", violation)
 }

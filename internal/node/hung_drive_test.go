@@ -14,6 +14,7 @@ import (
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
 
@@ -49,6 +50,35 @@ func requireOnlyHungDrive(c *nodetest.Cluster, s *nodetest.Server, path string) 
 	}
 	c.PutObjects(20, 100_000)
 	c.RequireObjectsReadable()
+}
+
+func TestKnownIssueEmptyDriveAtThePathOfAHungOneWaitsForIt(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		filesystem := c.Servers[1].Drives[0]
+		thaw := freezeDrive(filesystem)
+		defer thaw()
+		c.PutObjects(5, 1<<20)
+		c.WaitForProblem(fault.DriveHung)
+		filesystem.SetFaultHook(nil) // Only the operations on the old filesystem stay blocked.
+		names, err := filesystem.List(".")
+		require.NoError(t, err)
+		for _, name := range names {
+			require.NoError(t, filesystem.RemoveAll(name))
+		}
+		time.Sleep(5 * time.Minute)
+		var violation error
+		if status := c.GetStatus(); status.Health != control.Healthy {
+			violation = fmt.Errorf("the empty drive is not adopted: %v", status.Problems)
+		}
+		c.RequireObjectsReadable()
+
+		thaw()
+		c.CrashServers(c.Servers[1])
+		c.Servers[1].Drives[0] = drivetest.NewFS()
+		c.StartServers(c.Servers[1])
+		c.WaitUntilHealthy()
+		knownissue.ExpectFailure(t, "bug-hung-drive-blocks-its-path.md", violation)
+	})
 }
 
 func TestHungDriveIsNamedAndBlocksNothingElse(t *testing.T) {
