@@ -537,7 +537,7 @@ func (r *stressRun) injectForcedPromotion() error {
 	r.client.requestGate.Lock()
 	defer r.client.requestGate.Unlock()
 	d.LastLossTime = getTime()
-	if err := errors.Join(err, remote.repeatCommand("replication status --wait "+bucket), r.failBack(bucket),
+	if err := errors.Join(err, remote.repeatCommand("replication status --wait "+bucket), r.repeatCommand("replication promote "+bucket),
 		r.queryJSON("replication status "+bucket, &status), r.readBaseline([]string{bucket})); err != nil {
 		return err
 	}
@@ -547,19 +547,6 @@ func (r *stressRun) injectForcedPromotion() error {
 		}
 	}
 	r.recordDisaster(d)
-	return err
-}
-
-// failBack makes the cluster the primary again. A compliance retention that only it has stays, so the sites' locked buckets may differ.
-func (r *stressRun) failBack(bucket string) error {
-	isDifferent := false
-	err := r.repeatCommandUnless("replication promote "+bucket, func(c *command) bool {
-		isDifferent = bucket == lockedBucket && strings.Contains(c.Output, "differ")
-		return isDifferent
-	})
-	if isDifferent {
-		return r.repeatCommand("replication promote --compare-later " + bucket)
-	}
 	return err
 }
 
