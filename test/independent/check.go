@@ -66,7 +66,7 @@ func checkOperations(operations []*operation, disasters ...*disaster) violations
 }
 
 // checkVersionLists checks a history that begins with an empty key, and in which no change may be lost.
-func checkVersionLists(operations []*operation) violations {
+func checkVersionLists(operations []*operation, nextBaseline *operation) violations {
 	switch {
 	case len(operations) == 0:
 		return nil
@@ -75,7 +75,7 @@ func checkVersionLists(operations []*operation) violations {
 	case hasLongHistory(operations[0].Key):
 		return checkLongHistory(operations)
 	default:
-		return slices.Concat(checkListings(operations), checkLinearizability(operations), checkRestores(operations))
+		return slices.Concat(checkListings(operations), checkLinearizability(operations, nextBaseline), checkRestores(operations))
 	}
 }
 

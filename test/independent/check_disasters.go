@@ -111,13 +111,13 @@ func checkAcrossDisasters(operations []*operation, disasters []*disaster) (found
 	})
 	for index, d := range disasters {
 		before, baseline, after := d.splitOperations(remaining)
-		if found = append(found, checkVersionLists(before)...); isExpiringKey(key) { // Its rules go on during the audit, so it has no baseline.
+		if found = append(found, checkVersionLists(before, findListing(baseline))...); isExpiringKey(key) { // Its rules go on during the audit, so it has no baseline.
 			return found
 		}
 		found = append(found, checkBaseline(key, baseline, operations, disasters[:index+1])...)
 		remaining = append(d.buildBaselineWrites(baseline), after...)
 	}
-	return append(found, checkVersionLists(remaining)...)
+	return append(found, checkVersionLists(remaining, nil)...)
 }
 
 // splitOperations omits the requests between d.Start and the baseline. A write that spans d.End has waited for the baseline's audit.

@@ -18,7 +18,9 @@ type versionList []version
 // checkLinearizability searches for one order of a key's operations that respects real time and
 // explains every reply. A write with an unknown outcome may apply at any later time, or never.
 // Version listings take part unless a write overlapped them; checkListings covers those.
-func checkLinearizability(operations []*operation) (found violations) {
+//
+// nextBaseline is the listing after a disaster that follows the operations, or nil.
+func checkLinearizability(operations []*operation, nextBaseline *operation) (found violations) {
 	var calls []porcupine.Operation
 	var finalListing *operation
 	for _, o := range operations {
@@ -34,7 +36,7 @@ func checkLinearizability(operations []*operation) (found violations) {
 		Step: func(state, input, _ any) (bool, any) {
 			o := input.(*operation)
 			next, ok := state.(versionList).applyOperation(o)
-			if ok && o.isWrite() && finalListing != nil && !next.canLeadTo(finalListing.Entries) {
+			if ok && o.isWrite() && (finalListing != nil && !next.canLeadTo(finalListing.Entries) || nextBaseline != nil && !next.hasOrderOf(nextBaseline.Entries)) {
 				return o.isUnknown(), state // an unknown write that does not fit here counts as never applied
 			}
 			return ok, next
@@ -65,6 +67,20 @@ func (l versionList) canLeadTo(final []entry) bool {
 			index--
 		case v.ID == "" || slices.ContainsFunc(final, func(e entry) bool { return e.ID == v.ID }):
 			return false
+		}
+	}
+	return true
+}
+
+// hasOrderOf reports whether the versions that are both in l and in entries have the same order. Like canLeadTo, it only prunes the search.
+func (l versionList) hasOrderOf(entries []entry) bool {
+	newerIndex := -1
+	for _, v := range l {
+		if index := slices.IndexFunc(entries, func(e entry) bool { return e.ID == v.ID }); index >= 0 && v.ID != nullID {
+			if index < newerIndex {
+				return false
+			}
+			newerIndex = index
 		}
 	}
 	return true

@@ -72,7 +72,8 @@ type stressRun struct {
 	membershipMutex        sync.Mutex
 	pools                  []*pool
 	poolCount, serverCount int
-	hasAbandonedSet        bool
+	// mayHaveExtraRemoteObjects is set by an abandonment, which leaves them, and by a cut link, which delays uploads past their deletion.
+	mayHaveExtraRemoteObjects bool
 }
 
 func newStressCommand(outputDirectory *string) *cobra.Command {
@@ -229,7 +230,7 @@ func (r *stressRun) auditCluster(s scenario) error {
 	r.tierEndpoint = r.remote.getEndpoint()
 	err = errors.Join(auditBuckets(r.options, r.client, append(listBucketNames(), historiesBucket)), r.healCluster(),
 		r.repeatCommand("node check "+stopped[0].getName()), runScrub(r.options, r.client), r.requireNoPlaintext(r.listMembers()))
-	if r.hasAbandonedSet { // Its remote objects stay in the tier.
+	if r.mayHaveExtraRemoteObjects {
 		return err
 	}
 	return errors.Join(err, runTierAudit(r.options, r.client))

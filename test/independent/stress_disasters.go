@@ -398,7 +398,7 @@ func (r *stressRun) injectAbandonment(isWholePool bool) error {
 	}
 	markDegraded(r.listMembers(), disasterAbandonment)
 	sleepRandomly()
-	d.Start, r.hasAbandonedSet = getTime(), true
+	d.Start, r.mayHaveExtraRemoteObjects = getTime(), true
 	log.Print(line)
 	if err := r.runWithFault(func() error {
 		return r.repeatCommandUnless(line, func(c *command) bool {
@@ -552,6 +552,7 @@ func (r *stressRun) injectForcedPromotion() error {
 
 // cutSites drops the packets between the cluster and its second site, which is also its tier.
 func (r *stressRun) cutSites() error {
+	r.mayHaveExtraRemoteObjects = true
 	members, remote := r.listMembers(), []*server{r.remote}
 	return runTool("nft", formatDropRule(members, remote, (*server).getPort, 100)+formatDropRule(remote, members, (*server).getPort, 100))
 }
