@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/bench/s3client"
+	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/record"
@@ -24,6 +26,8 @@ import (
 const (
 	trackedBucket   = "tracked"
 	trackedKeyCount = 150
+	// mirroredBucket is a replica, so an alias leads to each of its versions. Each has the ID of a tracked key.
+	mirroredBucket, mirroredLink = "mirrored", 1
 )
 
 func listAbandonmentMutations() []mutation {
@@ -32,6 +36,7 @@ func listAbandonmentMutations() []mutation {
 		{"abandoned set stays a source", []edit{{"catalog/statemachine", `return source\.Set == set \}\)\n\t\t\tstate\.Retry`, "return false })\nstate.Retry"}},
 			`timeout waiting until the tracked keys are read`},
 		{"abandonment places no hold", []edit{insertAtStart("control", "settingsChanger", "placeDeletionHolds", "return nil")}, `has no deletion hold`},
+		{"lost aliases stay lost", []edit{insertAtStart("catalog/statemachine", "applyContext", "restoreAlias", "return")}, `is listed, but not found by its ID`},
 	}
 }
 
@@ -44,6 +49,7 @@ func TestAbandonedPool(t *testing.T) {
 		defer o.shutDown(cancel)
 		o.createCluster(seed)
 		require.NoError(t, o.getAgent().CreateBucket(ctx, clustermap.Bucket{Name: trackedBucket, Versioning: clustermap.VersioningEnabled}))
+		o.createMirroredVersions()
 		o.executeUntilApplied(control.Request{Kind: control.KindThrottle, Throttle: clustermap.Throttle{BytesPerSecond: 100_000}})
 		lostPool := getPoolName(o.random.IntN(poolCount))
 		o.waitUntilAnotherPoolVotes(lostPool)
@@ -57,7 +63,7 @@ func TestAbandonedPool(t *testing.T) {
 		if !o.abandonPool(lostPool, seed%2 == 0) {
 			return
 		}
-		readable := o.checkTrackedKeys()
+		readable, mirrored := o.checkTrackedKeys(), o.checkMirroredVersions()
 
 		survivors := o.servers
 		o.servers = slices.Concat(survivors, lost)
@@ -77,6 +83,7 @@ func TestAbandonedPool(t *testing.T) {
 			o.completeRun(control.Request{Kind: control.KindRebalanceStart})
 		}
 		require.Equal(t, readable, o.checkTrackedKeys())
+		require.Equal(t, mirrored, o.checkMirroredVersions())
 		o.checkCommands()
 	})
 }
@@ -98,12 +105,57 @@ func (o *operator) sendTrackedRequest(s *server, request s3client.Request, body 
 	conn := s3client.NewConn(s3client.Endpoint{Address: s.getEndpoint(), Dial: o.dialEndpoint},
 		s3client.Credentials{AccessKey: accessKey, SecretKey: secretKey}, 30*time.Second)
 	defer conn.Close()
-	request.Bucket = trackedBucket
+	request.Bucket = cmp.Or(request.Bucket, trackedBucket)
 	return conn.Exchange(request, body)
 }
 
 func getTrackedKey(index int) string   { return fmt.Sprintf("key-%03d", index) }
 func getTrackedBody(key string) string { return strings.Repeat(key, 300) }
+
+func (o *operator) createMirroredVersions() {
+	require.NoError(o.test, o.getAgent().CreateBucket(o.ctx, clustermap.Bucket{
+		Name: mirroredBucket, Versioning: clustermap.VersioningEnabled, Mirror: &clustermap.Mirror{SequenceBase: clustermap.ImportSequenceSpan},
+		Replication: &clustermap.Replication{Role: clustermap.RoleReplica, Link: mirroredLink, Peer: clustermap.PeerBucket{ClusterID: "other"}},
+	}))
+	for index := range trackedKeyCount {
+		o.mirrorVersion(index)
+	}
+}
+
+// mirrorVersion stores or updates an empty version, as a message of the other site does.
+func (o *operator) mirrorVersion(index int, tags ...clustermap.Pair) {
+	key := getTrackedKey(index)
+	version := record.Record{Immutable: record.Immutable{ModTime: 1, External: record.External{Pass: record.NativePass, ID: key}}, Mutable: record.Mutable{Tags: tags}}
+	message := catalog.MirrorVersions{Link: mirroredLink, ReadTime: time.Now().UnixNano(), Versions: []catalog.MirroredVersion{{Value: version.Encode()}}}
+	o.waitUntil("a version is mirrored", func() error {
+		gateway := o.findNewestNode(0)
+		bucket := gateway.GetAgent().GetSettings().GetBucket(mirroredBucket)
+		if bucket == nil {
+			return catalog.ErrNoSuchBucket
+		}
+		_, err := gateway.GetServices().Catalog.GetReplicationClient().MirrorVersions(o.ctx, catalog.Target{Bucket: bucket.ID, Key: key}, message.Encode(), catalog.Body{})
+		return err
+	})
+}
+
+// checkMirroredVersions returns the IDs of the listed versions, each of which must be found by its ID.
+func (o *operator) checkMirroredVersions() (ids []string) {
+	o.waitUntil("the mirrored versions are read", func() error {
+		listing, err := o.sendTrackedRequest(o.drawServer(), s3client.Request{Method: http.MethodGet, Bucket: mirroredBucket, Query: []s3client.Field{{Name: "versions"}}}, "")
+		ids = nil
+		for index := 0; index < trackedKeyCount && err == nil; index++ {
+			if key := getTrackedKey(index); bytes.Contains(listing, []byte("<Key>"+key+"</Key>")) {
+				ids = append(ids, key)
+				_, err = o.sendTrackedRequest(o.drawServer(), s3client.Request{
+					Method: http.MethodGet, Bucket: mirroredBucket, Key: key, Query: []s3client.Field{{Name: "tagging"}, {Name: "versionId", Value: key}},
+				}, "")
+				require.NotEqual(o.test, http.StatusNotFound, s3client.GetStatus(err), "%s is listed, but not found by its ID", key)
+			}
+		}
+		return err
+	})
+	return ids
+}
 
 // moveTrackedKeys writes each key once, between starts, stops and reversals. It returns during the last of those commands, or soon after.
 func (o *operator) moveTrackedKeys(lostPool string) {
@@ -113,6 +165,7 @@ func (o *operator) moveTrackedKeys(lostPool string) {
 			key := getTrackedKey(index)
 			_, err := o.sendTrackedRequest(o.drawServer(), s3client.Request{Method: http.MethodPut, Key: key}, getTrackedBody(key))
 			require.NoError(o.test, err)
+			o.mirrorVersion(index, clustermap.Pair{Name: "updated"}) // a revision at the owner, while the alias may be on a source
 		}
 		if run := o.getMap().Run; run != nil && run.Kind == clustermap.RunRebalance {
 			_ = o.execute(control.Request{Kind: control.KindRebalanceStop}) // The run may have ended.
