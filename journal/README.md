@@ -20,6 +20,8 @@ of writing; [docs/](../docs) describes the current product.
 | [cache-size](cache-size.md) | The default size of the catalog cache |
 | [change-feed](change-feed.md) | Events and the second site, on one outbox |
 | [replication-round-trips](replication-round-trips.md) | A replication backlog waited for round trips |
+| [replication-costs](replication-costs.md) | What replication costs, for a busy site and for a long history |
+| [lost-aliases](lost-aliases.md) | Versions that had lost the aliases of their IDs in an abandonment |
 | [even-voters](even-voters.md) | 2m+2 voters, so that a set starts with m absent |
 | [installation](installation.md) | Installation that converges |
 | [log-admission](log-admission.md) | Admitting a set's background entries by their cost |

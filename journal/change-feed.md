@@ -75,5 +75,4 @@ A backlog drains slower than those writes arrive, so that rate cannot be sustain
 | A replica's body that is damaged in another way than by a restore is not sent again, until a move and `accept-loss` have given it up. | Let repair mark it, as the scan does. |
 | A version that the primary cannot read holds up its key's newer ones. | Send it as a lost body once repair has given up. |
 | A site's key is a full admin key. | A permission for the routes between sites alone. |
-| During a move at the replica, a message reads its sources once or twice for each version, in turn. | Read a key's aliases as one page. |
 | `ObjectRestore:Delete` has no test, and no test runs the hourly sweep of fences on a cluster. | |

@@ -62,7 +62,7 @@ A limit of 90 s ended the earlier build's runs before their backlog, and the hos
 The two sites' servers now take 20 to 22 cores, beside the clients and the delaying proxy. Catching up at twice that rate of writes is missed too, and so is a third more CPU at the primary: it is about half more.
 
 What stands in the way is the replica's applier, on each of six voters: three seeks, one read and four writes for a message. The next steps are to find the anchor as the key's newest version,
-which saves one seek, and to let the leader alone evaluate a message, as it does an unread removal.
+which saves one seek, and to let the leader alone evaluate a message, as it does an unread removal. [The next entry](replication-costs.md) continues from here.
 
 MinIO 2025-01-20 on those 12 cores, with one process of six drives (4+2) at each site on a busy SSD, `MINIO_API_REPLICATION_PRIORITY=fast`, the same keys and the same round trip.
 Its lag is the time until a HEAD finds each of 30 probe objects at the replica, in one run of 15 s:
