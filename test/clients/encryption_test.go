@@ -5,12 +5,17 @@ package clients
 import (
 	"bytes"
 	"crypto/rand"
+	"fmt"
+	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/bench"
@@ -82,6 +87,30 @@ func TestClientsEncryptDuringADecommissionWithANodeKilled(t *testing.T) {
 	cluster.RequireCleanAudit(session)
 }
 
+// findStoredTexts kills nodes, and returns those of texts of which one of their files has a piece. Compression could hide a whole text.
+func findStoredTexts(t *testing.T, nodes []*devcluster.Node, texts ...string) (found []string) {
+	const pieceBytes = 10
+	require.NoError(t, devcluster.KillNodes(nodes...))
+	searchFile := func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		content, err := os.ReadFile(path)
+		for _, text := range texts {
+			for piece := range slices.Chunk([]byte(text), pieceBytes) {
+				if len(piece) == pieceBytes && !slices.Contains(found, text) && bytes.Contains(content, piece) {
+					found = append(found, text)
+				}
+			}
+		}
+		return err
+	}
+	for _, node := range nodes {
+		require.NoError(t, filepath.WalkDir(node.Drives[0], searchFile))
+	}
+	return found
+}
+
 func TestSessionTrafficUnderAPolicyAQuotaAndEncryptionSurvivesFaultsInADecommission(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartConfiguredCluster(t, devcluster.Config{Directory: t.TempDir(), HasRootKey: true}, 1, harness.SmallShape)
@@ -108,6 +137,18 @@ func TestSessionTrafficUnderAPolicyAQuotaAndEncryptionSurvivesFaultsInADecommiss
 	require.NoError(t, loaded.Err())
 	require.NoError(t, session.Snapshot(t.Context()))
 
+	// The probes are bodies with a known text: one in its record, one in a stripe, and one in parts.
+	remote := addTier(t, cluster, "COLD", func(writer http.ResponseWriter, _ *http.Request) http.ResponseWriter { return writer })
+	probeText, probeDirectory := rand.Text(), t.TempDir()
+	for _, count := range []int{4, 4000, 400_000} {
+		writeFile(t, probeDirectory, fmt.Sprint(count), bytes.Repeat([]byte(probeText), count))
+	}
+	secrets := []string{probeText, cluster.SecretKey, remote.SecretKey, issued[1]}
+	admin.runCommand("s3", "mb", "s3://probes")
+	admin.runCommand("s3api", "put-bucket-lifecycle-configuration", "--bucket", "probes", "--lifecycle-configuration",
+		`{"Rules": [{"Status": "Enabled", "Filter": {"Prefix": "tiered/"}, "Transitions": [{"Days": 0, "StorageClass": "COLD"}]}]}`)
+	admin.runCommand("s3", "cp", "--recursive", probeDirectory, "s3://probes/moved/")
+
 	_, err = cluster.AddPool(t.Context(), harness.SmallShape)
 	require.NoError(t, err)
 	newNodes := cluster.Nodes[len(oldNodes):]
@@ -117,7 +158,8 @@ func TestSessionTrafficUnderAPolicyAQuotaAndEncryptionSurvivesFaultsInADecommiss
 	cluster.MustRunCLI("decommission", "start", "pool-1")
 	for _, killed := range [][]*devcluster.Node{oldNodes[:1], newNodes[:1], cluster.Nodes} {
 		cluster.MustRunCLI("encryption", "rotate")
-		require.NoError(t, devcluster.KillNodes(killed...))
+		admin.runCommand("s3", "cp", "--recursive", probeDirectory, "s3://probes/tiered/")
+		require.Empty(t, findStoredTexts(t, killed, secrets...))
 		require.NoError(t, cluster.StartNodes(t.Context(), killed...))
 		cluster.WaitUntilHealthy(2 * time.Minute)
 	}
@@ -125,7 +167,7 @@ func TestSessionTrafficUnderAPolicyAQuotaAndEncryptionSurvivesFaultsInADecommiss
 	cluster.MustRunCLI("migration", "throttle", "max")
 	cluster.MustRunCLI("decommission", "status", "pool-1", "--wait")
 	require.Zero(t, traffic.Stop().RefusalCount)
-	require.NoError(t, devcluster.KillNodes(oldNodes...))
+	require.Empty(t, findStoredTexts(t, oldNodes, secrets...), "the retired pool")
 	cluster.RequireCleanAudit(session)
 
 	target := newPlainEndpoint(cluster, newNodes[0].Endpoint)
@@ -135,4 +177,15 @@ func TestSessionTrafficUnderAPolicyAQuotaAndEncryptionSurvivesFaultsInADecommiss
 	require.Contains(t, editor.requireFailure(append(upload, "--sse", "AES256")...), "AccessDenied")
 	cluster.MustRunCLI("bucket", "quota", "set", "masters", "1MiB")
 	require.Contains(t, editor.requireFailure(upload...), "QuotaExceeded")
+
+	for _, key := range []string{"tiered/4", "tiered/4000", "tiered/400000"} {
+		waitForStorageClass(t, cluster.ConnectS3(newNodes[0]), "probes", key, "COLD")
+	}
+	require.Empty(t, findStoredTexts(t, newNodes, secrets...))
+	// The tier has no root key, so it shows that the search finds a plain body and a plain secret.
+	plainText := rand.Text()
+	_, err = remote.ConnectS3(remote.Nodes[0]).PutObject(t.Context(),
+		&s3.PutObjectInput{Bucket: new("remote"), Key: new("plain"), Body: strings.NewReader(strings.Repeat(plainText, 4000))})
+	require.NoError(t, err)
+	require.ElementsMatch(t, []string{plainText, remote.SecretKey}, findStoredTexts(t, remote.Nodes, append(secrets, plainText)...))
 }

@@ -112,7 +112,7 @@ func (r slowResponse) Write(data []byte) (int, error) {
 func addTier(
 	t *testing.T, cluster *harness.Cluster, name string,
 	wrapResponse func(http.ResponseWriter, *http.Request) http.ResponseWriter,
-) {
+) *harness.Cluster {
 	remote := harness.StartCluster(t, 1, harness.SmallShape)
 	newGoSDK(t, newPlainEndpoint(remote, remote.Nodes[0].Endpoint), "remote").createVersionedBucket()
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: remote.Nodes[0].Endpoint})
@@ -123,6 +123,7 @@ func addTier(
 	result := harness.RunCLI(t, append(cluster.GetCLIEnvironment(), "POOLSTORE_TIER_SECRET_KEY="+remote.SecretKey),
 		"tier", "add", name, "--url", server.URL, "--bucket", "remote", "--access-key", remote.AccessKey)
 	require.Zero(t, result.ExitCode, result.Stderr)
+	return remote
 }
 
 func waitForStorageClass(t *testing.T, client *s3.Client, bucket, key string, expected types.StorageClass) {
