@@ -138,6 +138,7 @@ of writing; [docs/](../docs) describes the current product.
 | [moves-and-recovery](reviews/moves-and-recovery.md) | A model's reading of the new moves, the archive and the ways out |
 | [access-sites-and-faults](reviews/access-sites-and-faults.md) | A model's review of access, the archive and the second site, and its runs under faults on real processes |
 | [encryption-speed-and-archive](reviews/encryption-speed-and-archive.md) | A model's review of encryption, the faster moves and the archive's files |
+| [routes-and-encryption](reviews/routes-and-encryption.md) | A model's check of every route against every kind of principal, and its review of encryption and the console |
 | [byte-path](reviews/byte-path.md) | A model's review of least busy shards, the retry without parity and slow nodes |
 | [format-5](reviews/format-5.md) | A model's review of each change for format version 5, and of each changed fault test |
 | [format-5-faults](reviews/format-5-faults.md) | A model's check of the promises on real processes, after the changes for format version 5 |

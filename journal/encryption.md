@@ -51,9 +51,16 @@ Three choices were made from the code and not measured alone: reads push the ext
 the limits of inline (4 KiB) and buffered (8 MiB) bodies grew by the overhead, because those two sizes are common.
 
 A decommission of 500,000 small versions without clients, on 12 cores and tmpfs (`poolbench move --workload small --pools 1 --no-rebalance --rate 0 --throttle max`), took 3.5, 3.8 and 3.5 s plain, and 3.3, 3.3 and 3.6 s encrypted.
-It moved 5.4% more bytes, because each body has 57 more. A move of large bodies was not measured; they have 0.05% more.
+It moved 5.4% more bytes, because each body has 57 more.
 
-The cost of [policies](policies.md) was measured again, in one run on 12 reserved cores: a PUT took 3.2 to 9.2% more CPU, 6.3% on average, and a GET from 13% less to 6% more. That target of 5% is still not met.
+A decommission of 7.5 GB of `archive`, on 32 cores and tmpfs at 1277b05f, in turn. The host withheld CPU time, and the rates follow that, not the cipher. The network carried 2.31 to 2.32 bytes for each in all runs.
+
+| | MB/s | CPU, ns for each byte | Seconds that the CPUs waited for the host, in the whole run |
+|---|---|---|---|
+| Plain | 964, 1,467, 1,639, 1,148 | 16.0, 12.2, 11.6, 12.6 | 38, 10, 1, 153 |
+| Encrypted | 859, 1,752, 1,049, 1,895 | 13.6, 11.2, 12.8, 10.4 | 131, 3, 176, 0 |
+
+The cost of [policies](policies.md) was measured again, in one run on 12 reserved cores: a PUT took 3.2 to 9.2% more CPU, 6.3% on average, and a GET from 13% less to 6% more. [Packing them](policies.md#packed-policies) came later.
 
 ## What failed
 

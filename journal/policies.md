@@ -28,7 +28,7 @@ mc cannot remove a public access block, so `mc anonymous set download` fails on 
 
 The target is at most 5% more CPU time for a request, with 10,000 buckets that each have a policy. In both benchmarks the key has a policy too, each bucket's has four statements, and each request picks a random bucket.
 
-**It is not shown to be met: the cost is about 3 to 6%.** All runs shared their machine with other work.
+All runs shared their machine with other work. The first ones gave 3 to 6%; [packed policies](#packed-policies) met the target in their one complete run.
 
 `BenchmarkPolicyCost` in `test/s3` loads two clusters at once with 1 KiB objects. A GET costs about 150 µs, and a PUT 400 µs. The profiles' figure is the added share of `auth.Authorize` and of the collector's marking.
 
@@ -41,7 +41,25 @@ The target is at most 5% more CPU time for a request, with 10,000 buckets that e
 The two clusters differ by more than their policies, since a GET was often cheaper with them. Half of a PUT's difference is not explained by the profiles.
 `BenchmarkAuthorization` in `internal/s3api` times authorization alone. In one run of the first build, a GET's took 2.2 µs without policies and 8.8 µs with them, and a PUT's 2.7 and 12.1 µs.
 
-The time is spread over the first reads of a parsed policy's many small allocations, which suggests cache misses. The next steps are a run on an idle machine, and packing each policy into a few allocations.
+The time is spread over the first reads of a parsed policy's many small allocations, which suggests cache misses.
+
+### Packed policies
+
+The two clusters now exchange their roles halfway, which cancels their difference. The key has the `write` permission in both. That showed the GET, not the PUT, to be over the target.
+A parsed policy was about 20 allocations with pointers. It is now one string beside its text (1277b05f). In the order of the runs, on 12 cores with the drives in memory:
+
+| Build | GET | PUT | Other work on the machine |
+|---|---|---|---|
+| Before | +6.2% | +3.9% | on other cores |
+| Packed | +4.6% | +2.8% | on other cores |
+| Before | +5.0% | +2.9% | on the same cores |
+| Packed | +6.1, +1.3, +23.8% | +4.7, +4.8, +18.9% | on the same cores. These are its first rounds; it hit a time limit before the exchange. |
+| Before | +6.4% | +2.9% | on the same cores |
+
+**One complete run is thin evidence for a margin of 0.4 points,** since the earlier build's runs span 1.4. A GET still takes about 6 µs more. It allocates four times for its policies: the resource's ARN,
+a variable's expansion twice, and the client's address, which is printed and parsed again. No profile was taken after the change.
+
+Rejected on paper: sharing equal conditions between policies helps only those from one template, and flat arrays with indexes leave nine allocations.
 
 ## What failed
 
