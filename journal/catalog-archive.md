@@ -41,6 +41,25 @@ The first version wrote every block to all k+m drives, at most every 3 s. On 3+1
 A worker kept its slot while its removals waited, and each of the waits at a run's start and end took a whole interval. Now small blocks are m+1 copies on drives that take turns, the first blocks after a quiet period
 are not delayed, a fast log shortens the interval, and the worker frees its slot after the imports.
 
+### Measured again
+
+[The manual](../docs/internals/archive.md#cost) has the runs. A move of large bodies took 5 s longer at 26 s and also at 81 s, and its targets' disks were busy for the same 24 s with and without the archive.
+So the cost is idle time, not disk time. My first reading of the short runs, 8.5% of the sustained rate, was wrong: progress counts removals, which lag by up to 3 s.
+
+After a flow's last copy, its source now asks both archives to drop their spacing. The three builds ran side by side on a machine with a load of 80 to 560:
+
+| 6,500 versions, 4.9 GB, commit 98f475e1 | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| No archive | 25.7 s | 49.5 s | 36.1 s |
+| Archive, always spaced | 32.0 s | 56.1 s | 41.8 s |
+| Archive, expedited at the end | 30.1 s | 53.4 s | 41.2 s |
+
+**That gains 0.6 to 2.7 s, where I expected 5.** In process, with small bodies only, the end fell from 1.5 to 4.2 s to about 0.7 s. On the emulator the last steps still came 3 s apart, and the last was one large body.
+By reading, a body in segments waits for every batch that has copied a part of it, *including that batch's removals*, and meanwhile is not in flight, so `hasStartedLastCommits` is false.
+Ending that wait when the segments are saved should remove the rest. It was not tried.
+
+With bodies of 1 KB, the archive adds 13% to the bytes written, and by [an earlier run](small-version-costs.md) about half of that is checkpoints. The further seeks and bytes come to about 4% of the eight disks' time.
+
 ## The time of a restore
 
 The aim is 130 million versions in 30 minutes. **A quarter of that took 102 s** (a3e09697, 32 quiet cores, 3+1 emulated disks, one run), which scales to 7 minutes.

@@ -45,3 +45,4 @@ Six processes in two pools, on a loaded machine, one run each. One node got 3,50
 - A request whose source is down fails after 10 s. The owner's and the gateway's retries used to add up to about 20 s. It can also end up to 2 s later than its source returns.
 - Uploads that were in progress when their set failed keep their buffers until they time out, though in that set's share. Listings keep theirs in their client's share.
 - A set whose catalog answers, while its drives do not, is not stalled.
+- A burst can still take a key's slots before they are exchanged. With a pool paused, one gateway got 9,000 PUTs for it in three bursts, and 3,431 for other sets from the same key. One of those got 503 after 1 s, during the first burst; the cause is presumed.
