@@ -158,6 +158,7 @@ of writing; [docs/](../docs) describes the current product.
 | [review-proofs-and-protocols](reviews/review-proofs-and-protocols.md) | Ways around the import's proof and the replacement of drives; hedged listings, unread deletes and staged cells |
 | [review-reads-and-imports](reviews/review-reads-and-imports.md) | Concurrent source reads, imports that bypass the leader, and the rolling upgrade |
 | [review-tests-and-libraries](reviews/review-tests-and-libraries.md) | Whether corrected tests are as strict as before; the use of Raft and Pebble against their sources |
+| [splits-and-races](reviews/splits-and-races.md) | A model's review of the splits of `replica` and `extent`, a quoted `"*"`, and which packages ran with the race detector |
 
 ## Bugs and their causes
 
