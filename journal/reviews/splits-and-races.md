@@ -10,7 +10,7 @@ A model that wrote none of the code read these commits. To compare the splits, i
 | 81e418b8, relays and steal | A relay declines before it sends, so the caller gets `ErrNotSent`. | no defect |
 | `poolbench report`, except its plot | Merging, states, ratios and the verdict. | no defect |
 | `staging drain` | It took the extents from its own poll, and the count of silent drives from any poll. | fixed in 4e6d4625, without a test |
-| Changed lines of tests, from a5cfc29d to badf887e | Assertions, limits and workloads. The renames of 2b098185 were not read. | none is less strict |
+| Changed lines of tests, from a5cfc29d to badf887e | Assertions, limits and workloads. The renames of 2b098185 were not read. | `TestSlowVoterOfAFullSetHasRoomForMassDeletes` now lifts its delay for 1 ms at each stall, which would otherwise stop the simulated clock. It ran only on request before. No other is less strict. |
 | The rewording of [the guarantees](../../docs/guarantees.md) | A diff of words, and the names of the tests. | no promise has changed |
 
 ## A quoted asterisk
