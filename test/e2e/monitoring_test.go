@@ -8,6 +8,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -45,7 +48,18 @@ func TestAlertsAndDashboardUseOnlyExportedMetrics(t *testing.T) {
 		devcluster.Config{Directory: t.TempDir(), CatalogDirectory: t.TempDir(), HasAuditLogs: true}, 2, harness.SmallShape)
 	cluster.LoadVersions(bench.Small(), 100)
 	fetchURL(t, cluster.Nodes[0].GetURL(), "", "") // an S3 error
-	cluster.MustRunCLI("target", "add", "unused", "--webhook", cluster.Nodes[0].GetURL())
+	// A target's counters appear with its first event.
+	cluster.MustRunCLI("target", "add", "refusing", "--webhook", cluster.Nodes[0].GetURL())
+	client, bucket := cluster.ConnectS3(cluster.Nodes[0]), aws.String("poolbench")
+	_, err := client.PutBucketNotificationConfiguration(t.Context(), &s3.PutBucketNotificationConfigurationInput{
+		Bucket: bucket, SkipDestinationValidation: aws.Bool(true),
+		NotificationConfiguration: &types.NotificationConfiguration{QueueConfigurations: []types.QueueConfiguration{
+			{QueueArn: aws.String("arn:aws:sqs:us-east-1:000000000000:refusing"), Events: []types.Event{types.EventS3ObjectCreated}},
+		}},
+	})
+	require.NoError(t, err)
+	_, err = client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: bucket, Key: aws.String("key")})
+	require.NoError(t, err)
 	namePattern := regexp.MustCompile(`\bpoolstore_\w+`)
 	var used []string
 	for _, name := range []string{"alerts.yml", "grafana-dashboard.json"} {

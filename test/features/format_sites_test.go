@@ -52,7 +52,7 @@ func checkSitesFixture(t *testing.T, path string, hasLostSSDs bool) {
 	}
 	east.startStoredNodes()
 	if hasLostSSDs {
-		waitUntil(t, "status names the command", func() bool { return strings.Contains(east.RunCLI("status").Stdout, "poolstore set restore") })
+		waitUntil(t, "the voters have started", func() bool { return east.RunCLI("set", "restore", "1", "--dry-run").ExitCode == 0 })
 		east.MustRunCLI("set", "restore", "1", "--yes")
 	}
 	east.waitUntilReady()
