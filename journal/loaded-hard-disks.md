@@ -19,7 +19,7 @@ Without clients, with disks three times slower, 14.5 GB from one of three pools 
 |---|---|---|---|
 | 0 to 4 | 82 to 97% | 13 to 60% | All streams read their first buffers. |
 | 4 to 28 | 99%, falling to 26% | 92 to 100% | The targets transfer 83% of the time, and seek for the rest. |
-| 28 to 36 | under 40% | one full, one idle | One target got 1.25 times the other's bytes, because cuts lie between slot groups. |
+| 28 to 36 | under 40% | one full, one idle | One target got 1.29 times the other's bytes, because cuts lie between slot groups. |
 | 36 to 42 | idle | idle | The last imports, and then the removals, wait for the catalogs' archives. |
 
 So a mean over a short move hid full disks. The ends cost a few seconds whatever the size, and the imbalance shrinks with it.
