@@ -54,6 +54,46 @@ and a separate process that only slept woke 1.1 ms late at p90 and 4 to 5 ms at 
 A profile of the servers is flat: 15% copies, 12% AES, 7% checksums, 7% page faults and 28% system calls. We found nothing to remove that would change this.
 The handoff also holds requests for 100 to 300 ms, which is 1% of a move of 20 s.
 
+## At full speed, on a quiet machine with 32 cores
+
+### The streams' own gain, and their cost
+
+The patched build drained 87 GB from one pool into two under 100 requests a second, and changed the number of streams every 14 s. The first 4 s of each period are left out, and so is the move's end. The audit was clean.
+
+| Period | Streams | Each target disk: written, read, in MB/s | Targets busy | Source: MB/s, busy | Cold GET p99, ms | The read at the disk, p99 | Small PUT p99 |
+|---|---|---|---|---|---|---|---|
+| After the move | | | | | 26 | 27 | 15 |
+| 1 | 10 | 56, 45 | 72% | 86, 79% | 42 | 26 | 46 |
+| 2 | 15 | 62, 57 | 84% | 101, 90% | 75 | 25 | 89 |
+| 3 | 10 | 55, 68 | 87% | 85, 74% | 53 | 21 | 71 |
+| 4 | 15 | 62, 53 | 84% | 98, 85% | 117 | 26 | 124 |
+
+Fifteen streams write 12% more, but transfer only 5% more with the read-backs, which lag into the next period. The true gain lies between the two, from two periods each.
+**They also double the clients' p99 on this machine,** whose cores were 73 to 80% busy. The time at the disk does not change, so we kept them for nodes with cores of their own. That is an inference:
+no such cluster has run them. Neither number holds the p99 limit here. The rebalance has no alternation.
+
+### The long run
+
+[Performance](../docs/performance.md#on-emulated-disks) has the run of 41adc79b. Against 4f39d674's short run, the sustained shares rose from 69% and 50% to 81% and 70%, and the cold GETs' ratios from 1.14 and 1.55 to 1.38 and 3.4.
+The length of the moves, the streams and the nodes' SSDs all differ between the two. The decommission took 94 s, short of two minutes, because loading its 284 GB took five minutes.
+
+### Memory and random bodies
+
+Both are `poolbench hdd move --seed 1` on 9cc8d3a4, with the catalogs on one tmpfs, and one run each.
+
+| Further flags | Result |
+|---|---|
+| `--zero-bodies --max-size 1GiB --rate 100 --drives 12 --disk-gib 4 --pools 1 --no-rebalance --slowdown 8 --versions 40000 --baseline 0` | A node peaked at 1,848 MiB while 33 GB moved. The audit was clean. The targets were busy 62%, so their queues may not all have been full at once. |
+| `--max-size 256MB --versions 14000 --baseline 2s --sample 1` | Random bodies: 18,868 read back after both moves, with no discrepancy. The moves took 13.4 and 15.5 s, and their dry runs said 10 and 11. |
+
+## What stands in the way
+
+| Gap | Obstacle |
+|---|---|
+| The decommission's rate under clients | The source is 74 to 90% busy and the targets 72 to 87%, so each waits for the other at times. More streams would fill them, but the shared cores are nearly full too. |
+| The clients' p99 | 12 ms of CPU time for each MB, on cores that all nodes share. |
+| A whole move's share | The first reads, the last streams and two waits for the archive: about 10 s. |
+
 ## Our own mistakes
 
 - A load of 293 GB filled the tmpfs that all nodes shared as their SSD, since each sized its staging for all of it. The sets diverted their writes, and the run was void. `--ssd-size` now gives each node its own.
