@@ -115,7 +115,7 @@ func checkAcrossDisasters(operations []*operation, disasters []*disaster) (found
 			return found
 		}
 		found = append(found, checkBaseline(key, baseline, operations, disasters[:index+1])...)
-		remaining = append(d.buildBaselineWrites(baseline), after...)
+		remaining = slices.Concat(d.buildBaselineWrites(baseline), d.repeatLostRetentions(operations, baseline), after)
 	}
 	return append(found, checkVersionLists(remaining, nil)...)
 }
@@ -225,6 +225,17 @@ func (d *disaster) buildBaselineWrites(baseline []*operation) (writes []*operati
 		writes = append(writes, o)
 	}
 	return writes
+}
+
+// repeatLostRetentions returns, with unknown outcomes, the retentions that the baseline lacks. The primary adopts those that its replica has.
+func (d *disaster) repeatLostRetentions(operations, baseline []*operation) (repeated []*operation) {
+	readVersions := readAttributes(baseline)
+	for _, o := range operations {
+		if read, isRead := readVersions[o.VersionID]; o.Kind == kindPutRetention && o.mayHaveApplied() && d.canLoseChange(o) && isRead && !read.HasRetention {
+			repeated = append(repeated, &operation{Kind: o.Kind, Key: o.Key, VersionID: o.VersionID, Start: d.End, End: d.End})
+		}
+	}
+	return repeated
 }
 
 // mayLackEvent reports whether a disaster can have lost o with its event, or the version that o deletes.

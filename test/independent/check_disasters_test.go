@@ -61,6 +61,7 @@ func TestDisasterExcusesOnlyWhatItCanHaveLost(t *testing.T) {
 		"lost retention":               {"unreadable-version", func(f *fixture, _ *disaster) { f.operation["put"].Sent.HasRetention = true }},
 		"stale read before the loss":   {"not-linearizable", func(f *fixture, _ *disaster) { f.operation["earlier get"].Received = first }},
 		"stale read after the loss":    {"not-linearizable", func(f *fixture, _ *disaster) { f.operation["later get"].Received = first }},
+		"retention that nobody set":    {"not-linearizable", func(f *fixture, _ *disaster) { f.operation["later get"].Received.HasRetention = true }},
 		"unnamed version without body": {"unexpected-status", loseBody},
 	} {
 		f, d := newAbandonmentFixture()

@@ -43,6 +43,12 @@ func checkLinearizability(operations []*operation, nextBaseline *operation) (fou
 		},
 		Equal: func(a, b any) bool { return slices.Equal(a.(versionList), b.(versionList)) },
 	}
+	// Without a final listing, nothing prunes the writes with unknown outcomes. Most were never applied, and that search is short.
+	if nextBaseline != nil && porcupine.CheckOperationsTimeout(model, slices.DeleteFunc(slices.Clone(calls), func(call porcupine.Operation) bool {
+		return call.Input.(*operation).isUnknown()
+	}), searchTimeout) == porcupine.Ok {
+		return nil
+	}
 	switch porcupine.CheckOperationsTimeout(model, calls, searchTimeout) {
 	case porcupine.Illegal:
 		found.addf("not-linearizable", operations[0].Key, "no order of the %d operations explains the replies", len(calls))
