@@ -141,6 +141,7 @@ of writing; [docs/](../docs) describes the current product.
 | [encryption-speed-and-archive](reviews/encryption-speed-and-archive.md) | A model's review of encryption, the faster moves and the archive's files |
 | [routes-and-encryption](reviews/routes-and-encryption.md) | A model's check of every route against every kind of principal, and its review of encryption and the console |
 | [byte-path](reviews/byte-path.md) | A model's review of least busy shards, the retry without parity and slow nodes |
+| [last-changes-of-format-5](reviews/last-changes-of-format-5.md) | A model's review of the last changes, and a test run that was starved |
 | [format-5](reviews/format-5.md) | A model's review of each change for format version 5, and of each changed fault test |
 | [format-5-faults](reviews/format-5-faults.md) | A model's check of the promises on real processes, after the changes for format version 5 |
 | [independent-check](independent-check.md) | A second client and checker for the promises, and its runs |
