@@ -244,6 +244,9 @@ func (RotateKeys) Apply(c *Change) error {
 		return ErrNoEncryption
 	case id != state.RootKeyID && state.RootKeyID != "" && state.RewrapRevision == 0:
 		return errors.New("the last change of the root key is still rewrapping the secrets; see `poolstore encryption status`")
+	case id != state.RootKeyID && state.PreviousRootKeyID != "" && id != state.PreviousRootKeyID: // The settings name only one previous key.
+		return fmt.Errorf("the last change of the root key has not ended, so root key %s is still needed; bring back the nodes and sets "+
+			"that `poolstore encryption status` waits for, and rotate again once it no longer names that key", state.PreviousRootKeyID)
 	case id != state.RootKeyID:
 		encryptionStates.Put(c, "", Encryption{RootKeyID: id, PreviousRootKeyID: state.RootKeyID, AbandonedRootKeyIDs: state.AbandonedRootKeyIDs})
 	}
