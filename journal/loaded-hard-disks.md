@@ -92,7 +92,7 @@ Both are `poolbench hdd move --seed 1` on 9cc8d3a4, with the catalogs on one tmp
 |---|---|
 | The decommission's rate under clients | The source is 74 to 90% busy and the targets 72 to 87%, so each waits for the other at times. More streams would fill them, but the shared cores are nearly full too. |
 | The clients' p99 | 12 ms of CPU time for each MB, on cores that all nodes share. |
-| A whole move's share | The first reads, the last streams and two waits for the archive: about 10 s. |
+| A whole move's share | The first reads, the last streams and two waits for the archive: 2 s of that rebalance, and 13 s of that decommission. |
 
 ## Our own mistakes
 
