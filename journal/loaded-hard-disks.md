@@ -94,6 +94,8 @@ Both are `poolbench hdd move --seed 1` on 9cc8d3a4, with the catalogs on one tmp
 | The clients' p99 | 12 ms of CPU time for each MB, on cores that all nodes share. |
 | A whole move's share | The first reads, the last streams and two waits for the archive: 2 s of that rebalance, and 13 s of that decommission. |
 
+Two runs are missing: a long one without clients, and one with so few nodes that most cores stay idle. The second would show whether p99 holds where each node has its own cores.
+
 ## Our own mistakes
 
 - A load of 293 GB filled the tmpfs that all nodes shared as their SSD, since each sized its staging for all of it. The sets diverted their writes, and the run was void. `--ssd-size` now gives each node its own.
