@@ -11,3 +11,6 @@
 The command then waits for the archive, since a body without its record would be lost as well.
 
 **Tests.** `internal/archive/staging_drain_test.go`. `TestSSDsMayBeLostAsSoonAsADrainReturns` fails without the wait.
+
+**A later race,** fixed in 4e6d4625. A poll judged its reports by the worker's shared state of the members, which a concurrent poll could have changed.
+`TestDrainIgnoresTheReportsOfAConcurrentPoll` puts such a poll between the two steps. With that commit reverted, it failed in 20 of 20 runs.
