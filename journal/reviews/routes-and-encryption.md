@@ -38,5 +38,6 @@ The console makes only text nodes and attributes from users' text, and each link
 Left as it is:
 
 - In a notice of the console, text between two backticks becomes `code`, also within a key.
-- A node that has missed the start of encryption stores plain bodies until it learns of it. The manual now says so.
-- A second replacement of the root key, before the first has ended, makes `encryption status` forget the oldest key.
+- A node that has missed the start of encryption stores plain bodies until it learns of it. The manual now says so. [Reproduced](../bugs/bug-stale-gateway-misses-the-start-of-encryption.md).
+
+A second replacement of the root key, before the first had ended, made `encryption status` forget the oldest key. The review left that too, but with a further fault it could lose bodies. It is [now refused](../bugs/bug-second-root-key-replacement.md).
