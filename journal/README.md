@@ -137,6 +137,7 @@ of writing; [docs/](../docs) describes the current product.
 | [review-changed-fault-tests](reviews/review-changed-fault-tests.md) | Are the changed fault tests as strict as before? |
 | [review-manual](reviews/review-manual.md) | Following the manual word for word |
 | [moves-and-recovery](reviews/moves-and-recovery.md) | A model's reading of the new moves, the archive and the ways out |
+| [final-check](reviews/final-check.md) | A model's check of the final build on real processes, with disasters, and what nobody tested |
 | [access-sites-and-faults](reviews/access-sites-and-faults.md) | A model's review of access, the archive and the second site, and its runs under faults on real processes |
 | [encryption-speed-and-archive](reviews/encryption-speed-and-archive.md) | A model's review of encryption, the faster moves and the archive's files |
 | [routes-and-encryption](reviews/routes-and-encryption.md) | A model's check of every route against every kind of principal, and its review of encryption and the console |
