@@ -193,6 +193,18 @@ Each machine runs one node of every pool, so a role's figures include four other
 - **The rate no longer falls near the end of a rebalance.** Its last three tenths ran at 463, 529 and 397 thousand a second. A target imported only 15,000 a second, half of the 31,000 on 80 machines; we did not trace why.
 - The decommission ran at 876,000 to 1,366,000 a second from its third tenth to its sixth. Its first 9 s and last 17 s moved a sixth of its work.
 
+## Emulated hard disks under 300 requests a second: 41adc79b
+
+One run on one machine, with a clean audit, **not valid**. [loaded-hard-disks](loaded-hard-disks.md) has the traces. No later build has run on many machines, because the project's machine time was spent.
+
+| | Rebalance | Decommission |
+|---|---|---|
+| **Seconds; the limit** by the disk time that clients leave | **132; 104** | **94; 57** |
+| Disks busy: sources, targets | 31%, 93% | 65%, 76% |
+| The 32 cores that 48 nodes share | 52 to 56% | 76 to 82% |
+| What stands in the way | the target's disks are full | no full resource; the start, the end, and unequal targets in a short move |
+| Cold GET p99 ratio | 1.38 | 3.4, with the clients waiting for the shared cores |
+
 ## What stands in the way
 
 | Move | Times the limit | Obstacle | The measurement that shows it |
