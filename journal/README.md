@@ -35,6 +35,7 @@ of writing; [docs/](../docs) describes the current product.
 | [renames](renames.md) | Technical terms for the metaphors among the identifiers; not applied yet |
 | [several-pools](several-pools.md) | One run for several pools, into named pools |
 | [tunnels](tunnels.md) | One way around a failed link |
+| [final-comparison](final-comparison.md) | Format 5 against f5cd6ea, the first working version and MinIO, with every run |
 | [cold-clusters](cold-clusters.md) | Connections ahead of requests, and searches that slow dials cause |
 | [small-version-costs](small-version-costs.md) | What a small version costs by stage; deferred compactions, and a flow's start in stages |
 | [unread-removals](unread-removals.md) | Removing moved records unread |
