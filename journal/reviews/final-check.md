@@ -22,7 +22,7 @@ The product was frozen at cc434d3a. f706da97 adds three lines, which refuse a th
 
 | Check of cc434d3a | Operations | Result |
 |---|---|---|
-| A rolling upgrade from f5cd6ea, a rollback and `cluster upgrade`, in mid-move | 156,027 | passed |
+| A rolling upgrade from f5cd6ea, a rollback and `cluster upgrade`, in mid-move; again on f706da97 | 156,027, 129,239 | passed |
 | `run-operator.sh`, `run-devices.sh`, `run-partitions.sh` | 87,774, 92,629, 93,053 | passed |
 | `run-import.sh`, with 22,007 compared versions | | passed |
 | The 14 scripts that had shown the bugs of f5cd6ea, and 3 variants | | None shows its bug. Two stop at `import finish`, which now needs a manifest; they pass with `--accept-unlisted-keys`. |
@@ -38,12 +38,19 @@ Each stress run has tiering, Object Lock, events, a second site, changing polici
 | cc434d3a | 2+1 | 15: abandonments, promotions, power losses | 258,253 | 107,670 | 2 false violations (1) |
 | cc434d3a | 2+1 | 12: restores, overrides, damage | 196,144 | 136,952 | passed |
 | cc434d3a | 2+1, 3+1; no SSDs, no encryption | 36: all kinds | 351,466 | 236,521 | 1 `unavailable` (2) |
+| cc434d3a | **80 processes:** five pools of 12+4; a rebalance, a decommission, the old pool destroyed | 83: kills, pauses, partitions | 420,986 | 29,839 | passed |
+| f706da97 | 3+2, 3+1 | 13: disasters | 247,383 | 99,350 | passed |
+| f706da97 | 3+1, 2+1, 3+2 | 27: all kinds | 282,581 | 112,486 | passed |
+| f706da97 | 2+1, at six times the requested rate | 21: power losses, partitions, old devices, restores | 583,711 | 181,459 | passed |
+| f706da97 | 2+1 | 112: restores, new and missing root keys | 599,564 | 42,701 | **timed out** (3) |
 
-These 6 runs had 1,654,523 operations and 156 faults, and retired 61 pools. They had 11 abandonments, 1 restores under writes, 6 forced promotions,
-5 damaged bodies, 14 overrides of sets and 4 of the control group.
+These 11 runs had 3,788,748 operations and 412 faults, and retired 92 pools. They had 17 abandonments, 12 restores under writes, 10 forced promotions,
+6 damaged bodies, 22 overrides of sets and 7 of the control group.
 
 1. The checker's mistakes: a lost retention that returned from the replica, and a search that timed out. The same history passes the corrected checker.
 2. A listing failed after 11.5 s, with one node's drives full. Nodes of every pool stalled for over 4 s at that time, so the machine's load is the presumed cause.
+3. A decommission at 2 to 4 MiB/s had moved about half of its 418 MB after 10 minutes, with a restart of all nodes in every other fault. It never stopped moving.
+   The kept cluster was started again and audited, except for its long histories. That history has no violation but the missing final steps.
 
 ## The extra remote objects
 
@@ -51,7 +58,7 @@ These 6 runs had 1,654,523 operations and 156 faults, and retired 61 pools. They
 |---|---|---|
 | [One object of over 1 MiB](../leads/lead-extra-remote-object.md), after kills | An interrupted transition. | Kills during 40 transitions of 2 MiB left 17 extra objects. They were gone about a minute later, as documented. That run's own disks are gone, so this stays an inference. |
 | One small object at d97c262d, after lost SSDs | Probably the leak above, and not the kept extents that [were presumed](../independent-check.md#the-stress-scenario). | The leak outlasted `cluster release-extents`. |
-| 9 objects at fd33dbb5, after cut links to the tier | Probably uploads that arrived after their timeout and their deletion, which is repeated after an hour. | Their times fit the retransmissions after the cuts. |
+| 9 objects at fd33dbb5, after cut links to the tier | Uploads that arrived after their timeout and their deletion, which is repeated after an hour. | The kept cluster was started again after that hour, and deleted exactly 9. |
 
 ## The checker can fail
 
@@ -68,7 +75,7 @@ It accepts `target_differs` only if it has corrupted devices during that run. It
 
 ## Not tested
 
-- Separate machines, hard disks, more than 80 processes, and more than about 3,000 requests a second.
+- Separate machines, hard disks, more than 80 processes, and a requested rate above 3,000 operations a second.
 - A power loss that drops unsynced direct writes: the loop devices keep them.
 - An override that loses writes, `cluster recover control --powered-off` and `--keep`, and an abandoned pool that still runs.
 - Copying lost versions back from the replica. After a loss, the scenario runs only `replication repair`.
