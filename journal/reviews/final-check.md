@@ -83,3 +83,7 @@ It accepts `target_differs` only if it has corrupted devices during that run. It
 - `set lost --catalog` is the source of what an abandonment may lose. The check shows that it names every missing version, not that a named one was on no other set.
 - Disasters during an upgrade or an import, and at the second site, which is one node.
 - Quotas, roles, sessions and OIDC, clock errors, and SDKs' retries under faults.
+
+## Simulation seeds
+
+3,000 seeds of `TestSeeds` ran on f706da97. Seed 1419 [failed before its audit](../bugs/bug-missing-read-back-delays-transitions.md). The other scenarios ran only their usual 60 or 200 seeds.
