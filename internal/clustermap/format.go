@@ -17,15 +17,17 @@ const (
 	BaseFormatVersion FormatVersion = 2
 	// FormatVersion3 only selects how a state machine applies the entries of an old log.
 	FormatVersion3 FormatVersion = 3
-	// FormatVersion4 is that of the last release.
+	// FormatVersion4 is the first version from which a rolling upgrade works.
 	FormatVersion4 FormatVersion = 4
 	// OldestActiveFormatVersion is the lowest version that this build writes and sends. It reads the data of
 	// lower versions, and raises them to this one.
 	OldestActiveFormatVersion = FormatVersion4
-	// FormatVersion5 must be active before a node stores or sends anything that version 4 does not define.
+	// FormatVersion5 is that of the last release.
 	FormatVersion5 FormatVersion = 5
+	// FormatVersion6 must be active before a node stores or sends anything that version 5 does not define.
+	FormatVersion6 FormatVersion = 6
 	// NewestFormatVersion is the highest version that this build can read and write.
-	NewestFormatVersion FormatVersion = 5
+	NewestFormatVersion FormatVersion = 6
 )
 
 // FormatRange is the format versions, inclusive, at which a build can be a member of a cluster.

@@ -21,14 +21,12 @@ import (
 	"github.com/poolstore/poolstore/test/harness"
 )
 
-// lastReleasedFormat is that of the only release from which a rolling upgrade must work.
-const lastReleasedFormat = clustermap.FormatVersion4
-
 // releasedCommits has the release that introduced each format version.
 var releasedCommits = map[clustermap.FormatVersion]string{
 	2: "c9eed71aebb8e1dc7a31f777de009d69fe80a661",
 	3: "c2996e1ed5559738a33e6ed063e7d09609c31b7b",
 	4: "f5cd6ea28cbe4458503aa87d2c24a63259ddc108",
+	5: "86652148d06e9a30c503c152e0eb9affe85abf61",
 }
 
 // buildRelease builds a release from the repository's history, which a shallow clone may lack.
@@ -92,7 +90,16 @@ func (c *mixedCluster) prepareSlowMove(versionCount int64) {
 
 func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 	t.Parallel()
-	oldBinary := buildRelease(t, lastReleasedFormat)
+	testRollingUpgrade(t, clustermap.FormatVersion5)
+}
+
+func TestRollingUpgradeFromTheOldestActiveFormat(t *testing.T) {
+	t.Parallel()
+	testRollingUpgrade(t, clustermap.OldestActiveFormatVersion)
+}
+
+func testRollingUpgrade(t *testing.T, releasedFormat clustermap.FormatVersion) {
+	oldBinary := buildRelease(t, releasedFormat)
 	newBinary, err := os.Executable()
 	require.NoError(t, err)
 	c := startMixedCluster(t, oldBinary)
@@ -110,14 +117,14 @@ func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 	c.restartNodes(newBinary, halves[0]...)
 	c.waitForStatus()
 	c.MustRunCLI("decommission", "start", "pool-1")
-	c.waitForMovedVersions("half upgraded", lastReleasedFormat)
+	c.waitForMovedVersions("half upgraded", releasedFormat)
 	c.requireRefusal("support no newer format version", "cluster", "upgrade")
 	c.restartNodes(newBinary, halves[1]...)
-	c.waitForMovedVersions("all nodes upgraded", lastReleasedFormat)
+	c.waitForMovedVersions("all nodes upgraded", releasedFormat)
 	c.restartNodes(oldBinary, halves[0]...)
-	c.waitForMovedVersions("half rolled back", lastReleasedFormat)
+	c.waitForMovedVersions("half rolled back", releasedFormat)
 	c.restartNodes(oldBinary, halves[1]...)
-	c.waitForMovedVersions("rolled back", lastReleasedFormat)
+	c.waitForMovedVersions("rolled back", releasedFormat)
 	c.restartNodes(newBinary, c.Nodes...)
 	c.waitForStatus()
 	c.MustRunCLI("cluster", "upgrade")

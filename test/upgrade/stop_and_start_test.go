@@ -125,10 +125,10 @@ func TestEarlierReleaseRefusesADriveThatALoneNodeHasOpened(t *testing.T) {
 
 func TestRollingUpgradeNeedsTheNewestFormatOfTheLastRelease(t *testing.T) {
 	t.Parallel()
-	lastBinary := buildRelease(t, lastReleasedFormat)
+	lastBinary := buildRelease(t, clustermap.OldestActiveFormatVersion)
 	newBinary, err := os.Executable()
 	require.NoError(t, err)
-	c := startMixedCluster(t, buildRelease(t, lastReleasedFormat-1))
+	c := startMixedCluster(t, buildRelease(t, clustermap.OldestActiveFormatVersion-1))
 	c.session = c.LoadVersions(bench.Mixed(), 100)
 	c.restartNodes(lastBinary, c.Nodes...)
 	c.requireRollingUpgradeRefused(lastBinary, newBinary)
