@@ -79,6 +79,8 @@ func listGuardGroups() []guardGroup {
 			{"a.advancePosition()\n\tmutable, err", "mutable, err"},
 		}},
 		{"catalog/catalogclient", "catalog/catalogserver UnreadDelete", [][2]string{{"len(deleted) == 0", "true"}}},
+		{"catalog/statemachine", "catalog/catalogserver DistinctVersionIDs", [][2]string{{"a.skipPositions(getSetOffset(a.store.set))", "a.skipPositions(1)"}}},
+		{"catalog/statemachine", "OffsetOfASet", [][2]string{{" && skip.Count != getSetOffset(s.set)", ""}}},
 		{"catalog/statemachine", "GuardsOfLifecycle", [][2]string{
 			{"revision != guard.SettingsRevision", "false"},
 			{"newer == nil && err == nil", "false && newer == nil"},

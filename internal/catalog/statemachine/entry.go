@@ -151,6 +151,9 @@ func decodeRaiseFormat(payload []byte) (clustermap.FormatVersion, error) {
 }
 
 func applyRaiseFormat(a *applyContext, version clustermap.FormatVersion) ([]byte, error) {
+	if a.formatVersion < clustermap.FormatVersion6 && version >= clustermap.FormatVersion6 {
+		a.skipPositions(getSetOffset(a.store.set)) // A set without room for that is at a random position already.
+	}
 	a.formatVersion = max(a.formatVersion, version)
 	return nil, nil
 }

@@ -250,7 +250,8 @@ func (k *keyContext) findVersion(selector catalog.Selector) (*mergedRecord, erro
 		return k.findExternalVersion(selector.ExternalID)
 	case selector.IsLatest():
 		return k.findLatestVersion()
-	case selector.IsNotNull && k.bucket.IsMirror:
+	case selector.IsNotNull && (k.bucket.IsMirror || k.bucket.SequenceBase != 0 && k.formatVersion >= clustermap.FormatVersion6):
+		// A listing reveals the sequence of an imported version as its marker, but that is not its ID.
 		return k.findVersionByID(selector.Sequence.FormatID())
 	}
 	version, err := k.getRecord(k.encodeKey(record.KindVersion, selector.Sequence))

@@ -74,24 +74,11 @@ func applyKeepExtents(a *applyContext, command catalog.KeepExtentsCommand) (stru
 	return struct{}{}, nil
 }
 
-// applySkipPositions also expires every request ID. The outcome of a request from before lost entries is unknown.
 func applySkipPositions(a *applyContext, command catalog.SkipPositionsCommand) (struct{}, error) {
-	if command.Count >= clustermap.ImportSequenceSpan-min(a.position, clustermap.ImportSequenceSpan) {
+	if !a.skipPositions(command.Count) {
 		return struct{}{}, fmt.Errorf("%w: cannot skip %d positions at position %d", catalog.ErrInvalidRequest, command.Count, a.position)
 	}
-	a.position += command.Count
-	a.pruneRequests()
-	a.updateState(func(state *setState) {
-		state.PositionSkips = state.PositionSkips.AppendSkip(clustermap.PositionSkip{Index: a.entryIndex, Position: a.position, Count: command.Count})
-	})
 	return struct{}{}, nil
-}
-
-// HasUsedPositionsAfter reports whether the store has applied a key write or a skip above index.
-// index must be at least the one at which the store was opened.
-func (s *Store) HasUsedPositionsAfter(index uint64) bool {
-	skips := *s.positionSkips.Load()
-	return s.keyWriteIndex.Load() > index || len(skips) > 0 && skips[len(skips)-1].Index > index
 }
 
 // GetPositionSkips implements replica.HistoryKeeper.
