@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -64,6 +65,14 @@ func (p *Policy) ListPrincipals() (names []PrincipalName) {
 		}
 	}
 	return names
+}
+
+// NamesPrincipal reports whether a statement names the key, or the role or one of its sessions. p may be nil.
+func (p *Policy) NamesPrincipal(principal PrincipalName) bool {
+	return p != nil && strings.Contains(string(p.statements), principal.KeyID+principal.RoleName) &&
+		slices.ContainsFunc(p.ListPrincipals(), func(name PrincipalName) bool {
+			return name.KeyID == principal.KeyID && name.RoleName == principal.RoleName
+		})
 }
 
 // CheckForIdentity returns an error unless p can be the policy of a key, a role or a session.

@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"cmp"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -225,7 +226,7 @@ func startProvider(t *testing.T) *testProvider {
 }
 
 func (p *testProvider) signToken(t *testing.T, key *jose.JSONWebKey, changes map[string]any) string {
-	claims := map[string]any{"iss": p.URL, "aud": []string{"poolstore"}, "sub": "u-17", "email": "ada@example.com",
+	claims := map[string]any{"iss": p.URL, "aud": []string{"poolstore"}, "sub": "u-17", "email": "ada@example.com", "email_verified": true,
 		"exp": time.Now().Add(time.Hour).Unix(), "realm": map[string]any{"groups": []string{"staff", "editors"}}}
 	maps.Copy(claims, changes)
 	payload, err := json.Marshal(claims)
@@ -269,6 +270,9 @@ func TestWebIdentityNeedsAValidTokenWithTheClaimsOfItsRole(t *testing.T) {
 		provider.signToken(t, key, map[string]any{"exp": time.Now().Unix() - 1}):                                  "ExpiredTokenException",
 		provider.signToken(t, key, map[string]any{"realm": map[string]any{"groups": "editors-in-training"}}):      accessDenied,
 		provider.signToken(t, key, map[string]any{"email_verified": false}):                                       accessDenied,
+		provider.signToken(t, key, map[string]any{"email_verified": nil}):                                         accessDenied,
+		provider.signToken(t, key, map[string]any{"azp": "other"}):                                                accessDenied,
+		provider.signToken(t, key, map[string]any{"azp": "poolstore"}):                                            "",
 	} {
 		require.Equal(t, expectedCode, assume(token).Error.Code, "%.600s", token)
 	}
@@ -286,6 +290,39 @@ func TestWebIdentityNeedsAValidTokenWithTheClaimsOfItsRole(t *testing.T) {
 
 	g.commitCommand(t, settings.RemoveProvider{Name: "company"})
 	require.Equal(t, accessDenied, assume(valid).Error.Code)
+	require.ErrorContains(t, addProvider.Apply(g.committed.Load().BeginChange(clustermap.NewestFormatVersion)), "still trusts the removed provider")
+	g.commitCommand(t, settings.UpdateRole{RoleSpec: settings.RoleSpec{Name: testRole, Policy: parseTestPolicy(t, allowAll), MaxSessionSeconds: 3600}})
 	g.commitCommand(t, addProvider)
 	require.Equal(t, "InvalidAccessKeyId", g.getCode(t, session, http.MethodGet, "/videos?location"), "a later provider has the same name")
+}
+
+func TestClaimsCompareExactly(t *testing.T) {
+	provider, g := startProvider(t), newTestGateway(Config{})
+	g.commitCommand(t, settings.AddProvider{ProviderSpec: settings.ProviderSpec{Name: "company", Issuer: provider.URL, ClientID: "poolstore"}})
+	g.putRole(t, settings.RoleSpec{Provider: "company", Claims: map[string]string{"team": "9007199254740993"}},
+		allowAll+`,'Condition':{'StringEquals':{'jwt:sub':'u-17'}}`)
+	// encoding/json takes the last of two names that differ in letter case, and sorts "ſ" after "s".
+	assume := func(claims map[string]any) *stsResponse {
+		claims["team"] = cmp.Or(claims["team"], any(9007199254740993))
+		return new(g.callSTS(t, aws.Credentials{}, "AssumeRoleWithWebIdentity", "WebIdentityToken", provider.signToken(t, provider.key.Load(), claims)))
+	}
+	require.Empty(t, g.getCode(t, assume(map[string]any{}).getCredentials(), http.MethodGet, "/videos?location"))
+	require.Equal(t, accessDenied, assume(map[string]any{"team": 9007199254740992}).Error.Code)
+	for _, claims := range []map[string]any{
+		{"sub": "u-18", "ſub": "u-17"}, {"iss": "other", "iſſ": provider.URL}, {"Aud": "other"}, {"EXP": 1},
+	} {
+		require.Equal(t, "InvalidIdentityToken", assume(claims).Error.Code, "%v", claims)
+	}
+}
+
+func TestNamesakeInheritsNoGrantOfABucketPolicy(t *testing.T) {
+	g := newTestGateway(Config{})
+	g.commitPolicy(t, `'Effect':'Allow','Action':'*','Resource':'arn:aws:s3:::videos/*',`+
+		`'Principal':{'AWS':['`+iam.RoleARNPrefix+`removed','`+iam.UserARNPrefix+`forgotten']}`)
+	for _, command := range []settings.Command{
+		settings.CreateRole{RoleSpec: settings.RoleSpec{Name: "removed", Policy: parseTestPolicy(t, allowAll), MaxSessionSeconds: 3600}},
+		settings.CreateKey{Key: clustermap.AccessKey{ID: "forgotten", Secret: "a-secret-of-enough-bytes", Permission: clustermap.PermissionRead}},
+	} {
+		require.ErrorContains(t, command.Apply(g.committed.Load().BeginChange(clustermap.NewestFormatVersion)), "the policy of bucket videos still names")
+	}
 }

@@ -132,6 +132,17 @@ func (command CreateKey) Apply(c *Change) error {
 		return fmt.Errorf("access key %s was revoked and its ID cannot be reused; choose another", key.ID)
 	}
 	c.PutKey(key)
+	return c.checkNotInBucketPolicies(iam.PrincipalName{KeyID: key.ID})
+}
+
+// checkNotInBucketPolicies keeps a new key or role from inheriting the grants of a removed one with the same name.
+func (s *Settings) checkNotInBucketPolicies(principal iam.PrincipalName) error {
+	for _, bucket := range s.ListBuckets() {
+		if bucket.Access.Policy.NamesPrincipal(principal) {
+			return fmt.Errorf("the policy of bucket %s still names a removed key or role %s%s; change that policy first, or choose another name",
+				bucket.Name, principal.KeyID, principal.RoleName)
+		}
+	}
 	return nil
 }
 

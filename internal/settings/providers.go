@@ -81,7 +81,13 @@ func init() {
 func (command AddProvider) Apply(c *Change) error {
 	existing := Providers.GetOrZero(c.Settings, command.Name)
 	if c.Subject = command.Name; existing.ID != "" && (existing.Issuer != command.Issuer || existing.ClientID != command.ClientID) {
-		return fmt.Errorf("OIDC provider %s already exists with another issuer or client ID; remove it first, which ends its sessions", command.Name)
+		return fmt.Errorf("OIDC provider %s already exists with another issuer or client ID; add the new one under another name", command.Name)
+	}
+	for name, role := range Roles.List(c.Settings) {
+		if existing.ID == "" && role.Provider == command.Name {
+			return fmt.Errorf("role %s still trusts the removed provider %s; add this one under another name, "+
+				"and give it to the role with `poolstore role update`", name, command.Name)
+		}
 	}
 	Providers.Put(c, command.Name, Provider{command.ProviderSpec, cmp.Or(existing.ID, rand.Text())})
 	return command.Validate()

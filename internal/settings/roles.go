@@ -130,6 +130,9 @@ func (command CreateRole) Apply(c *Change) error {
 	case err != nil:
 		return err
 	case existing == nil:
+		if err := c.checkNotInBucketPolicies(iam.PrincipalName{RoleName: command.Name}); err != nil {
+			return err
+		}
 		Roles.Put(c, command.Name, Role{RoleSpec: command.RoleSpec, ID: "AROA" + rand.Text()[:17], CreationTime: c.Time, SealingSecret: generateSealingSecret()})
 	case !existing.isEquivalent(&command.RoleSpec):
 		return fmt.Errorf("role %s already exists with other settings; `poolstore role update` replaces them", command.Name)

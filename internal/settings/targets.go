@@ -65,12 +65,17 @@ func NewTarget(name, url string) Target {
 	return Target{Name: name, URL: url, Timeout: 10 * time.Second, BatchSize: 100, Concurrency: 8, MaxBacklog: 1_000_000}
 }
 
-// GetRedactedURL returns the URL without its query, in which some services expect a secret.
+// GetRedactedURL returns the URL without its path and query, in which some services expect a secret.
 func (t *Target) GetRedactedURL() string {
-	if base, _, hasQuery := strings.Cut(t.URL, "?"); hasQuery {
-		return base + "?..."
+	parsed, err := url.Parse(t.URL)
+	if err != nil {
+		return "..."
 	}
-	return t.URL
+	origin := parsed.Scheme + "://" + parsed.Host
+	if strings.TrimSuffix(t.URL, "/") == origin {
+		return t.URL
+	}
+	return origin + "/..."
 }
 
 // Validate checks the fields without contacting the target.

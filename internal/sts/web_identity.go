@@ -1,10 +1,12 @@
 package sts
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -183,7 +185,7 @@ func (p *Providers) VerifyIDToken(ctx context.Context, current *settings.Setting
 	if err != nil {
 		return nil, err
 	}
-	if err := token.Claims(&identity.claims); err != nil {
+	if identity.claims, err = decodeClaims(token); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidIDToken, err)
 	}
 	email, _ := identity.claims["email"].(string)
@@ -196,8 +198,32 @@ func (p *Providers) VerifyIDToken(ctx context.Context, current *settings.Setting
 	return identity, nil
 }
 
+// verifiedClaims are those that the library has checked. It finds them in any letter case.
+var verifiedClaims = []string{"iss", "sub", "aud", "exp", "nbf"}
+
+// decodeClaims keeps every digit of a number, and refuses a claim that the library may have taken for another.
+func decodeClaims(token *oidc.IDToken) (claims map[string]any, _ error) {
+	var payload json.RawMessage
+	if err := token.Claims(&payload); err != nil {
+		return nil, err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(payload))
+	decoder.UseNumber()
+	if err := decoder.Decode(&claims); err != nil {
+		return nil, err
+	}
+	for name := range claims {
+		for _, verified := range verifiedClaims {
+			if name != verified && strings.EqualFold(name, verified) {
+				return nil, fmt.Errorf("its claim %q differs from %s only in letter case", name, verified)
+			}
+		}
+	}
+	return claims, nil
+}
+
 func (i *WebIdentity) hasUnverifiedEmail() bool {
-	return includesValue(i.claims["email_verified"], "false")
+	return !includesValue(i.claims["email_verified"], "true")
 }
 
 // AssumeRole begins a session of a role whose provider has verified i. current must be confirmed.
@@ -205,6 +231,10 @@ func (i *WebIdentity) AssumeRole(current *settings.Settings, request *Request, n
 	role := settings.Roles.Get(current, request.RoleName)
 	if role == nil || role.Provider != i.Provider.Name {
 		return nil, fmt.Errorf("%w: role %.64q does not trust the OIDC provider %s", auth.ErrAccessDenied, request.RoleName, i.Provider.Name)
+	}
+	if party := i.claims["azp"]; party != nil && role.Claims["azp"] == "" && !includesValue(party, i.Provider.ClientID) {
+		return nil, fmt.Errorf("%w: the token's claim azp names another client than %s, and role %s has no --claim azp",
+			auth.ErrAccessDenied, i.Provider.ClientID, role.Name)
 	}
 	for _, name := range slices.Sorted(maps.Keys(role.Claims)) {
 		// Some providers let a user enter any address.
@@ -237,8 +267,8 @@ func includesValue(claim any, expected string) bool {
 		return claim == expected
 	case bool:
 		return strconv.FormatBool(claim) == expected
-	case float64:
-		return strconv.FormatFloat(claim, 'f', -1, 64) == expected
+	case json.Number:
+		return claim.String() == expected
 	case []any:
 		return slices.ContainsFunc(claim, func(element any) bool { return includesValue(element, expected) })
 	}

@@ -130,7 +130,7 @@ func formatAuthorization(token string) string {
 	return "Bearer " + token
 }
 
-// describeError omits the URL's query.
+// describeError omits the URL's path and query.
 func describeError(target *settings.Target, err error) error {
 	if errors.Is(err, context.DeadlineExceeded) {
 		return fmt.Errorf("%s did not answer within %v", target.GetRedactedURL(), target.Timeout)

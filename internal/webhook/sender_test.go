@@ -69,7 +69,7 @@ func TestTokenGoesOnlyToAVerifiedServer(t *testing.T) {
 		authorizations <- request.Header.Get("Authorization")
 	}))
 	defer server.Close()
-	target := settings.NewTarget("hook", server.URL+"/path?code=secret")
+	target := settings.NewTarget("hook", server.URL+"/secret?code=secret")
 	target.Token = "token"
 	err := sendOneEvent(t, target)
 	require.ErrorContains(t, err, "certificate")
