@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -74,6 +75,15 @@ func (i *Identity) OpenBody(request *http.Request, source io.Reader) (*Body, err
 		body.remaining = math.MaxInt64
 	}
 	return body, nil
+}
+
+// GetPayloadHash returns the x-amz-content-sha256 that OpenBody enforces. It is empty for an unsigned request without that header.
+func (i *Identity) GetPayloadHash(header http.Header) string {
+	if i.IsAnonymous() && header["X-Amz-Content-Sha256"] == nil {
+		return ""
+	}
+	resolved, _ := i.resolvePayloadHash(header) // OpenBody reports the error
+	return cmp.Or(resolved.payloadHash, UnsignedPayload)
 }
 
 // resolvePayloadHash returns a copy of the identity that has the x-amz-content-sha256 of header, even if the

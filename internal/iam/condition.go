@@ -148,8 +148,8 @@ func parseNumber(expected valueType, text string) (float64, bool) {
 	return number, err == nil && !math.IsNaN(number) && !math.IsInf(number, 0)
 }
 
-// holds needs a known value.
-func (c *condition) holds(value *Value, principal *Principal) bool {
+// holds needs a known value. isDeny is the effect of the condition's statement.
+func (c *condition) holds(value *Value, principal *Principal, isDeny bool) bool {
 	switch {
 	case c.isNullCheck:
 		return c.matchesText(strconv.FormatBool(!value.IsPresent), principal)
@@ -166,8 +166,13 @@ func (c *condition) holds(value *Value, principal *Principal) bool {
 			matchCount++
 		}
 	}
-	// Without a set operator, a negated operator is the negation of "any value matches".
-	if c.isForAll || c.isNegated && !c.isForAny {
+	// Without a set operator, a negated operator is the negation of "any value matches". Of tags whose
+	// keys differ only in letter case, none may lift a Deny or earn an Allow for another.
+	needsAll := c.isNegated
+	if c.key == KeyRequestTag || c.key == KeyExistingTag {
+		needsAll = !isDeny
+	}
+	if c.isForAll || needsAll && !c.isForAny {
 		return matchCount == len(value.Texts)
 	}
 	return matchCount > 0

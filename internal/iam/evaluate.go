@@ -141,7 +141,7 @@ func (s *statement) matchConditions(request *Request) Match {
 		c.unpack(rest.removeFirst())
 		if value := request.getValue(c.key, c.argument); value.IsUnknown {
 			match = Undetermined
-		} else if !c.holds(&value, &request.Principal) {
+		} else if !c.holds(&value, &request.Principal, s.isDeny) {
 			return NoMatch
 		}
 	}

@@ -125,7 +125,7 @@ var keysByName = func() map[string]Key {
 // String returns the key's name in a policy, without its argument.
 func (k Key) String() string { return keyDefinitions[k].name }
 
-// parseKey ignores letter case, except in a tag's key.
+// parseKey ignores letter case, and leaves that of a tag's key to the Context.
 func parseKey(name string) (key Key, argument string, err error) {
 	base, argument, hasArgument := strings.Cut(name, "/")
 	if hasArgument {
@@ -146,7 +146,7 @@ func parseKey(name string) (key Key, argument string, err error) {
 type Value struct {
 	// Text is the value of a key with one: a decimal number, an RFC 3339 time, true or false, an IP address or any string.
 	Text string
-	// Texts has the values of KeyRequestTagKeys.
+	// Texts has the values of KeyRequestTagKeys, or those of the tags that a key names.
 	Texts []string
 	// IsPresent is false for an absent key. KeyPrefix and KeyDelimiter then still compare as the
 	// empty string if IsImplied is set, because a listing without the parameter equals one with an empty parameter.

@@ -104,7 +104,8 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	s.s3 = s3api.NewHandler(s3api.Config{
 		Cluster: view, Objects: s.Objects, Region: config.Region, Domains: config.Domains, Limits: config.S3Limits,
 		TrustedProxies: config.TrustedProxies, Quotas: quotas, Meter: s.Meter, Replicator: s.Replication,
-		AuditLog: n.auditLog, Faults: &n.faults,
+		TokenSecret: view.GetMap().ClusterID + config.Secret, // The random ID keeps a token from confirming a guessed secret.
+		AuditLog:    n.auditLog, Faults: &n.faults,
 		ObserveLatency: s.Throttle.ObserveLatency, Now: config.Now, Logger: logger, Registerer: registry,
 	})
 	scanner := lifecycle.New(lifecycle.Config{

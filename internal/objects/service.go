@@ -59,6 +59,11 @@ type Service struct {
 	openReads                openReads
 }
 
+// GetFormatVersion returns the cluster's active format version.
+func (s *Service) GetFormatVersion() clustermap.FormatVersion {
+	return s.view.GetMap().GetFormatVersion()
+}
+
 // New returns a Service.
 func New(config Config) *Service {
 	if config.Now == nil {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"hash/crc32"
+	"strings"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
@@ -39,9 +40,9 @@ func (s Sequence) AppendID(dst []byte) []byte {
 // FormatID returns the version ID or upload ID of s.
 func (s Sequence) FormatID() string { return string(s.AppendID(make([]byte, 0, 2*idBytes))) }
 
-// ParseID is the inverse of FormatID. It does not accept NullVersionID.
+// ParseID is the inverse of FormatID. It accepts neither NullVersionID nor upper case, because policies compare IDs as text.
 func ParseID(id string) (sequence Sequence, ok bool) {
-	if len(id) != 2*idBytes {
+	if len(id) != 2*idBytes || strings.ContainsAny(id, "ABCDEF") {
 		return Sequence{}, false
 	}
 	raw, err := hex.DecodeString(id)

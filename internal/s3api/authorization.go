@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -32,8 +33,9 @@ type authorization struct {
 	bucketID                      clustermap.BucketID // zero until bindBucket
 	furtherActions                []auth.Action       // that an argument needs
 	attributes                    *record.Mutable     // that the request stores; nil until authorizeAttributes
-	// uploadKey is that of the upload which the request continues. It is nil until lookUpUpload.
-	uploadKey *record.KeyReference
+	entryConditions               *catalog.Conditions // of an entry of a batch delete, which replace the request's
+	// uploadEncryption is what the upload that the request continues was created with. It is nil until lookUpUpload.
+	uploadEncryption *clustermap.EncryptionChoice
 	// defaultEncryption is the bucket's, if the request has taken its key from that.
 	defaultEncryption *clustermap.EncryptionChoice
 
@@ -92,7 +94,12 @@ func (a *authorization) evaluate(current *settings.Settings) (err error) {
 	if a.decision, err = a.evaluatePrimary(current); err != nil {
 		return err
 	}
-	for _, further := range a.furtherActions {
+	furtherActions := a.furtherActions
+	if conditions, isWrite := a.getWriteConditions(); isWrite && comparesETag(&conditions) {
+		// The outcome confirms a guess of the body, so this needs the right to read, as on AWS.
+		furtherActions = append(slices.Clip(furtherActions), readVersion.selectAction(a.versionID))
+	}
+	for _, further := range furtherActions {
 		decision, err := a.evaluateAction(current, further)
 		if err != nil {
 			return err

@@ -46,16 +46,24 @@ var configurationExamples = []struct{ subresource, document string }{
 		"<BlockedEncryptionTypes><EncryptionType>SSE-C</EncryptionType></BlockedEncryptionTypes></Rule></ServerSideEncryptionConfiguration>"},
 }
 
-// newEncryptingGateway returns a testGateway whose default key is active.
-func newEncryptingGateway(t *testing.T) *testGateway {
+func generateRootKeys(t *testing.T) *encryption.RootKeys {
 	rootKey, err := encryption.ParseRootKey(encryption.GenerateRootKey())
 	require.NoError(t, err)
+	return &encryption.RootKeys{Current: rootKey}
+}
+
+func (g *testGateway) activateDefaultKey(t *testing.T) {
+	g.commitChange(func(change *settings.Change) { require.NoError(t, settings.RotateKeys{}.Apply(change)) })
+	activation := settings.ActivateKeys{Revision: g.committed.Load().Revision}
+	g.commitChange(func(change *settings.Change) { require.NoError(t, activation.Apply(change)) })
+	g.cached.Store(g.committed.Load())
+}
+
+// newEncryptingGateway returns a testGateway whose default key is active.
+func newEncryptingGateway(t *testing.T) *testGateway {
 	gateway := newTestGateway(Config{})
-	gateway.committed.Store(gateway.committed.Load().WithRootKeys(&encryption.RootKeys{Current: rootKey}))
-	gateway.commitChange(func(change *settings.Change) { require.NoError(t, settings.RotateKeys{}.Apply(change)) })
-	activation := settings.ActivateKeys{Revision: gateway.committed.Load().Revision}
-	gateway.commitChange(func(change *settings.Change) { require.NoError(t, activation.Apply(change)) })
-	gateway.cached.Store(gateway.committed.Load())
+	gateway.committed.Store(gateway.committed.Load().WithRootKeys(generateRootKeys(t)))
+	gateway.activateDefaultKey(t)
 	return gateway
 }
 

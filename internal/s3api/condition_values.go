@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/auth"
+	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/iam"
 	"github.com/poolstore/poolstore/internal/record"
@@ -35,10 +36,7 @@ func (a *authorization) GetConditionValue(key iam.Key, argument string) iam.Valu
 		}
 		return iam.Value{IsUnknown: a.action.hasAttributes}
 	case iam.KeyHeader:
-		if argument == encryptionHeader || argument == kmsKeyIDHeader {
-			return a.getEncryptionValue(argument)
-		}
-		return iam.NewValue(strings.Join(slices.Compact(slices.Clone(r.Header[argument])), ","))
+		return a.getHeaderValue(argument)
 	case iam.KeyCopySource:
 		return iam.NewValue(r.formatCopySource())
 	case iam.KeyObjectCreationOperation:
@@ -46,6 +44,35 @@ func (a *authorization) GetConditionValue(key iam.Key, argument string) iam.Valu
 		return iam.Value{Text: strconv.FormatBool(!isUploadStep), IsPresent: a.action.Name == iam.PutObject}
 	}
 	return iam.NewValue(a.handler.getConnectionValue(r, key))
+}
+
+// getWriteConditions returns what the owner of the key will decide, if the request writes or deletes an object.
+func (a *authorization) getWriteConditions() (conditions catalog.Conditions, isWrite bool) {
+	switch {
+	case a.entryConditions != nil:
+		return *a.entryConditions, true
+	case a.action.Scope == auth.ScopeObject && (a.action.Name == iam.PutObject || a.action.Name == iam.DeleteObject):
+		return parseWriteConditions(a.request), true
+	}
+	return conditions, false
+}
+
+func (a *authorization) getHeaderValue(canonicalName string) iam.Value {
+	conditions, isWrite := a.getWriteConditions()
+	switch r := a.request; {
+	case canonicalName == encryptionHeader || canonicalName == kmsKeyIDHeader:
+		return a.getEncryptionValue(canonicalName)
+	case canonicalName == "X-Amz-Content-Sha256":
+		return iam.NewValue(r.identity.GetPayloadHash(r.Header))
+	case canonicalName == "If-Match" && isWrite && hasWildcard(conditions.IfMatch),
+		canonicalName == "If-None-Match" && isWrite && hasWildcard(conditions.IfNoneMatch):
+		return iam.NewValue("*")
+	case canonicalName == "If-Match" && isWrite:
+		return iam.NewValue(conditions.IfMatch)
+	case canonicalName == "If-None-Match" && isWrite:
+		return iam.Value{} // AWS takes only the wildcard, so policies assume that this key prevents an overwrite.
+	}
+	return iam.NewValue(strings.Join(slices.Compact(slices.Clone(a.request.Header[canonicalName])), ","))
 }
 
 func (a *authorization) getListingValue(key iam.Key) iam.Value {
@@ -62,11 +89,14 @@ func (a *authorization) getListingValue(key iam.Key) iam.Value {
 	return iam.Value{Text: text, IsPresent: text != "", IsImplied: true}
 }
 
-func getTagValue(tags []clustermap.Pair, name string) iam.Value {
-	if index := slices.IndexFunc(tags, func(tag clustermap.Pair) bool { return tag.Name == name }); index >= 0 {
-		return iam.Value{Text: tags[index].Value, IsPresent: true}
+// getTagValue ignores the letter case of name, which is part of a condition key's name. Several tags can match.
+func getTagValue(tags []clustermap.Pair, name string) (value iam.Value) {
+	for _, tag := range tags {
+		if strings.EqualFold(tag.Name, name) {
+			value.Texts, value.IsPresent = append(value.Texts, tag.Value), true
+		}
 	}
-	return iam.Value{}
+	return value
 }
 
 func getAttributeValue(attributes *record.Mutable, key iam.Key, argument string, now time.Time) (value iam.Value) {

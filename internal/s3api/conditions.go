@@ -82,6 +82,13 @@ func parseWriteConditions(r *request) catalog.Conditions {
 	}
 }
 
+// hasWildcard reports whether a list of catalog.Conditions matches every ETag.
+func hasWildcard(list string) bool { return catalog.MatchesETag(list, "*") }
+
+func comparesETag(conditions *catalog.Conditions) bool {
+	return conditions.IfMatch != "" && !hasWildcard(conditions.IfMatch) || conditions.IfNoneMatch != "" && !hasWildcard(conditions.IfNoneMatch)
+}
+
 // parseDeleteConditions parses the conditions of a delete. An empty one is not tested.
 func parseDeleteConditions(etag, size, modTime string) (catalog.Conditions, error) {
 	conditions := catalog.Conditions{IfMatch: escapeQuotedAsterisks(etag)}

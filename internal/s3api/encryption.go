@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -109,10 +110,10 @@ func (r *request) checkUploadEncryption(key record.KeyReference) error {
 func (a *authorization) getEncryptionValue(header string) iam.Value {
 	choice := clustermap.EncryptionChoice{Algorithm: a.request.getHeader(encryptionHeader), KMSKeyID: a.request.getHeader(kmsKeyIDHeader)}
 	if a.action.Name == iam.PutObject && a.request.route.selector == "uploadId" {
-		if a.uploadKey == nil {
+		if a.uploadEncryption == nil {
 			return iam.Value{IsUnknown: true}
 		}
-		choice = describeKey(*a.uploadKey)
+		choice = *a.uploadEncryption
 	}
 	if header == encryptionHeader {
 		return iam.NewValue(choice.Algorithm)
@@ -122,7 +123,23 @@ func (a *authorization) getEncryptionValue(header string) iam.Value {
 	return iam.NewValue(settings.KeyARNPrefix + settings.ParseKeyName(choice.KMSKeyID))
 }
 
-// lookUpUpload reads the record of an upload, and finishes the decision with its key. If mayBeCompleted
+// recordUploadEncryption adds to a new upload what getUploadEncryption cannot derive from its key.
+func (h *Handler) recordUploadEncryption(r *request, attributes *catalog.Attributes) {
+	requested, _ := r.parseEncryptionChoice() // selectEncryptionKey has reported its error
+	if requested != describeKey(attributes.EncryptionKey) && requested.KMSKeyID == "" && h.objects.GetFormatVersion() >= clustermap.FormatVersion6 {
+		attributes.Headers = slices.Insert(attributes.Headers, 0, clustermap.Pair{Name: record.RequestedEncryptionHeader, Value: requested.Algorithm})
+	}
+}
+
+// getUploadEncryption returns the encryption headers that CreateMultipartUpload had.
+func getUploadEncryption(upload *record.Record) clustermap.EncryptionChoice {
+	if len(upload.Headers) > 0 && upload.Headers[0].Name == record.RequestedEncryptionHeader {
+		return clustermap.EncryptionChoice{Algorithm: upload.Headers[0].Value}
+	}
+	return describeKey(upload.Transform.Key)
+}
+
+// lookUpUpload reads the record of an upload, and finishes the decision with its encryption. If mayBeCompleted
 // is set, and the key's latest version is the result of the upload, it returns that with catalog.ErrNoSuchUpload.
 func (a *authorization) lookUpUpload(sequence record.Sequence, mayBeCompleted bool) (upload *record.Record, err error) {
 	ctx, objects := a.request.Context(), a.handler.objects
@@ -138,10 +155,17 @@ func (a *authorization) lookUpUpload(sequence record.Sequence, mayBeCompleted bo
 	if a.isLookup = false; upload == nil {
 		return nil, err
 	}
-	if a.uploadKey = &upload.Transform.Key; a.decision.IsUndetermined {
-		err = cmp.Or(a.evaluate(a.settings), err) // The set has confirmed a.settings.
+	if a.uploadEncryption = new(getUploadEncryption(upload)); !a.decision.IsUndetermined {
+		return upload, err
 	}
-	return upload, err
+	confirmed := a.settings // by the set
+	denial := a.evaluate(confirmed)
+	if denial != nil && err != nil {
+		// A version does not say whether its key was the default. The repeated complete changes nothing.
+		a.uploadEncryption = &clustermap.EncryptionChoice{}
+		denial = a.evaluate(confirmed)
+	}
+	return upload, cmp.Or(denial, err)
 }
 
 type encryptionConfigurationXML struct{ Rule []encryptionRuleXML }

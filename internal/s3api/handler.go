@@ -5,6 +5,7 @@ package s3api
 import (
 	"cmp"
 	"context"
+	"crypto/cipher"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -53,6 +54,8 @@ type Config struct {
 	Quotas  *usage.Quotas // needed once a bucket has a quota
 	Meter   *usage.Meter
 	Region  string
+	// TokenSecret is the same on all nodes, and no client knows it. It seals continuation tokens.
+	TokenSecret string
 	// Replicator is needed for PutBucketReplication.
 	Replicator Replicator
 	// Domains are the host names under which BUCKET.DOMAIN addresses a bucket, in addition to localhost.
@@ -72,29 +75,30 @@ type Config struct {
 // Handler is the S3 endpoint of one node. It must not be placed behind an
 // http.ServeMux, which redirects paths that are legal object keys.
 type Handler struct {
-	replicator     Replicator
-	faults         *fault.Registry
-	cluster        Cluster
-	objects        *objects.Service
-	quotas         *usage.Quotas
-	meter          *usage.Meter
-	region         string
-	hostSuffixes   []string
-	trustedProxies []netip.Prefix
-	logger         *slog.Logger
-	auditLog       *audit.Log
-	warningLimiter *rate.Limiter // an outage fails thousands of requests a second
-	now            func() time.Time
-	verifier       *auth.Verifier
-	routes         routeTable
-	stsRoutes      map[string]*stsRoute
-	providers      sts.Providers
-	admission      *admission
-	metrics        *metrics
-	observeLatency func(time.Duration)
-	lastRequestID  atomic.Uint64
-	settingsFetch  settingsFetch
-	confirmation   wait.SharedCall[struct{}]
+	replicator      Replicator
+	faults          *fault.Registry
+	cluster         Cluster
+	objects         *objects.Service
+	quotas          *usage.Quotas
+	meter           *usage.Meter
+	region          string
+	hostSuffixes    []string
+	trustedProxies  []netip.Prefix
+	logger          *slog.Logger
+	auditLog        *audit.Log
+	warningLimiter  *rate.Limiter // an outage fails thousands of requests a second
+	now             func() time.Time
+	verifier        *auth.Verifier
+	routes          routeTable
+	stsRoutes       map[string]*stsRoute
+	providers       sts.Providers
+	resumeKeyCipher cipher.AEAD
+	admission       *admission
+	metrics         *metrics
+	observeLatency  func(time.Duration)
+	lastRequestID   atomic.Uint64
+	settingsFetch   settingsFetch
+	confirmation    wait.SharedCall[struct{}]
 }
 
 // NewHandler returns a Handler.
@@ -103,24 +107,25 @@ func NewHandler(config Config) *Handler {
 		config.Now = time.Now
 	}
 	handler := &Handler{
-		faults:         config.Faults,
-		cluster:        config.Cluster,
-		objects:        config.Objects,
-		quotas:         config.Quotas,
-		meter:          config.Meter,
-		replicator:     config.Replicator,
-		region:         cmp.Or(config.Region, defaultRegion),
-		hostSuffixes:   buildHostSuffixes(config.Domains),
-		trustedProxies: config.TrustedProxies,
-		logger:         cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		auditLog:       config.AuditLog,
-		warningLimiter: rate.NewLimiter(10, 100),
-		now:            config.Now,
-		verifier:       auth.NewVerifier(auth.Config{GetSettings: config.Cluster.GetSettings, Now: config.Now}),
-		observeLatency: config.ObserveLatency,
-		routes:         newRouteTable(),
-		stsRoutes:      newSTSRoutes(),
-		admission:      newAdmission(config.Limits),
+		faults:          config.Faults,
+		cluster:         config.Cluster,
+		objects:         config.Objects,
+		quotas:          config.Quotas,
+		meter:           config.Meter,
+		replicator:      config.Replicator,
+		region:          cmp.Or(config.Region, defaultRegion),
+		hostSuffixes:    buildHostSuffixes(config.Domains),
+		trustedProxies:  config.TrustedProxies,
+		logger:          cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		auditLog:        config.AuditLog,
+		warningLimiter:  rate.NewLimiter(10, 100),
+		now:             config.Now,
+		verifier:        auth.NewVerifier(auth.Config{GetSettings: config.Cluster.GetSettings, Now: config.Now}),
+		observeLatency:  config.ObserveLatency,
+		routes:          newRouteTable(),
+		stsRoutes:       newSTSRoutes(),
+		admission:       newAdmission(config.Limits),
+		resumeKeyCipher: newResumeKeyCipher(config.TokenSecret),
 	}
 	handler.metrics = newMetrics(config.Registerer, handler.admission)
 	// A random start keeps the IDs of different nodes apart; the top bit fixes their width.

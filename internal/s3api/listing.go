@@ -13,14 +13,8 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 )
 
-// resumeTokenPrefix marks a continuation token that holds a ResumeKey. No valid key contains this byte.
-const resumeTokenPrefix = "\xff"
-
-// resumeMarkerPadding is not in the base64 alphabet and needs no escaping in a URL or in XML.
-const resumeMarkerPadding = "."
-
 // startListing reads a page and encodes the elements that all listings have.
-// sizeParameter names the query parameter with the page size.
+// sizeParameter names the query parameter with the page size. The ResumeKey of list and that of the page are sealed.
 func (h *Handler) startListing(r *request, list *catalog.ListRequest, rootName, sizeParameter string) (*listEncoder, error) {
 	encodingType := r.query.Get("encoding-type")
 	if encodingType != "" && encodingType != "url" {
@@ -28,6 +22,9 @@ func (h *Handler) startListing(r *request, list *catalog.ListRequest, rootName, 
 	}
 	var err error
 	if list.MaxEntries, err = parsePageSize(sizeParameter, r.query.Get(sizeParameter)); err != nil {
+		return nil, err
+	}
+	if list.ResumeKey, err = h.openResumeKey(r, list.ResumeKey); err != nil {
 		return nil, err
 	}
 	if err := h.admission.reserveMemory(r, int64(list.MaxEntries)*listEntryBytes); err != nil {
@@ -41,6 +38,9 @@ func (h *Handler) startListing(r *request, list *catalog.ListRequest, rootName, 
 	}
 	if err != nil {
 		return nil, err
+	}
+	if page.ResumeKey != "" {
+		page.ResumeKey = h.sealResumeKey(r, page.ResumeKey)
 	}
 	encoder := newListEncoder(page, rootName, encodingType == "url")
 	if list.Mode == catalog.ListUploads {
@@ -76,23 +76,6 @@ func (h *Handler) listObjectsV1(r *request) error {
 	}
 	encoder.appendContents(true)
 	return encoder.writeResponse(r)
-}
-
-// encodeResumeMarker returns the NextMarker of a page that its deadline has ended. A key
-// cannot serve, because a marker inside a common prefix skips that prefix. The padding
-// makes the marker longer than any key, so no key is mistaken for one.
-func encodeResumeMarker(resumeKey string) string {
-	return strings.Repeat(resumeMarkerPadding, maxKeyBytes) + base64.RawURLEncoding.EncodeToString([]byte(resumeKey))
-}
-
-// decodeResumeMarker returns "" unless marker is a result of encodeResumeMarker.
-func decodeResumeMarker(marker string) string {
-	encoded := strings.TrimLeft(marker, resumeMarkerPadding)
-	resumeKey, err := base64.RawURLEncoding.DecodeString(encoded)
-	if err != nil || len(marker)-len(encoded) != maxKeyBytes {
-		return ""
-	}
-	return string(resumeKey)
 }
 
 func (h *Handler) listObjectsV2(r *request) error {

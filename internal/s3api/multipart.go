@@ -61,6 +61,7 @@ func (h *Handler) createMultipartUpload(r *request) error {
 	if err != nil {
 		return err
 	}
+	h.recordUploadEncryption(r, &attributes)
 	upload, err := h.objects.CreateUpload(r.Context(), r.getTarget(), attributes, uploadChecksum)
 	if err != nil {
 		return err

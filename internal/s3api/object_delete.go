@@ -41,6 +41,7 @@ func (h *Handler) deleteObject(r *request) error {
 // authorizeDeleteEntry gives entry its Target and BypassGovernance.
 func (h *Handler) authorizeDeleteEntry(r *request, name versionNameXML, asksForBypass bool, entry *catalog.DeleteRequest) (err error) {
 	access := new(h.newAuthorization(r, &deleteVersion, r.bucketName, name.Key, name.VersionID))
+	access.entryConditions = new(entry.Conditions)
 	if err = access.bindBucket(r.Context(), r.bucket); err == nil {
 		entry.Target = access.getTarget()
 		entry.BypassGovernance, err = access.authorizeBypass(r.Context(), asksForBypass)

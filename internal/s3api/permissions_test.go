@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -138,10 +139,12 @@ func TestPrefixConfinesCopySourcesAndListings(t *testing.T) {
 				getErrorCode(t, gateway.sendAs("studio", newTestRequest(http.MethodGet, "/videos?"+query, ""))))
 		}
 		encodeToken := base64.RawURLEncoding.EncodeToString
+		listing := &request{bucket: gateway.GetSettings().GetBucket("videos"), query: url.Values{"prefix": {"m/"}}}
+		before, after := gateway.handler.sealResumeKey(listing, "a"), gateway.handler.sealResumeKey(listing, "z")
 		for _, query := range []string{
-			"marker=a", "marker=" + encodeResumeMarker("a"), "marker=" + encodeResumeMarker("z"),
+			"marker=a", "marker=" + encodeResumeMarker(before), "marker=" + encodeResumeMarker(after),
 			"versions&key-marker=a",
-			"list-type=2&continuation-token=" + encodeToken([]byte(resumeTokenPrefix+"a")),
+			"list-type=2&continuation-token=" + encodeToken([]byte(resumeTokenPrefix+before)),
 			"list-type=2&continuation-token=" + encodeToken([]byte("y")),
 		} {
 			response := gateway.sendAs("studio", newTestRequest(http.MethodGet, "/videos?prefix=m/&"+query, ""))

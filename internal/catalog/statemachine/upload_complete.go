@@ -35,6 +35,9 @@ func evaluateCompleteUpload(k *keyContext, request *catalog.CompleteRequest) ([]
 	if err != nil {
 		return nil, err
 	}
+	if len(version.Headers) > 0 && version.Headers[0].Name == record.RequestedEncryptionHeader {
+		version.Headers = version.Headers[1:]
+	}
 	k.remove(upload)
 	parts, areLocal, err := k.takeParts(request)
 	if err == nil {
