@@ -18,6 +18,8 @@ func TestOffsetOfASetIsAddedOnceAndReplacesNoRandomSkip(t *testing.T) {
 	require.Equal(t, position+2+getSetOffset(s.set), s.GetPosition())
 	require.True(t, s.GetPositionSkips().IsSkipped(position+1))
 	require.False(t, s.HasUsedPositionsAfter(index))
-	require.NoError(t, s.applyPayload(catalog.OpSkipPositions, []byte(`{"Count":100}`)).err)
+	skip, err := s.EncodeCommand(catalog.OpSkipPositions, []byte(`{"Count":100}`))
+	require.NoError(t, err)
+	require.NoError(t, s.applyAll(skip)[0].err)
 	require.True(t, s.HasUsedPositionsAfter(index))
 }
