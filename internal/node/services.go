@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
@@ -104,7 +105,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	s.s3 = s3api.NewHandler(s3api.Config{
 		Cluster: view, Objects: s.Objects, Region: config.Region, Domains: config.Domains, Limits: config.S3Limits,
 		TrustedProxies: config.TrustedProxies, Quotas: quotas, Meter: s.Meter, Replicator: s.Replication,
-		TokenSecret: view.GetMap().ClusterID + config.Secret, // The random ID keeps a token from confirming a guessed secret.
+		TokenSecret: fmt.Sprint(view.GetMap().ClusterID, view.GetMap().SlotHashKey), // Both are random, and outlast a change of the cluster secret.
 		AuditLog:    n.auditLog, Faults: &n.faults,
 		ObserveLatency: s.Throttle.ObserveLatency, Now: config.Now, Logger: logger, Registerer: registry,
 	})
