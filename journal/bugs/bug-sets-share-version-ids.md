@@ -18,5 +18,6 @@ After that its positions are at a random distance from the other set's, and a co
 | An offset that only sequences get | Receipts, intents and listings compare sequences with log positions. |
 
 **Cost.** A position takes 7 bytes instead of 3 to 5 in messages and log entries. The requests in flight at `cluster upgrade` expire once, and their gateways repeat them.
+One whose reply is lost in that moment gets 503 instead of being resolved. Another model read the change before it merged, and pointed that out.
 
 **Tests.** `TestSetsAssignDistinctVersionIDs` and `TestUpgradeKeepsVersionIDsAndMakesNewOnesDistinct` failed first. `TestOffsetOfASetIsAddedOnceAndReplacesNoRandomSkip` was written afterwards, and has a mutation.
