@@ -12,6 +12,8 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/poolstore/poolstore/internal/admin"
 	"github.com/poolstore/poolstore/internal/control"
@@ -128,6 +130,9 @@ func readSecretInput(file, flag, variable string) (string, error) {
 	secret := readTrimmedVariable(variable)
 	if file != "" {
 		content, err := os.ReadFile(file)
+		if err == nil {
+			content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+		}
 		if err != nil {
 			return "", operatorUsageError{fmt.Errorf("--%s: %w", flag, err)}
 		}

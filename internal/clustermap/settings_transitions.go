@@ -3,6 +3,7 @@ package clustermap
 import (
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -30,11 +31,17 @@ func (t Throttle) String() string {
 	return "auto"
 }
 
+// bitRatePattern matches Mb or Gib, but not mb or gib, whose writer has given the letter case no meaning.
+var bitRatePattern = regexp.MustCompile(`[KMGT]i?b`)
+
 // ParseThrottle parses auto, max or a byte rate in any letter case. The "/s" is optional.
 func ParseThrottle(text string) (Throttle, error) {
 	normalized := strings.ToLower(strings.TrimSpace(text))
 	if normalized == "auto" || normalized == "max" {
 		return Throttle{Unlimited: normalized == "max"}, nil
+	}
+	if bitRatePattern.MatchString(text) {
+		return Throttle{}, fmt.Errorf("throttle %q may mean bits; give it in bytes, as in 50MB/s or 50MiB/s", text)
 	}
 	rate, err := humanize.ParseBytes(strings.TrimSuffix(normalized, "/s"))
 	if err != nil || rate == 0 || rate > math.MaxInt64 || strings.Contains(text, ",") { // a comma may be a decimal point

@@ -114,7 +114,7 @@ func TestParseThrottle(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, throttle)
 	}
-	for _, text := range []string{"", "0", "-5MiB/s", "1,5GiB/s", "fast", "50MiB/h", "99999EiB"} {
+	for _, text := range []string{"", "0", "-5MiB/s", "1,5GiB/s", "fast", "50MiB/h", "99999EiB", "500Mb/s", "1 Gb", "2Gib/s"} {
 		_, err := ParseThrottle(text)
 		require.Error(t, err, text)
 	}
