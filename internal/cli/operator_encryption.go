@@ -15,6 +15,7 @@ import (
 	"github.com/poolstore/poolstore/internal/admin"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/display"
+	"github.com/poolstore/poolstore/internal/encryption"
 	"github.com/poolstore/poolstore/internal/settings"
 	"github.com/poolstore/poolstore/internal/wait"
 )
@@ -27,7 +28,7 @@ const (
 
 func newEncryptionCommand() *cobra.Command {
 	return newParentCommand("encryption", "Manage the keys that encrypt bodies and secrets",
-		newOperatorCommand("status", "Show the root key, the named keys, and the plain versions of each pool", printEncryptionStatus),
+		newEncryptionStatusCommand(),
 		newOperatorCommand("create-key NAME", "Create a named key for SSE-KMS", func(s *operatorSession) error {
 			name := s.getArgument(0)
 			return s.changeKeys(settings.CreateEncryptionKey{Name: name}, func(key control.NamedKeyStatus) bool { return key.Name == name && key.ActiveID == "" },
@@ -38,6 +39,42 @@ func newEncryptionCommand() *cobra.Command {
 				"Rotated the keys. New bodies use each named key's newest generation, under {subject}.")
 		}),
 		newAbandonRootKeyCommand())
+}
+
+func newEncryptionStatusCommand() *cobra.Command {
+	var keyFile string
+	command := newOperatorCommand("status", "Show the root key, the named keys, and the plain versions of each pool", func(s *operatorSession) error {
+		status, err := s.client.GetEncryptionStatus(s.ctx, admin.EncryptionQuery{CountsBodies: true})
+		if err == nil && keyFile != "" {
+			err = checkOnlyRootKey(&status.EncryptionStatus, keyFile)
+		}
+		if err != nil {
+			return err
+		}
+		return s.printEncryptionStatus(status)
+	})
+	command.Flags().StringVar(&keyFile, "only-root-key-file", "", "fail unless the key in this `file` is the only root key that the cluster needs")
+	return command
+}
+
+// checkOnlyRootKey compares with the file, because the nodes know nothing of a key that they have not read yet.
+func checkOnlyRootKey(status *control.EncryptionStatus, keyFile string) error {
+	text, err := readSecretInput(keyFile, "only-root-key-file", "")
+	if err != nil {
+		return err
+	}
+	key, err := encryption.ParseRootKey(text)
+	switch {
+	case err != nil:
+		return operatorUsageError{fmt.Errorf("--only-root-key-file: %w", err)}
+	case status.RootKeyID != "" && status.RootKeyID != key.GetID():
+		return fmt.Errorf("root key %s is still needed; restart every node with %s, and run `poolstore encryption rotate`", status.RootKeyID, keyFile)
+	case len(status.NeededRootKeyIDs) > 0:
+		return fmt.Errorf("the previous root key %s is still needed, until every node and set has stored the rotation", status.NeededRootKeyIDs[0])
+	case len(status.NodesWithUnusedKey) > 0:
+		return fmt.Errorf("these nodes run with another root key: %s", strings.Join(status.NodesWithUnusedKey, ", "))
+	}
+	return nil
 }
 
 func newAbandonRootKeyCommand() *cobra.Command {
@@ -103,11 +140,7 @@ func (s *operatorSession) printPreviousRootKeys(status *control.EncryptionStatus
 	}
 }
 
-func printEncryptionStatus(s *operatorSession) error {
-	status, err := s.client.GetEncryptionStatus(s.ctx, admin.EncryptionQuery{CountsBodies: true})
-	if err != nil {
-		return err
-	}
+func (s *operatorSession) printEncryptionStatus(status admin.EncryptionStatus) error {
 	for _, pool := range status.Pools {
 		if len(pool.UncountedSets) > 0 {
 			s.printWarning(fmt.Sprintf("sets %v of %s do not answer, so their versions are not counted", pool.UncountedSets, pool.Name))

@@ -32,6 +32,11 @@ func (t *Tier) FormatObjectKey(object string) string {
 	return object
 }
 
+// FormatObjectURL returns the unescaped URL of an object.
+func (t *Tier) FormatObjectURL(object string) string {
+	return strings.TrimRight(t.Endpoint, "/") + "/" + t.Bucket + "/" + t.FormatObjectKey(object)
+}
+
 // GetRedactedEndpoint returns the URL without the credentials that an earlier release has accepted in it.
 func (t *Tier) GetRedactedEndpoint() string {
 	endpoint, err := url.Parse(t.Endpoint)

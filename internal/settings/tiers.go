@@ -57,7 +57,11 @@ func (command AddTier) Apply(c *Change) error {
 	}
 	tier.Name = c.Subject
 	old := c.GetTier(tier.Name)
-	if old != nil && (old.Bucket != tier.Bucket || old.Prefix != tier.Prefix) {
+	if old == nil && (tier.Name == "GLACIER" || tier.Name == "DEEP_ARCHIVE") {
+		return fmt.Errorf("S3 clients skip objects of the class %s, and `s5cmd sync --delete` deletes their local copies; "+
+			"choose another name, such as GLACIER_IR", tier.Name)
+	}
+	if old != nil && (old.Bucket != tier.Bucket || old.Prefix != tier.Prefix) && old.FormatObjectURL("") != tier.FormatObjectURL("") {
 		return fmt.Errorf("tier %s already exists with another bucket or prefix; choose another name", tier.Name)
 	}
 	c.PutTier(tier)

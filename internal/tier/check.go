@@ -3,6 +3,8 @@ package tier
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"io"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -14,7 +16,7 @@ import (
 
 const checkDirectory = "access-check"
 
-// Check writes, reads and deletes a small object and reads a missing one, to prove that config gives the needed access.
+// Check writes, reads and deletes a small object, whole and in parts, and reads a missing one, to prove that config gives the needed access.
 // It calls whileStored, unless that is nil, with the key of the small object in the remote bucket.
 func Check(ctx context.Context, config clustermap.Tier, whileStored func(key string)) error {
 	return useTemporaryClient(ctx, config, func(ctx context.Context, client *Client) error {
@@ -39,7 +41,27 @@ func (c *Client) checkAccess(ctx context.Context, whileStored func(key string)) 
 	if deleteErr != nil {
 		return deleteErr
 	}
-	return c.Probe(ctx, checkDirectory)
+	if err := c.Probe(ctx, checkDirectory); err != nil {
+		return err
+	}
+	return c.checkMultipartAccess(ctx, newBytesSource(data))
+}
+
+// checkMultipartAccess completes one upload, and leaves another for Delete to find and abort.
+func (c *Client) checkMultipartAccess(ctx context.Context, source Source) error {
+	object := c.NewObjectName(checkDirectory, c.partBytes+1)
+	key := c.formatKey(object)
+	if err := c.uploadParts(ctx, key, source); err != nil {
+		return errors.Join(c.wrapError("write", object, err), c.Delete(ctx, object))
+	}
+	upload, err := c.s3.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: &c.config.Bucket, Key: key}, retryOnlyThrottling)
+	if deleteErr := c.Delete(ctx, object); deleteErr != nil && err == nil {
+		// The check fails either way. These two requests name no bucket, so they may still remove what it has written.
+		_, _ = c.s3.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: &c.config.Bucket, Key: key, UploadId: upload.UploadId})
+		_, _ = c.s3.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &c.config.Bucket, Key: key})
+		return fmt.Errorf("%w; the tier must list and abort multipart uploads, and its URL must not hold the bucket's name", deleteErr)
+	}
+	return c.wrapError("write", object, err)
 }
 
 // HasObjects reports whether the tier holds any object of a cluster.

@@ -126,7 +126,7 @@ func TestFailedPartIsSentAgain(t *testing.T) {
 func TestPrivateCAStorageClassAndSignedHeaders(t *testing.T) {
 	store := tiertest.NewStore()
 	server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		isClassMissing := request.Method == http.MethodPut && request.Header.Get("X-Amz-Storage-Class") != "GLACIER_IR"
+		isClassMissing := request.Method == http.MethodPut && !request.URL.Query().Has("partNumber") && request.Header.Get("X-Amz-Storage-Class") != "GLACIER_IR"
 		response, err := store.RoundTrip(request)
 		if err != nil || isClassMissing || strings.Contains(request.Header.Get("Authorization"), "accept-encoding") {
 			writer.WriteHeader(http.StatusBadRequest)

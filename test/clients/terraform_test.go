@@ -45,7 +45,7 @@ func newTerraformWithFile(t *testing.T, target endpoint, path string) commandRun
 func TestTerraformCreatesChangesAndDestroysABucket(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, 1, harness.SmallShape)
-	addTier(t, cluster, "GLACIER",
+	addTier(t, cluster, "GLACIER_IR",
 		func(writer http.ResponseWriter, _ *http.Request) http.ResponseWriter { return writer })
 	terraform := newTerraform(t, newPlainEndpoint(cluster, cluster.Nodes[0].Endpoint))
 	applyVariables := func(variables ...string) {
@@ -64,7 +64,7 @@ func TestTerraformCreatesChangesAndDestroysABucket(t *testing.T) {
 	})
 	require.NoError(t, err)
 	cluster.MustRunCLI("lifecycle", "scan")
-	waitForStorageClass(t, client, *bucket, "archive/the-large", "GLACIER")
+	waitForStorageClass(t, client, *bucket, "archive/the-large", "GLACIER_IR")
 	small, err := client.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: bucket, Key: new("archive/small")})
 	require.NoError(t, err)
 	require.Empty(t, small.StorageClass)

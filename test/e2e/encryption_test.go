@@ -65,7 +65,12 @@ func TestOperatorReplacesTheRootKeyOfALocalCluster(t *testing.T) {
 	rootKey := encryption.GenerateRootKey()
 	require.NoError(t, os.Rename(cluster.GetRootKeyPath(), cluster.GetPreviousRootKeyPath()))
 	require.NoError(t, os.WriteFile(cluster.GetRootKeyPath(), []byte(rootKey+"\r\n"), 0o600))
+	checkKey := func() harness.Result {
+		return cluster.RunCLI("encryption", "status", "--only-root-key-file", cluster.GetRootKeyPath())
+	}
+	require.Contains(t, checkKey().Stderr, "is still needed", "no node has read the new key")
 	restartNodes()
+	require.Equal(t, 1, checkKey().ExitCode)
 	const released = "No other root key is needed"
 	harness.WaitUntil(t, time.Minute, "a node reports its new root key", func() error {
 		if len(getStatus().NodesWithUnusedKey) == 0 {
@@ -81,6 +86,7 @@ func TestOperatorReplacesTheRootKeyOfALocalCluster(t *testing.T) {
 		}
 		return nil
 	})
+	require.Zero(t, checkKey().ExitCode)
 	require.NoError(t, os.Remove(cluster.GetPreviousRootKeyPath()))
 	restartNodes()
 	require.Contains(t, cluster.MustRunCLI("encryption", "status"), released)

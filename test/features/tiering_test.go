@@ -231,5 +231,9 @@ func TestTierAddRefusesABucketOfTheSameCluster(t *testing.T) {
 		"tier", "add", tierName, "--url", proxy.URL, "--bucket", bucketName, "--access-key", a.AccessKey)
 	require.Equal(t, 1, result.ExitCode)
 	require.Contains(t, result.Stderr, "of this cluster")
+	result = harness.RunCLI(t, append(a.GetCLIEnvironment(), "POOLSTORE_TIER_SECRET_KEY="+a.SecretKey),
+		"tier", "add", tierName, "--url", proxy.URL+"/"+bucketName, "--bucket", "cold", "--access-key", a.AccessKey)
+	require.Equal(t, 1, result.ExitCode)
+	require.Contains(t, result.Stderr, "must not hold the bucket's name")
 	a.addTier() // another cluster's bucket with the same name
 }

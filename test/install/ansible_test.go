@@ -149,6 +149,9 @@ func TestAnsibleRoleConvergesAndRestartsSafely(t *testing.T) {
 	require.Contains(t, output, "do not stop host-0 now")
 	require.Equal(t, firstIDs, site.listProcessIDs(3))
 
+	runCLI("encryption", "rotate") // under the old key, because no node has read the new one
+	requireFailure(map[string]any{"poolstore_previous_root_key": ""}, "previous-root.key is still needed")
+
 	site.mustRunPlaybook()
 	for index, id := range site.listProcessIDs(3) {
 		require.NotEqual(t, firstIDs[index], id, "the restart must outlive the failed run")

@@ -90,6 +90,9 @@ func TestChartInstallsRollsOutAndRetiresAPool(t *testing.T) {
 	go func() { upgraded <- upgradeRelease(bothPools, newConfig) }()
 	require.Eventually(t, lastPod.isTerminating.Load, waitTimeout, pollInterval)
 	require.Never(t, func() bool { return !lastPod.isRunning.Load() }, 5*time.Second, pollInterval)
+	_, err := runProgram("helm", "template", "poolstore", chartDirectory, "--kubeconfig="+kubeconfig, "--dry-run=server", "--set-json=pools=["+bothPools+"]",
+		"--set=image.repository=poolstore,image.tag=test,encryption.secretName=root-keys,encryption.rootKey=next-key")
+	require.ErrorContains(t, err, "keep it in previousRootKey")
 	k.heldPod.Store("")
 	require.NoError(t, <-upgraded)
 	for _, pod := range firstPods {

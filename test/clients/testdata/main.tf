@@ -69,7 +69,7 @@ resource "aws_s3_bucket_lifecycle_configuration" "masters" {
     }
     transition {
       days          = 0
-      storage_class = "GLACIER"
+      storage_class = "GLACIER_IR"
     }
   }
   rule {

@@ -65,6 +65,7 @@ metadata:
     poolstore/layout: {{ include "poolstore.layout" . | quote }}
     {{- if $.Values.encryption.secretName }}
     poolstore/root-key: {{ quote $.Values.encryption.rootKey }}
+    poolstore/previous-root-key: {{ quote $.Values.encryption.previousRootKey }}
     {{- end }}
 spec:
   serviceName: {{ include "poolstore.name" $ }}-nodes

@@ -19,6 +19,12 @@
         {{- fail (printf "encryption: the nodes use the root key %s, and would refuse clients without it; keep secretName, and to replace the key, name it in previousRootKey" .) }}
       {{- end }}
     {{- end }}
+    {{- $previousKey := get .metadata.annotations "poolstore/previous-root-key" }}
+    {{- if and $previousKey (ne (toString .status.currentRevision) (toString .status.updateRevision)) }}
+      {{- if not (has $previousKey (list $.Values.encryption.rootKey $.Values.encryption.previousRootKey)) }}
+        {{- fail (printf "encryption: the rollout of %s has not ended, so its nodes can still use the root key %s; keep it in previousRootKey" $name $previousKey) }}
+      {{- end }}
+    {{- end }}
     {{- $installed := get .metadata.annotations "poolstore/layout" }}
     {{- if hasKey $pools $name }}
       {{- $requested := include "poolstore.layout" (get $pools $name) }}

@@ -29,20 +29,18 @@
   when: poolstore_installed_key.exists and poolstore_installed_key.checksum not in poolstore_root_key_checksums
   any_errors_fatal: true
   block:
-    # A server that waits for a pool cannot answer, so the first host of the oldest pool does.
-    - name: Read the state of the keys
-      ansible.builtin.command: /usr/local/sbin/poolstore-admin encryption status --json
+    # A server that waits for a pool cannot answer, so the first host of the oldest pool does. The previous task has ensured that its root.key stays.
+    - name: Ask whether the installed root key suffices
+      ansible.builtin.command: /usr/local/sbin/poolstore-admin encryption status --only-root-key-file /etc/poolstore/root.key
       delegate_to: "{{ poolstore_pools[0].hosts | select('in', ansible_play_hosts) | first | default(inventory_hostname) }}"
       register: poolstore_encryption
       changed_when: false
+      failed_when: false
       check_mode: false
 
     - name: Require that the replacement has ended
       ansible.builtin.assert:
-        that: poolstore_status.needed_previous_root_key_ids + poolstore_status.nodes_with_unused_root_key == []
+        that: poolstore_encryption.rc == 0
         fail_msg: >-
-          /etc/poolstore/previous-root.key is still needed; keep it in poolstore_previous_root_key, run `poolstore encryption rotate`,
-          and wait until `poolstore encryption status` says that no other root key is needed
+          /etc/poolstore/previous-root.key is still needed; keep it in poolstore_previous_root_key: {{ poolstore_encryption.stderr }}
         quiet: true
-      vars:
-        poolstore_status: "{{ poolstore_encryption.stdout | from_json }}"
