@@ -91,6 +91,7 @@ func TestRemoteObjectStaysUntilItsDeleteIsArchived(t *testing.T) {
 					return c.GetGateway().SendS3Request(http.MethodHead, "/masters/key", nil).Code == http.StatusOK
 				})
 				sendRequest(c, http.StatusNoContent, http.MethodDelete, "/masters/key", nil)
+				c.ReleaseDeletionHolds()
 				c.WaitUntil("the remote object is deleted", func() bool { return len(c.Tier.ListKeys()) < len(objects) })
 			})
 		})

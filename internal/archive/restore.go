@@ -76,6 +76,8 @@ type restorePlan struct {
 	stored listing
 	chain  chain
 	node   clustermap.NodeID
+	// isListed means that enough drives have answered, and isNewest that chain is newer than every log.
+	isListed, isNewest bool
 }
 
 func (s *Service) listMemberNodes(set clustermap.SetID) (nodes []clustermap.NodeID, err error) {
@@ -110,6 +112,7 @@ func (s *Service) planRestore(ctx context.Context, set clustermap.SetID) (plan r
 		return plan, fmt.Errorf("%w; start the set's nodes, each with a working catalog-dir, which may be empty", err)
 	}
 	var exists bool
+	plan.isListed = true
 	if plan.chain, exists = plan.stored.findChain(); !exists {
 		return plan, fmt.Errorf("the drives of set %d hold no readable archive of its catalog; put its SSDs back if there is any way to, "+
 			"or give the set up with `poolstore set abandon %d`", set, set)
@@ -125,6 +128,7 @@ func (s *Service) planRestore(ctx context.Context, set clustermap.SetID) (plan r
 		return plan, fmt.Errorf("the catalog of set %d on %s is at least as new as the archive; if the set does not return by itself, "+
 			"follow `poolstore status`, or use `poolstore cluster recover %d`", set, strings.Join(survivors, ", "), set)
 	}
+	plan.isNewest = true
 	for _, node := range catalog.GetVoters(s.config.View.GetMap(), set) {
 		if slices.Contains(plan.survey.Running, node) && plan.stored.answering.Contains(slices.Index(nodes, node)) {
 			plan.node = node
@@ -132,6 +136,54 @@ func (s *Service) planRestore(ctx context.Context, set clustermap.SetID) (plan r
 		}
 	}
 	return plan, fmt.Errorf("no voter of set %d runs a replica; start one with a working catalog-dir", set)
+}
+
+// FindNewerArchive describes an archive that is newer than every surviving log of the set. An override would discard it.
+// The result is zero if there is none, or if too few of the set's members run to read one.
+func (s *Service) FindNewerArchive(ctx context.Context, set clustermap.SetID) (newer control.NewerArchive, err error) {
+	m := s.config.View.GetMap()
+	if m.GetFormatVersion() < clustermap.FormatVersion5 {
+		return newer, nil
+	}
+	plan, refusal := s.planRestore(ctx, set)
+	if !plan.isListed && plan.survey.Leader == 0 && len(plan.survey.Running) >= m.GetSetPool(set).DataShards {
+		return newer, refusal
+	} else if !plan.isNewest {
+		return newer, ctx.Err()
+	}
+	newer.RecoveryPoint = plan.chain.recoveryPoint
+	newer.IsForked, err = s.hasForkedQuorum(ctx, set, plan)
+	return newer, err
+}
+
+// hasForkedQuorum reports whether a quorum's logs have entries that the archive's history has given up.
+// An operator has then put those replicas back, to undo an override or a rollback.
+func (s *Service) hasForkedQuorum(ctx context.Context, set clustermap.SetID, plan restorePlan) (bool, error) {
+	last, checkpoint := plan.survey.QuorumLast, plan.chain.parts[0]
+	isCurrent := func(log clustermap.CommitMark) bool { return log.Generation >= checkpoint.generation }
+	switch {
+	case last.Index == 0 || len(plan.survey.Logs) == 0:
+		return false, nil
+	case !slices.ContainsFunc(slices.Collect(maps.Values(plan.survey.Logs)), isCurrent):
+		return true, nil
+	case last.Index == checkpoint.lastIndex:
+		return last.Term != checkpoint.lastTerm, nil
+	}
+	index := slices.IndexFunc(plan.chain.logs, func(b block) bool { return b.afterIndex < last.Index && last.Index <= b.lastIndex })
+	if index < 0 { // A checkpoint has no terms but its last.
+		return last.Term > checkpoint.lastTerm, nil
+	}
+	drives, err := s.getDrives(set)
+	if err != nil {
+		return false, err
+	}
+	b := plan.chain.logs[index]
+	payload, err := drives.readBlock(ctx, b, plan.stored.storingMembers[b])
+	if err != nil {
+		return false, err
+	}
+	entries, err := decodeEntries(b, payload)
+	return err == nil && entries[last.Index-b.afterIndex-1].Term != last.Term, err
 }
 
 // RestoreSet starts to rebuild a set's catalog from its archive, or reports the restore that is running.

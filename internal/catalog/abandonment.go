@@ -12,6 +12,32 @@ const (
 	// OpDropLostPart deletes a part of an open upload whose body a restore has lost.
 	OpDropLostPart
 	OpRestoreAliases
+	// OpConfirmHold and OpCheckRemoteDelete need format version 6.
+	OpConfirmHold
+	// OpCheckRemoteDelete is a key read. Its payload is the Task of a pending delete, and its reply one RemoteDeleteVerdict.
+	OpCheckRemoteDelete
+)
+
+// ConfirmHoldCommand is the payload of OpConfirmHold. It ends the clustermap.CatalogLoss with Position, and no later one.
+type ConfirmHoldCommand struct {
+	Position uint64 `json:"Position"`
+	// SettingsRevision has the deletion hold. The set must have reached it.
+	SettingsRevision uint64 `json:"SettingsRevision"`
+}
+
+// RemoteDeleteVerdict is the owner's decision about a pending delete.
+type RemoteDeleteVerdict byte
+
+// The verdicts.
+const (
+	// RemoteDeleteFinished means that the task does not exist.
+	RemoteDeleteFinished RemoteDeleteVerdict = iota
+	// RemoteDeleteAllowed means that no set's record of the version names the object, and none ever will.
+	RemoteDeleteAllowed
+	// RemoteDeleteDeferred means that a deletion hold covers the key, or that a source's record still names the object.
+	RemoteDeleteDeferred
+	// RemoteDeleteCancelled means that the live version names the object, because a set has lost the change that queued the task.
+	RemoteDeleteCancelled
 )
 
 // LossID changes whenever a set learns that any set has lost changes.

@@ -56,6 +56,9 @@ type KeepExtentsCommand struct {
 	// KeepsAllBodies and RestoreTime set those fields of RetainedExtents.
 	KeepsAllBodies bool  `json:"AreDrivesRestored,omitempty"`
 	RestoreTime    int64 `json:"RestoreTime,omitempty"`
+	// HasLostEntries records a clustermap.CatalogLoss, once for each Generation that is not zero. Both need format version 6.
+	HasLostEntries bool   `json:"HasLostEntries,omitempty"`
+	Generation     uint64 `json:"Generation,omitempty"`
 }
 
 // SkipPositionsCommand advances a set's position past those of lost entries, whose version IDs clients may hold.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/display"
 )
 
 // lastResortSession is the state of a command that gives up nodes, and proves itself with the cluster secret.
@@ -67,13 +68,30 @@ func parseGroup(text string) (clustermap.SetID, error) {
 func newClusterRecoverCommand() *cobra.Command {
 	var fencedNodes []string
 	var retainingNode string
+	var discardsArchive bool
 	command := newLastResortCommand("recover control|SET", "Restart a group without voters that will never return",
 		func(s lastResortSession) error {
 			set, err := parseGroup(s.getArgument(0))
 			if err != nil {
 				return err
 			}
+			request := control.RecoveryRequest{Set: set, Fence: splitNames(fencedNodes), Keep: strings.TrimSpace(retainingNode),
+				DiscardsArchive: discardsArchive, LastResortOptions: s.options}
 			warning := "Writes that only lost or fenced voters hold will be lost."
+			if set != 0 && request.Keep == "" && !discardsArchive {
+				check := request
+				check.IsDryRun = true
+				switch plan, err := s.client.ForceRecovery(s.ctx, s.clusterSecret, check); {
+				case err != nil:
+					return err
+				case plan.NewerArchive.NeedsRestore():
+					return s.restoreNewerArchive(plan)
+				case s.options.IsDryRun:
+					return s.printRecovery(plan)
+				case plan.NewerArchive.IsForked:
+					warning += " " + describeForkedArchive(plan.NewerArchive)
+				}
+			}
 			if retainingNode != "" {
 				warning = "Versions that only the other replicas hold will disappear from the set. Their catalogs are kept."
 			}
@@ -83,8 +101,7 @@ func newClusterRecoverCommand() *cobra.Command {
 			if err := s.confirmUnlessDryRun(warning); err != nil {
 				return err
 			}
-			plan, err := s.client.ForceRecovery(s.ctx, s.clusterSecret,
-				control.RecoveryRequest{Set: set, Fence: splitNames(fencedNodes), Keep: strings.TrimSpace(retainingNode), LastResortOptions: s.options})
+			plan, err := s.client.ForceRecovery(s.ctx, s.clusterSecret, request)
 			if err != nil {
 				return err
 			}
@@ -101,12 +118,28 @@ filesystem, while a node of the group is absent that --fence does not name, and 
 a fenced one. A majority of the cluster's nodes must answer, unless you add --powered-off. For the control
 group, that flag also revokes every admin key; "poolstore cluster create-key" then makes a new one.
 
+If a set's archive is newer than every log, the command runs "poolstore set restore" instead. Either
+way, deletions then wait for "poolstore set release-hold".
+
 --keep is for a set that answers 503 because its catalog replicas have diverged, or cannot all be
 compared. It continues from the catalog on that node, and keeps the others under another name.`
 	command.Flags().StringSliceVar(&fencedNodes, "fence", nil,
 		"`nodes` whose absent voters can never return; keep them off until the group has recovered")
 	command.Flags().StringVar(&retainingNode, "keep", "", "`node` whose catalog a diverged set continues from")
+	command.Flags().BoolVar(&discardsArchive, "discard-archive", false, "continue from the set's logs although its archive is newer")
 	return command
+}
+
+func describeForkedArchive(newer control.NewerArchive) string {
+	return fmt.Sprintf("These logs are from before an override, restore or rollback. The set's requests since then, which its archive has up to %s, "+
+		"would be lost; `poolstore set restore` keeps those instead.", display.FormatTime(newer.RecoveryPoint))
+}
+
+func (s lastResortSession) restoreNewerArchive(plan control.RecoveryPlan) error {
+	if !s.isJSON {
+		s.printLine("The set's archive is newer than the logs on %s, so the set continues from the archive.", strings.Join(plan.Survivors, ", "))
+	}
+	return restoreSet(s)
 }
 
 func (s lastResortSession) printRecovery(plan control.RecoveryPlan) error {
@@ -116,6 +149,9 @@ func (s lastResortSession) printRecovery(plan control.RecoveryPlan) error {
 		return s.printResult(plan, func() {
 			s.printLine("%d of %d nodes answer. Group %s would continue from the best log on: %s.",
 				plan.AnsweringNodeCount, plan.NodeCount, group, survivors)
+			if plan.NewerArchive.IsForked {
+				s.printLine("%s", describeForkedArchive(plan.NewerArchive))
+			}
 			if revokedKeys != "" {
 				s.printLine("These admin keys would be revoked: %s.", revokedKeys)
 			}
@@ -128,7 +164,7 @@ func (s lastResortSession) printRecovery(plan control.RecoveryPlan) error {
 	}{group, plan}
 	return s.printResult(result, func() {
 		if revokedKeys == "" {
-			s.printLine("Group %s has a leader again. Next: `poolstore status`.", group)
+			s.printLine("Group %s has a leader again. Next: `poolstore status`, which also shows a deletion hold.", group)
 			return
 		}
 		s.printLine("Group %s has a leader again. These admin keys are revoked: %s.", group, revokedKeys)

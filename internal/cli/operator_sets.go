@@ -39,11 +39,15 @@ func parseSetIDs(arguments []string) (sets []clustermap.SetID, err error) {
 }
 
 func newReleaseHoldCommand() *cobra.Command {
-	command := newOperatorCommand("release-hold SET...", "Resume lifecycle rules and deletes in locked buckets after a set has lost changes",
+	command := newOperatorCommand("release-hold control|SET...", "Resume lifecycle rules and deletes in locked buckets after a set has lost changes",
 		func(s *operatorSession) error {
-			sets, err := parseSetIDs(s.arguments)
-			if err != nil {
-				return err
+			var sets []clustermap.SetID
+			for _, text := range splitNames(s.arguments) {
+				set, err := parseGroup(text)
+				if err != nil {
+					return err
+				}
+				sets = append(sets, set)
 			}
 			request, err := control.NewSettingsRequest(settings.ReleaseDeletionHold{Sets: sets})
 			if err != nil {
@@ -56,8 +60,9 @@ func newReleaseHoldCommand() *cobra.Command {
 		})
 	command.Long = `Resume lifecycle rules and deletes in locked buckets after a set has lost changes.
 
-A set that was restored or abandoned may have lost legal holds, retention periods and tags. For its keys,
-lifecycle rules therefore take no action, and no version in a bucket with Object Lock can be deleted.
+A set that was restored, overridden or abandoned may have lost legal holds, retention periods and tags, and
+an overridden control group changes of lifecycle rules. For the affected keys, lifecycle rules therefore take
+no action, no object is deleted in a tier, and no version in a bucket with Object Lock can be deleted.
 Apply the lost changes again, from your applications' records or the audit log, and then run this command.`
 	return addConfirmationFlag(command)
 }

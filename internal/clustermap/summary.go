@@ -37,6 +37,20 @@ type SetSummary struct {
 	IsUnverified bool `json:"IsUnverified,omitempty"`
 	// Archive is nil unless the set archives its catalog.
 	Archive *ArchiveSummary `json:"Archive,omitempty"`
+	// UnheldLoss is nil unless the set has lost changes for which the control leader has not confirmed a deletion hold.
+	// It points to the zero value while the set has yet to log an override.
+	UnheldLoss *CatalogLoss `json:"UnheldLoss,omitempty"`
+}
+
+// CatalogLoss is a loss of acknowledged changes that a set has detected in its own log. It needs format version 6.
+type CatalogLoss struct {
+	// Position is that of the entry which has recorded the loss.
+	Position uint64 `json:"Position"`
+	// HasLostEntries means that the set's log lacks entries. Epoch is the newest map epoch that it had applied then.
+	HasLostEntries bool  `json:"HasLostEntries,omitempty"`
+	Epoch          Epoch `json:"Epoch,omitempty"`
+	// HasLostSettings means that an overridden control group has replaced the set's settings by older ones.
+	HasLostSettings bool `json:"HasLostSettings,omitempty"`
 }
 
 // LeaderLoad describes a leader's key operations in the last seconds. It is zero unless it has been busy for a while.

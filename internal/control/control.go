@@ -105,6 +105,7 @@ type SetClient interface {
 	GetSlotStates(context.Context, clustermap.SetID) ([]catalog.SlotState, error)
 	ResetSlots(context.Context, clustermap.SetID, catalog.ResetSlotsCommand) error
 	FenceAbandonedSets(context.Context, clustermap.SetID, catalog.FenceAbandonedSetsCommand) error
+	ConfirmHold(context.Context, clustermap.SetID, catalog.ConfirmHoldCommand) error
 	DropReleasedSource(context.Context, catalog.Fence) error
 	// CheckEmpty returns why the set cannot be retired, or "".
 	CheckEmpty(context.Context, clustermap.SetID) (string, error)
@@ -122,6 +123,8 @@ type Services struct {
 	FindScrubBlocker func(context.Context, clustermap.SetID) (string, error)
 	// WaitUntilArchived returns once a restore of the set would keep its present state.
 	WaitUntilArchived func(context.Context, clustermap.SetID) error
+	// FindNewerArchive returns the archive that an override of the set would discard, or zero.
+	FindNewerArchive func(context.Context, clustermap.SetID) (NewerArchive, error)
 	// GetShardHealth asks the set's leader.
 	GetShardHealth func(context.Context, clustermap.SetID) (clusterhealth.ShardHealth, error)
 	// ListReplicas returns the node's running catalog replicas. It must not block.

@@ -75,6 +75,9 @@ func (c *coordinator) coordinateCluster() error {
 			return err
 		}
 	}
+	if err := c.recordGeneration(); err != nil {
+		return err
+	}
 	if err := c.revokeScheduledKeys(); err != nil {
 		return err
 	}

@@ -3,12 +3,15 @@ package control_test
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/settings"
 )
@@ -53,6 +56,41 @@ func TestDeletionHoldFollowsItsSlotsUntilItIsReleased(t *testing.T) {
 		require.Equal(t, http.StatusForbidden, sendDelete(locked))
 		c.RequireApplied(release)
 		require.Equal(t, http.StatusNoContent, sendDelete(locked))
+		c.WaitUntilHealthy()
+	})
+}
+
+func TestControlOverrideHoldsTheRulesThatItRevives(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		sendRequest := func(method, path, body string) int {
+			return c.GetGateway().SendS3Request(method, path, []byte(body)).Code
+		}
+		require.Equal(t, http.StatusOK, sendRequest(http.MethodPut, "/masters", ""))
+		require.Equal(t, http.StatusOK, sendRequest(http.MethodPut, "/masters?lifecycle", "<LifecycleConfiguration><Rule><Filter/>"+
+			"<Status>Enabled</Status><Expiration><Date>1999-01-01T00:00:00Z</Date></Expiration></Rule></LifecycleConfiguration>"))
+		overrideControlGroup(c)
+		c.WaitUntilHealthy()
+		require.Zero(t, settings.DeletionHolds.Count(c.GetAgent().GetSettings()), "that override has lost nothing")
+
+		backups := map[*nodetest.Server]*drivetest.FS{}
+		for _, s := range c.Servers {
+			backups[s] = s.Drives[0].CrashClone(nil)
+		}
+		require.Equal(t, http.StatusNoContent, sendRequest(http.MethodDelete, "/masters?lifecycle", ""))
+		require.Equal(t, http.StatusOK, sendRequest(http.MethodPut, "/masters/key", ""))
+		c.CrashServers(c.Servers...)
+		for s, backup := range backups {
+			s.Drives[0] = backup
+		}
+		c.StartServers(c.Servers...)
+		c.WaitForProblem(fault.ControlRolledBack)
+		overrideControlGroup(c)
+		time.Sleep(2 * time.Minute)
+		require.Equal(t, http.StatusOK, sendRequest(http.MethodGet, "/masters/key", ""))
+		require.Contains(t, c.WaitForProblem(control.ProblemDeletionsHeld).Remedy, "poolstore set release-hold control")
+
+		c.RequireApplied(newSettingsRequest(t, settings.ReleaseDeletionHold{Sets: []clustermap.SetID{0}}))
+		c.WaitUntil("the rule acts", func() bool { return sendRequest(http.MethodGet, "/masters/key", "") == http.StatusNotFound })
 		c.WaitUntilHealthy()
 	})
 }

@@ -64,6 +64,8 @@ type RecoveryRequest struct {
 	Fence []string `json:"fence,omitempty"`
 	// Keep names the node whose catalog a set continues from, if its replicas differ or cannot all be compared.
 	Keep string `json:"keep,omitempty"`
+	// DiscardsArchive continues from a set's logs although its archive is newer.
+	DiscardsArchive bool `json:"discard_archive,omitempty"`
 	LastResortOptions
 }
 
@@ -72,9 +74,20 @@ type RecoveryPlan struct {
 	// Survivors are the nodes whose replicas run and have a log. The group continues from the best one.
 	Survivors []string `json:"survivors"`
 	// RevokedKeys are the admin keys that the override revokes.
-	RevokedKeys []string `json:"revoked_keys,omitempty"`
+	RevokedKeys  []string     `json:"revoked_keys,omitempty"`
+	NewerArchive NewerArchive `json:"newer_archive,omitzero"`
 	Attendance
 }
+
+// NewerArchive describes a set's archive that is newer than every surviving log.
+type NewerArchive struct {
+	RecoveryPoint time.Time `json:"recovery_point"`
+	// IsForked means that a quorum's logs belong to a history which the archive has left, as after an earlier override.
+	IsForked bool `json:"forked,omitempty"`
+}
+
+// NeedsRestore reports whether the override is refused, because a restore loses less.
+func (a NewerArchive) NeedsRestore() bool { return !a.RecoveryPoint.IsZero() && !a.IsForked }
 
 // ForceRecovery makes a group that waits for absent voters go on without them, and returns once it has a leader.
 // It needs no control leader, so no access key can be confirmed: the caller must have verified the cluster secret.
@@ -91,8 +104,19 @@ func (a *Agent) ForceRecovery(ctx context.Context, request RecoveryRequest) (Rec
 		return RecoveryPlan{}, group.explainRefusal(a.GetMap(), replica.ErrHasLeader)
 	}
 	plan, err := a.recoverer.planRecovery(ctx, &group, request.IsPoweredOff)
+	if err == nil && group.id != 0 && group.chosen == 0 && !request.DiscardsArchive {
+		if plan.NewerArchive, err = a.services.FindNewerArchive(ctx, group.id); err != nil {
+			err = fmt.Errorf("%s: cannot compare its archive with its logs: %w; nothing was changed. "+
+				"Repeat the command, or add --discard-archive", group.name, err)
+		}
+	}
 	if err != nil || request.IsDryRun {
 		return plan, err
+	}
+	if plan.NewerArchive.NeedsRestore() {
+		return RecoveryPlan{}, fmt.Errorf("%s: its archive has the requests up to %s, which the logs on %s lack; nothing was changed. "+
+			"`poolstore set restore %d` continues from the archive, and --discard-archive gives it up",
+			group.name, plan.NewerArchive.RecoveryPoint.Format(time.RFC3339), phrase.FormatList(plan.Survivors), group.id)
 	}
 	if group.id == 0 {
 		if err := a.recoverer.scheduleKeyRevocation(ctx, group, request.IsPoweredOff); err != nil {
@@ -168,6 +192,8 @@ func (r *groupRecoverer) overrideGroup(group recoveryGroup) error {
 		Actor: ClusterSecretActor, Name: group.name}
 	if _, err := r.agent.Execute(r.ctx, request); err != nil {
 		r.config.Logger.Warn("cannot add the forced recovery to the history", "error", err)
+	} else if isRecovered && group.id != 0 {
+		r.waitForDeletionHold(group.id)
 	}
 	if !isRecovered {
 		return fmt.Errorf("%w: %s has no leader %s after the override; "+

@@ -42,6 +42,7 @@ func TestWritesAfterAForcedRecoveryDoNotReadLostBodies(t *testing.T) {
 		require.NoError(t, c.GetGateway().GetServices().Repair.CloseSharedExtents(t.Context(), 1))
 		time.Sleep(30 * time.Second)
 		c.RequireObjectsReadable()
+		c.ReleaseDeletionHolds()
 		c.WaitUntilHealthy()
 	})
 }

@@ -148,6 +148,7 @@ func TestKeyThatOnlyFencedNodesKnowToBeRevokedStaysInvalid(t *testing.T) {
 			require.NoError(t, err)
 			c.CrashServers(survivor) // The next leader reads the stored list again.
 			c.StartServers(c.Servers...)
+			c.ReleaseDeletionHolds()
 			c.WaitUntilHealthy()
 			for _, s := range c.Servers {
 				keys, err := connectAdminClient(t, s, "successor").ListKeys(t.Context())

@@ -22,6 +22,7 @@ func TestAlignedSetDivertsWhileAnUnrelatedSetIsDown(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		require.NoError(t, c.GetGateway().RecoverGroup(2, "node-6", "node-7"))
 		c.StartServers(c.Servers[5:7]...)
+		c.ReleaseDeletionHolds()
 		c.WaitUntilHealthy()
 		time.Sleep(20 * time.Second)
 

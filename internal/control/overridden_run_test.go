@@ -277,7 +277,7 @@ func TestInterruptedOverrideEntersTheHistoryWithItsActor(t *testing.T) {
 			}
 		})
 		c.SetConditions(rpctest.Conditions{Delay: 10 * time.Millisecond}) // The replies come after the interruption.
-		_, err := c.Servers[0].GetAgent().ForceRecovery(ctx, control.RecoveryRequest{Set: 2})
+		_, err := c.Servers[0].GetAgent().ForceRecovery(ctx, control.RecoveryRequest{Set: 2, DiscardsArchive: true})
 		require.Error(t, ctx.Err())
 		time.Sleep(time.Minute)
 		require.ElementsMatch(t, []string{control.ClusterActor, control.ClusterSecretActor}, listActorsOfSecondSetOverrides(c))

@@ -97,6 +97,20 @@ func (c *coordinator) restoreLostState() error {
 		Settings: view.settings.value, Time: c.getTime()}, view.pending.value))
 }
 
+// recordGeneration lets the sets detect lost settings also if a restart has made this node forget to run restoreLostState.
+func (c *coordinator) recordGeneration() error {
+	s, generation := c.getState(), c.group.GetStatus().Generation
+	if generation <= 1 || s.GetFormatVersion() < clustermap.FormatVersion6 {
+		return nil
+	}
+	change := s.Settings.BeginChange(s.GetFormatVersion())
+	if change.RecordControlGeneration(generation); change.IsEmpty() {
+		return nil
+	}
+	next, err := change.Commit()
+	return c.settings.commitDecision(controlstate.Command{Settings: next}, err)
+}
+
 // lastOwner is the set that last owned a slot.
 type lastOwner struct {
 	set   clustermap.SetID

@@ -88,6 +88,7 @@ func TestFilesOfAReplacedDriveStayWhileItsSetKeepsExtents(t *testing.T) {
 		require.NoError(t, c.GetGateway().RecoverGroup(1, fenced.Name))
 		fenced.Drives[0] = drivetest.NewFS()
 		c.StartServers(fenced)
+		c.ReleaseDeletionHolds()
 		c.WaitUntilHealthy()
 		time.Sleep(2 * time.Minute)
 		require.Subset(t, nodetest.ListCatalogFiles(fenced, "/log/"), logs)

@@ -62,6 +62,7 @@ func overrideBesideARunningMajority(c *nodetest.Cluster, set clustermap.SetID) (
 func TestCatalogsOfAFencedMajorityThatStillRunsAreKept(t *testing.T) {
 	nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
 		majority := overrideBesideARunningMajority(c, 1)
+		c.ReleaseDeletionHolds()
 		require.ElementsMatch(t, []string{"node-2", "node-3"}, listReportedKeepers(c, "release-extents 1"))
 		require.Equal(t, http.StatusNotFound, c.GetGateway().SendS3Request(http.MethodGet, "/archive/key-25", nil).Code)
 		c.CrashServers(c.Servers...)
@@ -83,6 +84,7 @@ func TestCatalogsOfAFencedMajorityThatStillRunsAreKept(t *testing.T) {
 		c.StartServers(c.Servers...)
 		time.Sleep(30 * time.Second)
 		require.NoError(t, c.GetGateway().RecoverGroup(1))
+		c.ReleaseDeletionHolds()
 		require.Empty(t, listReportedKeepers(c, "release-extents 1"))
 		c.RequireObjectsReadable()
 	})
@@ -91,6 +93,7 @@ func TestCatalogsOfAFencedMajorityThatStillRunsAreKept(t *testing.T) {
 func TestReleaseDeletesTheRetainedCatalogsOfTheNodesThatAreUp(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
 		majority := overrideBesideARunningMajority(c, 1)
+		c.ReleaseDeletionHolds()
 		require.Len(t, listReportedKeepers(c, "release-extents 1"), 2)
 		releaseExtents(c, "control")
 		require.Len(t, listRetainedDirectories(t, majority[0].Drives[0], "."), 1)
@@ -128,6 +131,7 @@ func TestReplicasThatEndBeforeTheForkAreNotKept(t *testing.T) {
 		time.Sleep(15 * time.Second)
 		c.RecoverWithoutMajority(voters[0], 1, voters[2].Name, voters[3].Name, voters[4].Name)
 		c.StartServers(voters[2:]...)
+		c.ReleaseDeletionHolds()
 		require.Empty(t, listReportedKeepers(c, "release-extents"))
 		for _, s := range c.Servers {
 			require.Empty(t, listRetainedDirectories(t, s.SSD, "."))
@@ -142,12 +146,14 @@ func TestOnlyIntactCatalogIsKeptAfterARolledBackQuorumIsOverridden(t *testing.T)
 		time.Sleep(15 * time.Second)
 		copies := []*drivetest.FS{c.Servers[0].SSD.CrashClone(nil), c.Servers[1].SSD.CrashClone(nil)}
 		c.PutObjects(1, 100)
+		time.Sleep(100 * time.Millisecond) // The other two voters may have committed it without node-3.
 		c.CrashServers(c.Servers...)
 		c.Servers[0].SSD, c.Servers[1].SSD = copies[0], copies[1]
 		c.StartServers(c.Servers[:2]...)
 		time.Sleep(15 * time.Second)
 		require.NoError(t, c.GetGateway().RecoverGroup(1, "node-3"))
 		c.StartServers(c.Servers[2])
+		c.ReleaseDeletionHolds()
 		require.Equal(t, []string{"node-3"}, listReportedKeepers(c, "release-extents 1"))
 	})
 }

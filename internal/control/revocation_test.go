@@ -227,6 +227,7 @@ func TestReleaseThatFollowsARevocationInTheLogIsRefused(t *testing.T) {
 		c.CrashServers(c.Servers[:2]...)
 		c.RecoverWithoutMajority(c.GetGateway(), 1, "node-1", "node-2")
 		c.StartServers(c.Servers[:2]...)
+		c.ReleaseDeletionHolds()
 		c.WaitUntilHealthy()
 		time.Sleep(time.Minute)
 		c.PutObjects(1, 100) // the gateway finds the set's leader

@@ -53,6 +53,7 @@ func TestRolledBackControlGroupReusesNoBucketID(t *testing.T) {
 		c.CrashServers(c.Servers[:2]...)
 		c.RecoverWithoutMajority(c.GetGateway(), 0, "node-1", "node-2")
 		c.StartServers(c.Servers[:2]...)
+		c.ReleaseDeletionHolds()
 		c.WaitUntilHealthy()
 		require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, "/fresh", nil).Code)
 		require.Equal(t, http.StatusNotFound, c.GetGateway().SendS3Request(http.MethodGet, "/fresh/key", nil).Code)

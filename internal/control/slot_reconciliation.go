@@ -42,7 +42,9 @@ func (c *mapChanger) reconcileOverriddenSets() error {
 			observation.Summary, observation.Err = c.catalogs.GetSummary(ctx, set)
 			cancel()
 		}
-		if observation.Err != nil {
+		// An alignment lets other sets serve the overridden one's records, so each needs the deletion hold first.
+		if observation.Err != nil || observation.Summary.UnheldLoss != nil ||
+			observation.Summary.SettingsRevision < c.getState().Settings.GetTombstoneLossRevision() {
 			return nil
 		}
 		if observation.Summary.Generation > 1 {

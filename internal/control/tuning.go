@@ -75,6 +75,8 @@ const (
 	quorumProbeInterval = 250 * time.Millisecond
 	// retainedDeletionTimeout is how long a command waits for a node to delete a kept catalog. The deletion continues afterwards.
 	retainedDeletionTimeout = 30 * time.Second
+	// holdTimeout is how long an override waits for the deletion hold, which needs a poll of the set and a change of the settings.
+	holdTimeout = 10 * time.Second
 	// forcedRecoveryTimeout is how long a group gets to elect a leader. The replicas' override lasts as long.
 	forcedRecoveryTimeout = 15 * time.Second
 )

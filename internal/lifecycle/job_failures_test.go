@@ -34,7 +34,7 @@ func runWithExecutor(t *testing.T, test func(*testing.T, *executorFixture)) {
 		var workers sync.WaitGroup
 		t.Cleanup(workers.Wait)
 		service := New(Config{View: f.view, Tiers: f.tiers, Faults: &f.faults})
-		f.executor = service.startExecutor(t.Context(), &workers, taskGroup{testTier, record.KindPendingDelete}.newExecutorConfig(1))
+		f.executor = service.startExecutor(t.Context(), &workers, taskGroup{tier: testTier, kind: record.KindPendingDelete}.newExecutorConfig(1))
 		test(t, f)
 	})
 }

@@ -87,15 +87,7 @@ func TestStaleLeaderScrubsNoOldURL(t *testing.T) {
 func TestScrubThatOverlapsAMoveChecksEveryVersion(t *testing.T) {
 	const keyCount = 300
 	runAtEachFormat(t, func(t *testing.T, c *testCluster) {
-		walkers := map[clustermap.NodeID]*migration.Service{}
-		for id, node := range c.Nodes {
-			pacing := throttle.New(throttle.Config{Transport: node.Transport, View: c.View})
-			t.Cleanup(pacing.Close)
-			walkers[id] = migration.New(migration.Config{
-				Transport: node.Transport, View: c.View, Catalog: node.Client.WalkClient, Extents: node.Extents, Throttle: pacing,
-			})
-		}
-		c.runOnLeaders(func(leader *catalogtest.Node) catalogtest.SetService { return walkers[leader.ID] })
+		c.startWalkers()
 		c.startLifecycle()
 		for index := range keyCount - 1 {
 			c.putObject(fmt.Sprint(index))
@@ -161,4 +153,17 @@ func TestReadFromASilentTierFailsAfterOneTimeout(t *testing.T) {
 		require.ErrorIs(t, c.readLatest("key"), objects.ErrTierUnavailable)
 		require.InDelta(t, 10, time.Since(startTime).Seconds(), 1, "seconds of the simulated clock")
 	})
+}
+
+// startWalkers moves the records in each run that SetRun starts.
+func (c *testCluster) startWalkers() {
+	walkers := map[clustermap.NodeID]*migration.Service{}
+	for id, node := range c.Nodes {
+		pacing := throttle.New(throttle.Config{Transport: node.Transport, View: c.View})
+		c.t.Cleanup(pacing.Close)
+		walkers[id] = migration.New(migration.Config{
+			Transport: node.Transport, View: c.View, Catalog: node.Client.WalkClient, Extents: node.Extents, Throttle: pacing,
+		})
+	}
+	c.runOnLeaders(func(leader *catalogtest.Node) catalogtest.SetService { return walkers[leader.ID] })
 }

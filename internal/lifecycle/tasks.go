@@ -3,6 +3,7 @@ package lifecycle
 import (
 	"context"
 	"errors"
+	"fmt"
 	"reflect"
 	"slices"
 	"sync"
@@ -18,13 +19,19 @@ import (
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
-var errCommitsMayBeLost = errors.New("a set is unavailable or has lost log entries, so the intent is kept")
+var (
+	errCommitsMayBeLost = errors.New("a set is unavailable or has lost log entries, so the intent is kept")
+	// errDeleteDeferred is no failure of the tier. A later pass repeats the task.
+	errDeleteDeferred = fmt.Errorf("%w: a deletion hold or a source's record keeps the remote object", catalog.ErrPreconditionFailed)
+)
 
 // taskGroup names the queued tasks that share an executor. The zero value stands
 // for the tasks that contact no tier, or one that the node's settings lack.
 type taskGroup struct {
 	tier string
 	kind record.Kind // KindPendingDelete or KindRestore
+	// mayAwaitSource selects the pending deletes whose version a source may still store. They can wait for a whole run.
+	mayAwaitSource bool
 }
 
 // taskRunner polls one set's queued tasks of one group. It waits only while its own executor's queue is full.
@@ -36,6 +43,7 @@ type taskRunner struct {
 	// Before leaseArrivalTime, a read's lease may not have reached this replica as the new leader, or as the owner in epoch.
 	leaseArrivalTime time.Time
 	epoch            clustermap.Epoch
+	submittedCount   int // in the last pass
 }
 
 // hasTier reports whether the named tier is configured or, if name is empty, any.
@@ -66,7 +74,8 @@ func (s *Service) runTasks(ctx context.Context, set *catalogserver.Set) {
 	for isStarted := map[taskGroup]bool{}; ctx.Err() == nil; {
 		changed, groups := s.config.View.Changed(), []taskGroup{{}}
 		for name := range s.config.View.GetSettings().ListTiers() {
-			groups = append(groups, taskGroup{name, record.KindPendingDelete}, taskGroup{name, record.KindRestore})
+			groups = append(groups, taskGroup{name, record.KindPendingDelete, false}, taskGroup{name, record.KindPendingDelete, true},
+				taskGroup{name, record.KindRestore, false})
 		}
 		for _, group := range groups {
 			if !isStarted[group] {
@@ -90,6 +99,9 @@ func (g taskGroup) newExecutorConfig(set clustermap.SetID) executorConfig {
 	switch g.kind {
 	case record.KindPendingDelete:
 		config.work, config.permanentRetryDelay = g.tier+" remote deletes", deniedRetryDelay
+		if g.mayAwaitSource {
+			config.work += " of moving keys"
+		}
 	case record.KindRestore:
 		config.work = g.tier + " restores"
 	}
@@ -120,7 +132,11 @@ func (s *Service) pollTasks(ctx context.Context, set *catalogserver.Set, group t
 			s.config.Logger.Warn("reading the tiering tasks failed", "set", set.ID(), "error", err)
 		}
 		hasFailed = err != nil
-		if wait.Sleep(ctx, pace.recordPass(readDuration)) != nil {
+		delay := pace.recordPass(readDuration)
+		if group.mayAwaitSource {
+			delay = max(delay, min(time.Duration(runner.submittedCount)*deferredDeleteSpacing, maxDeferredDeleteDelay))
+		}
+		if wait.Sleep(ctx, delay) != nil {
 			return
 		}
 	}
@@ -138,12 +154,13 @@ func (p *pollPace) recordPass(readDuration time.Duration) time.Duration {
 
 // submitDueTasks makes one pass.
 func (s *taskRunner) submitDueTasks(ctx context.Context) (readDuration time.Duration, err error) {
-	keepsIntents := false
+	keepsIntents, slots := false, catalog.SlotTable(s.set.GetSlotStates())
+	s.submittedCount = 0
 	for resume := []byte{}; resume != nil && err == nil; {
 		var due []*catalog.Task
 		now, startTime := s.config.Now().UnixNano(), time.Now()
 		resume, err = s.set.ScanTasks(resume, func(task *catalog.Task) bool {
-			if (task.Kind == record.KindPendingDelete || task.DueTime <= now) && s.selectGroup(task) == s.group {
+			if s.isDue(task, slots, now) {
 				due = append(due, task)
 			}
 			return len(due) < chunkRecords
@@ -174,9 +191,24 @@ func (s *taskRunner) submitDueTasks(ctx context.Context) (readDuration time.Dura
 			if err := s.jobs.submitJobWhenFree(ctx, j); err != nil {
 				return readDuration, err
 			}
+			s.submittedCount++
 		}
 	}
 	return readDuration, err
+}
+
+// isDue reports whether task belongs to the runner's group, and the set's own state lets it run at now.
+func (s *taskRunner) isDue(task *catalog.Task, slots catalog.SlotTable, now int64) bool {
+	group := s.selectGroup(task)
+	if task.Kind != record.KindPendingDelete {
+		return task.DueTime <= now && group == s.group
+	} else if group.tier != s.group.tier || group.kind != s.group.kind {
+		return false
+	}
+	slot := s.config.View.GetMap().HashSlot(task.Bucket, task.Key)
+	group.mayAwaitSource = group.tier != "" && !task.Version.IsZero() && len(slots.GetState(slot).Sources) > 0 &&
+		task.Version.Epoch < slots.GetState(slot).Epoch
+	return group == s.group && !s.set.IsDeletionHeld(slot)
 }
 
 // estimateBodyBytes returns the size of the version that task restores, if this set stores that version's record.
@@ -223,7 +255,7 @@ func (s *Service) selectGroup(task *catalog.Task) taskGroup {
 	if task.Kind == record.KindIntent || task.IsRestoreExpiry() || task.Remote.Tier == "" || !s.hasTier(task.Remote.Tier) {
 		return taskGroup{}
 	}
-	return taskGroup{task.Remote.Tier, task.Kind}
+	return taskGroup{tier: task.Remote.Tier, kind: task.Kind}
 }
 
 func (s *Service) newTaskJob(task *catalog.Task) job {
@@ -232,7 +264,8 @@ func (s *Service) newTaskJob(task *catalog.Task) job {
 	case task.Kind == record.KindIntent:
 		j.name, perform = "abandon_transition", s.endExpiredIntent
 	case task.Kind == record.KindPendingDelete:
-		j.name, perform = "delete_remote", s.deleteRemoteObject
+		j.name, j.run = "delete_remote", func(ctx context.Context) error { return s.deleteRemoteObject(ctx, task) }
+		return j
 	case task.DueTime == 0:
 		j.name, perform = "restore", s.restoreVersion
 	}
@@ -245,9 +278,16 @@ func (s *Service) newTaskJob(task *catalog.Task) job {
 	return j
 }
 
-// deleteRemoteObject takes a task that a linearizable read has confirmed. The entry that queued it has
-// removed the only pointer to the object, or has ended its intent, and object names are never reused.
+// deleteRemoteObject performs a pending delete if the key's owner allows it. Object names are never reused, so that verdict is final.
 func (s *Service) deleteRemoteObject(ctx context.Context, task *catalog.Task) error {
+	switch verdict, err := s.config.Objects.CheckRemoteDelete(ctx, task); {
+	case err != nil || verdict == catalog.RemoteDeleteFinished:
+		return err
+	case verdict == catalog.RemoteDeleteDeferred:
+		return errDeleteDeferred
+	case verdict == catalog.RemoteDeleteCancelled:
+		return s.config.Objects.FinishTask(ctx, task)
+	}
 	client, err := s.config.Tiers.GetClient(task.Remote.Tier)
 	if err == nil {
 		err = client.Delete(ctx, task.Remote.Object)

@@ -71,6 +71,10 @@ const (
 	maxTaskRetryDelay = 8 * time.Second
 	// assumedRestoreBytes is the size with which a restore is scheduled while its version is on another set.
 	assumedRestoreBytes = 256 << 20
+	// The passes over the remote deletes that wait for a source are deferredDeleteSpacing apart for each task, up to
+	// maxDeferredDeleteDelay. So up to 60,000 of them cost the sources 100 reads a second.
+	deferredDeleteSpacing  = 10 * time.Millisecond
+	maxDeferredDeleteDelay = 10 * time.Minute
 	// A denied remote delete is kept, because dropping it would leak the object, and is repeated this rarely.
 	deniedRetryDelay = 24 * time.Hour
 )

@@ -182,6 +182,7 @@ func TestDivergedSetOfAnEarlierReleaseServesNothingUntilACatalogIsChosen(t *test
 					require.Empty(t, listKeepers(c))
 
 					require.NoError(t, keepCatalog(c, voters[2]))
+					c.ReleaseDeletionHolds()
 					c.WaitUntilHealthy()
 					require.ElementsMatch(t, voters[:2], listKeepers(c))
 					requireCorrectAnswers(t, c, 10*time.Second)
@@ -203,6 +204,7 @@ func TestOperatorSwitchesToAnotherDivergedCatalogAndBack(t *testing.T) {
 		c.StartServers(c.Servers...)
 		c.WaitForProblem(fault.KindCatalogDiverged)
 		require.NoError(t, keepCatalog(c, chosen))
+		c.ReleaseDeletionHolds()
 		c.WaitUntilHealthy()
 		switchCatalog := func(source *nodetest.Server, directory, savedName string) {
 			c.CrashServers(c.Servers...)
@@ -213,6 +215,7 @@ func TestOperatorSwitchesToAnotherDivergedCatalogAndBack(t *testing.T) {
 			c.StartServers(c.Servers...)
 			time.Sleep(30 * time.Second)
 			require.NoError(t, keepCatalog(c, source))
+			c.ReleaseDeletionHolds()
 			c.WaitUntilHealthy()
 			time.Sleep(10 * time.Minute)
 			c.RequireObjectsReadable()
@@ -274,6 +277,7 @@ func TestLossOfAVoterEndsNeitherADisputeNorAWait(t *testing.T) {
 			time.Sleep(2 * time.Minute)
 			requireSetUnavailable(c)
 			require.NoError(t, keepCatalog(c, intact))
+			c.ReleaseDeletionHolds()
 			c.WaitUntilHealthy()
 			requireCorrectAnswers(t, c, time.Second)
 		})
@@ -320,6 +324,7 @@ func TestSetDropsNoExtentUntilTheOtherCatalogsAreReleased(t *testing.T) {
 		c.StartServers(c.Servers...)
 		c.WaitForProblem(fault.KindCatalogDiverged)
 		require.NoError(t, keepCatalog(c, voters[0]))
+		c.ReleaseDeletionHolds()
 		c.WaitUntilHealthy()
 		path := "/" + nodetest.BucketName + "/large"
 		versionID := c.GetGateway().SendS3Request(http.MethodPut, path, make([]byte, 70<<20)).Header().Get("X-Amz-Version-Id")

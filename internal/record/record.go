@@ -85,7 +85,7 @@ type Immutable struct {
 	Checksum  Checksum
 	Headers   []clustermap.Pair // lowercase names, user metadata (x-amz-meta-*) included
 	Parts     []Part
-	// Origin is the upload that produced a multipart version, or the version of an intent or a restore.
+	// Origin is the upload that produced a multipart version, or the version of an intent, a restore or a pending delete.
 	Origin   Sequence
 	External External
 }

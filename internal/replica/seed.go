@@ -21,6 +21,8 @@ type Survey struct {
 	VoterCount int
 	// Logs has the end of each log that holds an entry, whether or not its replica runs.
 	Logs map[clustermap.NodeID]clustermap.CommitMark
+	// QuorumLast is the end of the best of Logs, if those are from a quorum of voters. Otherwise it is zero.
+	QuorumLast Position
 	// Running are the nodes whose replicas run. Silent are those that have neither reported nor proven that they have no replica.
 	Running, Silent []clustermap.NodeID
 	// HighestGeneration and HighestTerm cover every report and the drives' commit marks.
@@ -43,6 +45,9 @@ func (h *Host) SurveyGroup(ctx context.Context, group GroupID, nodes []clusterma
 		if r.IsLeader {
 			survey.Leader, survey.VoterCount = node, len(r.Membership.Voters)
 		}
+	}
+	if summary := p.SummarizeColdStart(); summary.RunningCount >= summary.Quorum {
+		survey.QuorumLast = summary.Floor.Last
 	}
 	survey.Silent = slices.DeleteFunc(slices.Clone(nodes), func(node clustermap.NodeID) bool {
 		_, hasReported := reports[node]

@@ -23,6 +23,7 @@ import (
 	"github.com/poolstore/poolstore/internal/encryption"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/settings"
+	"github.com/poolstore/poolstore/internal/wait/waittest"
 )
 
 const (
@@ -228,6 +229,8 @@ func (s encryptionScenario) rollBackControlGroup() {
 	}
 	s.start(s.servers...)
 	s.overrideControlGroup()
+	s.waitUntil("the deletions are held", func() error { return waittest.Check(settings.DeletionHolds.Count(s.getAgent().GetSettings()) > 0) })
+	s.executeUntilApplied(s.buildRequest(settings.ReleaseDeletionHold{Sets: []clustermap.SetID{0}}))
 }
 
 func (s encryptionScenario) overrideControlGroup() {

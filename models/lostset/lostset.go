@@ -28,6 +28,8 @@ const (
 	ArchiveBeforeTaskMove Rule = "archive before a pending delete moves"
 	// CheckVersionBeforeRemoteDelete keeps a remote object to which a live version points, whatever a task says.
 	CheckVersionBeforeRemoteDelete Rule = "check the version before a remote delete"
+	// CheckSourcesBeforeRemoteDelete defers a pending delete while a source's record points to the remote object.
+	CheckSourcesBeforeRemoteDelete Rule = "check the sources before a remote delete"
 	// ReplayHandoffs gives a restored set the outcome of its last handoff in the control group's log before it serves.
 	ReplayHandoffs Rule = "replay the handoffs"
 	// FenceReceipts makes every source refuse the receipts of an abandoned set.
@@ -110,13 +112,14 @@ type receipt struct {
 	kind                      recordKind
 }
 
-// restoreViolation is what a restore has done wrong at once.
+// restoreViolation is what a command has done wrong at once.
 type restoreViolation uint8
 
 const (
 	twoOwners restoreViolation = iota + 1
 	lostVersion
 	lostChange
+	lostRemoteObject
 )
 
 // State is the sets, their drives and the remote tier.
@@ -300,8 +303,12 @@ func (m Model) tryOwnerSteps(s *State, try explorer.Try[State]) {
 		try("purge", owner.phases[kind] == tombstone && owner.sources == [setCount]uint8{},
 			func(n *State) { n.catalogs[s.owner].removeRecord(kind) })
 	}
+	isDeferred := false
 	for set, isRead := range s.readSources() {
-		isDue := isRead && merged.phases[pendingDelete] == live && s.catalogs[set].phases[pendingDelete] == live &&
+		isDeferred = isDeferred || isRead && s.catalogs[set].isTiered && !merged.isTiered && m.Disabled != CheckSourcesBeforeRemoteDelete
+	}
+	for set, isRead := range s.readSources() {
+		isDue := isRead && !isDeferred && merged.phases[pendingDelete] == live && s.catalogs[set].phases[pendingDelete] == live &&
 			m.getArchived(s, uint8(set), ArchiveBeforeRemoteDelete).phases[pendingDelete] == live
 		try("run the pending delete", isDue, func(n *State) {
 			n.hasRemoteObject = s.hasRemoteObject && merged.isTiered && m.Disabled != CheckVersionBeforeRemoteDelete
@@ -405,7 +412,9 @@ func (m Model) abandonVictim(s *State, successor uint8) {
 	}
 	s.handoff.sources[s.victim], s.catalogs[s.owner].sources[s.victim] = 0, 0
 	survivors, isReadable := s.mergeSets([setCount]bool{true, true, true})
-	s.isBodyLost = !isReadable
+	if s.isBodyLost = !isReadable; s.isBodyLost && survivors.isTiered {
+		s.violation = lostRemoteObject
+	}
 	s.finishCommand(survivors.getVersion())
 }
 
@@ -418,6 +427,8 @@ func (Model) FindViolation(s State) string {
 		return "a restore has lost a version that no client has deleted"
 	case s.violation == lostChange:
 		return "a restore has lost a change that was archived, or that another set had logged"
+	case s.violation == lostRemoteObject:
+		return "an abandonment has left a tiered version without its remote object"
 	case merged.getVersion() != s.expected:
 		return "the version differs from the acknowledged history, or from what had survived"
 	case !isReadable && !s.isBodyLost:

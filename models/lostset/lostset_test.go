@@ -21,6 +21,7 @@ func TestEachRuleIsNecessary(t *testing.T) {
 		{ArchiveBeforeExtentDrop, false}: firstOwner, {ArchiveBeforeReceipt, false}: laterOwner, {ArchiveBeforeSourceDrop, false}: firstOwner,
 		{ReplayHandoffs, false}: firstOwner, {FenceReceipts, false}: laterOwner, {AskForSources, false}: laterOwner,
 		{ArchiveBeforeRemoteDelete, true}: firstOwner, {ArchiveBeforeTaskMove, true}: firstOwner, {CheckVersionBeforeRemoteDelete, true}: firstOwner,
+		{CheckSourcesBeforeRemoteDelete, true}: laterOwner,
 	} {
 		t.Run(string(model.Disabled), func(t *testing.T) { explorertest.RequireViolation(t, model, NewState(victim)) })
 	}

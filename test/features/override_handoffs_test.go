@@ -58,7 +58,7 @@ func (a *overriddenArchive) overrideFromCopy(commands ...string) {
 		waitUntil(a.t, command+" is accepted", func() bool { return a.RunCLI(strings.Fields(command)...).ExitCode == 0 })
 	}
 	waitUntil(a.t, "the override is accepted", func() bool {
-		return a.RunCLI("cluster", "recover", fmt.Sprint(a.set), "--yes").ExitCode == 0
+		return a.RunCLI("cluster", "recover", fmt.Sprint(a.set), "--yes", "--discard-archive").ExitCode == 0
 	})
 	waitUntil(a.t, "a listing works", func() bool { return a.sendRequest("GET", "?versions", "").status == http.StatusOK })
 }

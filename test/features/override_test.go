@@ -42,6 +42,7 @@ func TestLastNodeRecoversWithTheClusterSecretAlone(t *testing.T) {
 	requireFailure(c.RunCLI("key", "list"), 1, "POOLSTORE_ACCESS_KEY")
 	require.NoError(t, json.Unmarshal([]byte(c.MustRunCLI("cluster", "create-key", "--json")), c.Cluster))
 	require.NoError(t, c.StartNodes(t.Context(), c.Nodes[1:]...))
+	waitUntil(t, "the override's hold is released", func() bool { return c.RunCLI("set", "release-hold", "1", "--yes").ExitCode == 0 })
 	c.WaitUntilHealthy(2 * time.Minute)
 	require.Contains(t, c.MustRunCLI("key", "list"), "reader")
 	require.Equal(t, usage, readStoredUsage(t, c))

@@ -160,7 +160,7 @@ func TestOverrideKeepsTheExtentsThatItDoesNotKnow(t *testing.T) {
 	a := startRolledBackArchive(t)
 	a.swapSSDs(originalImage, oldImage)
 	a.startBehindMark()
-	a.MustRunCLI("cluster", "recover", "1", "--yes")
+	a.MustRunCLI("cluster", "recover", "1", "--yes", "--discard-archive")
 	a.requireBodies(a.earlyBodies, a.storeBodies("overridden"))
 	a.requireStatus(http.StatusNotFound, "GET", "large", "")
 	for target := range a.earlyBodies {

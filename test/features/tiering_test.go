@@ -211,8 +211,13 @@ func TestVersionsTransitionToASecondTierDuringDrain(t *testing.T) {
 
 	a.beginDrain(stalledRate)
 	a.setLifecycleRule("clip", toWarm+"<Transition><Days>1</Days><StorageClass>COLD</StorageClass></Transition>")
-	warm.waitForObjectCount(0)
+	for _, target := range targets {
+		waitUntil(t, "the version is in the second tier", func() bool {
+			return a.requireSuccess("HEAD", target, "").header.Get("X-Amz-Storage-Class") == tierName
+		})
+	}
 	a.finishDrain()
+	warm.waitForObjectCount(0)
 	cold.waitForObjectCount(len(targets))
 	for index, target := range targets {
 		a.requireBody(target, generateBody(index, index*50000))

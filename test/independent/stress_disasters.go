@@ -173,8 +173,12 @@ func (r *stressRun) injectOverride() error {
 }
 
 func (r *stressRun) releaseHolds(sets []poolSet) error {
-	return runOnEach(sets, func(set poolSet) error {
-		return r.repeatCommandUnless(fmt.Sprintf("set release-hold %d --yes", set.ID), func(c *command) bool { return strings.Contains(c.Output, "no deletion hold") })
+	groups := []string{"control"}
+	for _, set := range sets {
+		groups = append(groups, fmt.Sprint(set.ID))
+	}
+	return runOnEach(groups, func(group string) error {
+		return r.repeatCommandUnless(fmt.Sprintf("set release-hold %s --yes", group), func(c *command) bool { return strings.Contains(c.Output, "no deletion hold") })
 	})
 }
 

@@ -344,7 +344,8 @@ func (c *router) retryKeyCall(ctx context.Context, call *keyCall) ([]byte, error
 func (c *router) attemptKeyCall(
 	ctx context.Context, call *keyCall, slot clustermap.Slot, route *route,
 ) ([]byte, error) {
-	isRead := call.op == catalog.OpGetVersion || call.op == catalog.OpReadRecords || call.op == catalog.OpReadHistory || call.op == catalog.OpReadPending
+	isRead := call.op == catalog.OpGetVersion || call.op == catalog.OpReadRecords || call.op == catalog.OpReadHistory || call.op == catalog.OpReadPending ||
+		call.op == catalog.OpCheckRemoteDelete
 	if !isRead {
 		if err := route.refreshPosition(ctx); err != nil {
 			return nil, err

@@ -2,9 +2,11 @@ package catalogclient
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
 )
@@ -32,6 +34,23 @@ func (c *ObjectClient) CommitRestore(ctx context.Context, task *catalog.Task, bo
 func (c *ObjectClient) IsTaskPending(ctx context.Context, task *catalog.Task) (bool, error) {
 	stored, err := c.readRecord(ctx, task.Target, task.Kind, task.Sequence)
 	return stored != nil, err
+}
+
+// CheckRemoteDelete decides linearizably whether the object of a pending delete may be deleted now.
+func (c *ObjectClient) CheckRemoteDelete(ctx context.Context, task *catalog.Task) (catalog.RemoteDeleteVerdict, error) {
+	if c.view.GetMap().GetFormatVersion() < clustermap.FormatVersion6 {
+		if isPending, err := c.IsTaskPending(ctx, task); !isPending {
+			return catalog.RemoteDeleteFinished, err
+		}
+		return catalog.RemoteDeleteAllowed, nil
+	}
+	reply, err := c.callKey(ctx, &keyCall{op: catalog.OpCheckRemoteDelete, target: task.Target, payload: task.Encode(), oldestEpoch: task.Version.Epoch})
+	if err != nil {
+		return catalog.RemoteDeleteDeferred, err
+	} else if len(reply) != 1 || reply[0] > byte(catalog.RemoteDeleteCancelled) {
+		return catalog.RemoteDeleteDeferred, fmt.Errorf("the verdict %x on a remote delete is unknown", reply)
+	}
+	return catalog.RemoteDeleteVerdict(reply[0]), nil
 }
 
 // FinishTask removes a pending delete whose object is deleted, or a restore that is

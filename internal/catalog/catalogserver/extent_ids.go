@@ -133,7 +133,9 @@ func (s *Set) keepUnknownExtents(ctx context.Context, e recovery.TermEvidence) e
 	if err := s.skipLostPositions(ctx); err != nil {
 		return err
 	}
-	_, err := proposeJSON[struct{}](ctx, s, catalog.OpKeepExtents, catalog.KeepExtentsCommand{HighestStoredID: record.ExtentID(e.HighestStoredID)})
+	_, err := proposeJSON[struct{}](ctx, s, catalog.OpKeepExtents, catalog.KeepExtentsCommand{
+		HighestStoredID: record.ExtentID(e.HighestStoredID), HasLostEntries: s.store.GetFormatVersion() >= clustermap.FormatVersion6,
+	})
 	return err
 }
 

@@ -130,7 +130,7 @@ func (q *keyRequest) admitRequest(requestBytes int) error {
 // checkSetState refuses a request that is certain or very likely to fail.
 func (q *keyRequest) checkSetState() error {
 	config := &q.set.server.config
-	if err := q.set.checkSlotCurrent(q.Header.Slot); err != nil {
+	if err := cmp.Or(q.set.checkSlotCurrent(q.Header.Slot), q.set.checkOverrideLogged()); err != nil {
 		return err
 	}
 	if err := q.set.store.CheckAdmission(&q.KeyOperation); err != nil || q.kind == statemachine.KindKeyRead {

@@ -59,5 +59,8 @@ func serveSealInGeneration(ctx context.Context, s *Set, request catalog.SealRequ
 	if err := request.CheckGeneration(s.ID(), s.group.GetStatus().Generation); err != nil {
 		return nil, err
 	}
+	if s.store.SummarizeState().UnheldLoss != nil { // The next owner would delete without the hold.
+		return nil, fmt.Errorf("%w: set %d has lost changes, and its deletion hold is not confirmed yet", catalog.ErrFenced, s.ID())
+	}
 	return proposeJSON[[]catalog.Handoff](ctx, s, catalog.OpSeal, request.Command)
 }

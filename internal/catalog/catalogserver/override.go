@@ -85,8 +85,12 @@ func (s *Set) logOverride(ctx context.Context) error {
 	if err := s.skipLostPositions(ctx); err != nil {
 		return err
 	}
-	_, err := proposeJSON[struct{}](ctx, s, catalog.OpKeepExtents,
-		catalog.KeepExtentsCommand{IsOverride: true, KeepsAllBodies: s.override.isChosen.Load()})
+	command := catalog.KeepExtentsCommand{IsOverride: true, KeepsAllBodies: s.override.isChosen.Load()}
+	// The override's generation has started before the skip. Without one, the set has recovered by itself.
+	if s.wasOverridden() && s.store.GetFormatVersion() >= clustermap.FormatVersion6 {
+		command.HasLostEntries, command.Generation = true, s.group.GetStatus().Generation
+	}
+	_, err := proposeJSON[struct{}](ctx, s, catalog.OpKeepExtents, command)
 	if err == nil {
 		s.override.markLogged(count)
 	}
@@ -107,7 +111,7 @@ func (s *Set) skipPositions(ctx context.Context, count uint64) error {
 	return err
 }
 
-// checkOverrideLogged refuses a key write that could precede the entries of logOverride.
+// checkOverrideLogged refuses a key operation that could precede the entries of logOverride.
 func (s *Set) checkOverrideLogged() error {
 	switch {
 	case !s.override.isPending():

@@ -138,8 +138,12 @@ func serveGetSummary(_ context.Context, s *Set, _ struct{}) (clustermap.SetSumma
 
 // GetSummary summarizes the locally applied state.
 func (s *Set) GetSummary() clustermap.SetSummary {
-	status := s.group.GetStatus() // first, so that no index of an earlier generation goes with it
+	status := s.group.GetStatus()               // first, so that no index of an earlier generation goes with it
+	isOverridePending := s.override.isPending() // before the state, because it ends only after its entry is applied
 	summary := s.store.SummarizeState()
+	if isOverridePending && s.server.config.View.GetMap().GetFormatVersion() >= clustermap.FormatVersion6 {
+		summary.UnheldLoss = &clustermap.CatalogLoss{}
+	}
 	if status.Role == replica.RoleLeader {
 		summary.Generation, summary.IntactParent = status.Generation, s.group.GetIntactParent(status.Generation)
 	}

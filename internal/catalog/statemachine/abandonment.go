@@ -14,6 +14,10 @@ func getLossOperation(op catalog.Opcode) operation {
 		return operation{keyWrite: newEntryHandler(decodeSequence, evaluateMarkBodyLost), minFormat: clustermap.FormatVersion5}
 	case catalog.OpRestoreAliases:
 		return operation{command: newJSONCommand(applyRestoreAliases), minFormat: clustermap.FormatVersion5}
+	case catalog.OpConfirmHold:
+		return operation{command: newJSONCommand(applyConfirmHold), minFormat: clustermap.FormatVersion6}
+	case catalog.OpCheckRemoteDelete:
+		return operation{keyRead: evaluateCheckRemoteDelete, ignoresBucket: true}
 	case catalog.OpDropLostPart:
 		return operation{keyWrite: newEntryHandler(decodeLostPart, evaluateDropLostPart), ignoresBucket: true, minFormat: clustermap.FormatVersion5}
 	}

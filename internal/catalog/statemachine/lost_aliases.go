@@ -27,20 +27,25 @@ const aliasScanLength = 4096
 var errAliasesUnchecked = errors.New("the index of version IDs is being checked after the loss of a set's changes")
 
 // hasHadLoss reports whether any set of the cluster has ever lost changes.
-func (s *setState) hasHadLoss() bool { return s.settings.GetTombstoneLossRevision() != 0 }
+func (s *setState) hasHadLoss() bool {
+	return s.settings.GetTombstoneLossRevision() != 0 || s.UnheldLoss.HasLostEntries
+}
 
 func (s *setState) getLastLoss() catalog.LossID {
 	return catalog.LossID{SettingsRevision: s.settings.GetTombstoneLossRevision(), AbandonmentEpoch: s.AbandonmentEpoch}
 }
 
-func (s *setState) mayLackAliases() bool {
-	return s.hasHadLoss() && s.AliasesCheckedAfter != s.getLastLoss()
+func (s *setState) hasUncheckedLoss() bool {
+	return s.settings.GetTombstoneLossRevision() != 0 && s.AliasesCheckedAfter != s.getLastLoss()
 }
+
+// mayLackAliases also holds while the set's sources may not know of its loss.
+func (s *setState) mayLackAliases() bool { return s.hasUncheckedLoss() || s.UnheldLoss.HasLostEntries }
 
 // FindUncheckedLoss returns the last loss, unless the set has restored its aliases since.
 func (s LocalReader) FindUncheckedLoss() (_ catalog.LossID, isFound bool) {
 	state := s.store.state.Load()
-	return state.getLastLoss(), state.mayLackAliases()
+	return state.getLastLoss(), state.hasUncheckedLoss()
 }
 
 // encodeAliasKey returns the key of a version's alias, or nil if the record is no version that has one.

@@ -17,7 +17,11 @@ const (
 // known is a live null version of the key, or nil. If it is from an epoch after the last loss, its write has deleted the orphans
 // within the search's bounds, unless it was mirrored or imported. Any others are found once known is deleted.
 func (k *keyContext) listOrphanedNullVersions(known *mergedRecord) (versions []*mergedRecord, err error) {
-	if lossEpoch := k.reader.state.settings.GetTombstoneLossEpoch(); lossEpoch == 0 || known != nil && known.key.Sequence().Epoch > lossEpoch {
+	lossEpoch := k.reader.state.settings.GetTombstoneLossEpoch()
+	if k.reader.state.UnheldLoss.HasLostEntries {
+		lossEpoch = k.slotState.Epoch
+	}
+	if lossEpoch == 0 || known != nil && known.key.Sequence().Epoch > lossEpoch {
 		return nil, nil
 	}
 	lower, visitedCount, visitedBytes := k.encodeKey(record.KindVersion, record.Sequence{Epoch: k.slotState.Epoch}), 0, 0

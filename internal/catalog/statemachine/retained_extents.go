@@ -61,6 +61,9 @@ func applyKeepExtents(a *applyContext, command catalog.KeepExtentsCommand) (stru
 	if !command.IsOverride && command.HighestStoredID < a.nextExtent {
 		return struct{}{}, nil
 	}
+	if command.HasLostEntries {
+		a.recordLostEntries(command.Generation)
+	}
 	unknown := catalog.ExtentIDRange{First: a.nextExtent, Last: max(a.nextExtent, command.HighestStoredID) + skippedExtentIDs}
 	a.nextExtent = unknown.Last + 1
 	unfinished := slices.Concat(a.state.RetainedExtents.Unfinished, a.listOpenExtents())

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/settings"
 )
 
@@ -53,6 +54,9 @@ func applySettingsDelta(a *applyContext, delta *settings.Delta) ([]byte, error) 
 	for range settings.DeletionHolds.ListChanged(next, a.state.settings) { // A restored source may bring deleted versions back.
 		a.deletedRanges.clear()
 		a.store.readerDeletedRanges.clear()
+	}
+	if next.HasDiscarded(a.state.settings) {
+		a.recordLoss(func(loss *clustermap.CatalogLoss) { loss.HasLostSettings = true })
 	}
 	a.updateState(func(state *setState) { state.settings = next })
 	return nil, nil

@@ -58,7 +58,7 @@ func evaluateCommitTransition(k *keyContext, transition catalog.Transition) ([]b
 		return nil, err
 	}
 	if mutable.IsTiered() {
-		k.insertPendingDelete(mutable.Remote)
+		k.insertPendingDelete(version.key.Sequence(), mutable.Remote)
 	}
 	mutable.Remote = transition.Intent.Remote
 	k.replaceMutable(version, &mutable, nil)
@@ -94,6 +94,6 @@ func evaluateAbandonTransition(k *keyContext, request abandonment) ([]byte, erro
 			k.insertTask(&catalog.Task{Kind: record.KindIntent, Remote: intent.Remote, DueTime: repeatTime})
 		}
 	}
-	k.insertPendingDelete(intent.Remote)
+	k.insertPendingDelete(intent.Version, intent.Remote)
 	return nil, nil
 }

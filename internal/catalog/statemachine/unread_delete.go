@@ -89,7 +89,7 @@ func (a *applyContext) queueRemoteDelete(key record.Key, imported, stored record
 		return
 	}
 	pending := record.Record{Identity: key.DecodeIdentity(discarded.Slot()), Mutable: record.Mutable{Remote: mutable.Remote}}
-	pending.Kind, pending.ModTime = record.KindPendingDelete, a.lastTime
+	pending.Kind, pending.Immutable = record.KindPendingDelete, newPendingDeleteFields(a.formatVersion, a.lastTime, key.Sequence())
 	pending.Sequence = record.Sequence{Epoch: a.state.Slots.GetState(pending.Slot).Epoch, Position: a.position}
 	a.putRecord(pending.AppendKey(nil), record.Value{}, pending.Encode())
 }

@@ -26,6 +26,9 @@ func (s *Store) SummarizeState() clustermap.SetSummary {
 		Position:         s.GetPosition(),
 		AbandonmentEpoch: state.AbandonmentEpoch,
 	}
+	if state.hasUnheldLoss() {
+		summary.UnheldLoss = new(state.UnheldLoss)
+	}
 	summary.PositionSkips = *s.positionSkips.Load()
 	for _, slots := range state.Slots {
 		counts := s.counters.sumSlots(slots.Slots).VersionCounts

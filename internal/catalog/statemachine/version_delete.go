@@ -70,13 +70,13 @@ func (k *keyContext) deleteRecord(version *mergedRecord, bypassGovernance bool) 
 	}
 	k.remove(version)
 	if mutable.IsTiered() {
-		k.insertPendingDelete(mutable.Remote)
+		k.insertPendingDelete(version.key.Sequence(), mutable.Remote)
 	}
 	return k.describeVersion(version), nil
 }
 
-// insertPendingDelete records that a remote object must be deleted. Each call after an operation's first takes another position.
-func (k *keyContext) insertPendingDelete(remote record.Remote) {
+// insertPendingDelete records that a remote object of version must be deleted. Each call after an operation's first takes another position.
+func (k *keyContext) insertPendingDelete(version record.Sequence, remote record.Remote) {
 	sequence := k.sequence
 	isInserted := func(write stagedWrite) bool {
 		return write.key.Kind() == record.KindPendingDelete && write.value.IsLive()
@@ -87,7 +87,7 @@ func (k *keyContext) insertPendingDelete(remote record.Remote) {
 	}
 	k.insert(&record.Record{
 		Identity:  k.getIdentity(record.KindPendingDelete, sequence),
-		Immutable: record.Immutable{ModTime: k.now},
+		Immutable: newPendingDeleteFields(k.formatVersion, k.now, version),
 		Mutable:   record.Mutable{Remote: remote},
 	})
 }

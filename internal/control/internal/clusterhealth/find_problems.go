@@ -267,7 +267,7 @@ func (s *Snapshot) explainUnavailability(set *SetHealth) findingClass {
 		}
 		class.remedy = "stop the pool's nodes and put back all of their original SSDs, or whichever devices last " +
 			"held the catalogs; an older copy cannot replace them. Only if they are gone, `poolstore cluster " +
-			"recover SET` continues from the best log that is left, and loses the writes that it lacks"
+			"recover SET` continues from the best log or archive that is left, and loses the writes that it lacks"
 	case witnessIndex >= 0 && !set.HasQuorum:
 		class.cause = "after a restart of most voters, the set is " + set.Members[witnessIndex].Replica.WaitReason
 		class.remedy = "start or reconnect the nodes that it waits for. " + ResumeRemedy

@@ -67,7 +67,7 @@ func (s *State) applyRestoration(r *Restoration) {
 	s.LastBucketID += clustermap.BucketID(r.StateVersion.Version - s.Version + maxUnseenChanges) // a change creates at most one bucket
 	s.Version = r.StateVersion.Version + maxUnseenChanges
 	s.LastEpoch = max(s.LastEpoch, r.StateVersion.MapEpoch, r.StateVersion.PendingEpoch) + maxUnseenChanges
-	s.Map, s.Settings = r.Map.Derive(s.LastEpoch), r.Settings.SkipRevisions(1+maxUnseenChanges)
+	s.Map, s.Settings = r.Map.Derive(s.LastEpoch), r.Settings.ContinueAfterLoss(1+maxUnseenChanges, r.Map.GetFormatVersion())
 	s.Pending, s.Handoffs, s.AreHandoffsLost = nil, nil, true
 
 	active, last := s.Map.Run, s.GetLastRun()
