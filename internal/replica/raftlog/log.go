@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -56,12 +57,29 @@ type Log struct {
 	isLoadingWindow bool
 }
 
-// Open replays the log in directory, which it creates if necessary.
+// Open replays the log in directory, which it creates if necessary. All that it has replayed is durable.
 func Open(filesystem drive.FS, directory string) (*Log, error) {
 	if err := filesystem.MkdirAll(directory); err != nil {
 		return nil, err
 	}
-	return OpenReadOnly(filesystem, directory)
+	l, err := OpenReadOnly(filesystem, directory)
+	if err != nil {
+		return nil, err
+	}
+	return l, l.syncLastSegment()
+}
+
+// syncLastSegment covers the frame that a killed process has written and not synced. The
+// replica acknowledges it without writing it again, and its next frame goes to another file.
+func (l *Log) syncLastSegment() error {
+	if len(l.segments) == 0 {
+		return nil
+	}
+	file, err := l.directory.fs.Open(l.directory.getPath(l.segments[len(l.segments)-1]), 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
 }
 
 // OpenReadOnly is Open for a directory that exists. It writes nothing.

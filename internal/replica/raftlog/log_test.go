@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"bytes"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/replica/recovery"
 )
@@ -194,4 +196,24 @@ func TestReplaceLeavesNoEarlierFrame(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, f.State, replayed.State)
 	require.Equal(t, f.Previous, replayed.GetLast())
+}
+
+func TestOpenSyncsTheFrameOfAKilledProcess(t *testing.T) {
+	source, disk := drivetest.NewFS(), drivetest.NewFS()
+	log, writer := openLog(t, source)
+	writeSegments(t, log, writer, 1)
+	name := source.ListFiles("log")[0]
+	content, err := source.ReadRawFile(name)
+	require.NoError(t, err)
+	require.NoError(t, disk.MkdirAll("log"))
+	file, err := disk.Open(name, drive.Create)
+	require.NoError(t, err)
+	_, err = file.WriteAt(content, 0)
+	require.NoError(t, errors.Join(err, file.Close(), disk.SyncDirectory("log")))
+	replayed, err := Open(disk, "log")
+	require.NoError(t, err)
+	require.Equal(t, uint64(2), replayed.GetLast().Index)
+	afterPowerLoss, err := Open(disk.CrashClone(nil), "log")
+	require.NoError(t, err)
+	require.Equal(t, replayed.GetLast(), afterPowerLoss.GetLast())
 }
