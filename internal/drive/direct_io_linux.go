@@ -88,7 +88,10 @@ func (f *directFile) evictRange(descriptor int, offset int64, length int) error 
 	if err := unix.Fstat(descriptor, &status); err != nil {
 		return err
 	}
-	if unix.Major(uint64(status.Dev)) == 0 { // Without a block device, as on tmpfs, the pages may be the only copy.
+	var filesystem unix.Statfs_t
+	isBtrfs := unix.Fstatfs(descriptor, &filesystem) == nil && uint32(filesystem.Type) == unix.BTRFS_SUPER_MAGIC
+	// Without a block device, as on tmpfs, the pages may be the only copy. Btrfs has devices, and shows none of them.
+	if unix.Major(uint64(status.Dev)) == 0 && !isBtrfs {
 		return evictFile()
 	}
 	pageSize := os.Getpagesize()

@@ -2,6 +2,7 @@ package drive
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -101,6 +102,19 @@ func TestDirectReadSeesDamageOnTheDevice(t *testing.T) {
 				requireBlocks(damaged, "damaged")
 			}
 		})
+	}
+}
+
+// Btrfs serves the direct reads of a compressed file from the page cache.
+func TestDirectReadOfACompressedFileReachesTheDevice(t *testing.T) {
+	directory, _ := mountImage(t, "4096", "compress-force=zlib,commit=3600", "mkfs.btrfs", "-q")
+	for _, name := range strings.Split("abcdefghijklmnopqrstuvwxyz", "") { // Each read races with the writeback of its file.
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), bytes.Repeat([]byte("frame..."), 1<<17), 0o600))
+		file, err := GetOSFS(directory).Open(name, Direct)
+		require.NoError(t, err)
+		hasReadDevice := detectDeviceReads(func() { _, err = file.ReadAt(GetBuffer(3*BlockSize), 5*BlockSize) })
+		require.NoError(t, errors.Join(err, file.Close()))
+		require.True(t, hasReadDevice, "file %s", name)
 	}
 }
 
