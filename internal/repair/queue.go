@@ -22,9 +22,9 @@ const (
 	// The delay of a failed repair doubles from minRetryDelay. A returning drive cancels it.
 	minRetryDelay = 2 * time.Second
 	maxRetryDelay = 30 * time.Minute
-	// stuckTailDelay is reached after 4 minutes of failures, which outlasts the reboot of a node. Meanwhile
+	// stuckTailDelay is how long the repairs of a tail may fail. It outlasts the reboot of a node. Meanwhile
 	// the journals protect the tail with room of its own.
-	stuckTailDelay = 256 * time.Second
+	stuckTailDelay = 4 * time.Minute
 	// retryTimeSteps rounds a retry time up by at most an eighth of its delay, so that extents share their state.
 	retryTimeSteps = 8
 )
@@ -56,6 +56,8 @@ type repairState struct {
 	// forcedCloseTime, if not 0, is when an open extent is closed without its writer, or an unreferenced one is repaired.
 	forcedCloseTime       time.Duration
 	retryTime, retryDelay time.Duration
+	// stuckTime, if not 0, is stuckTailDelay after the first failed repair of a tail. A drive that returns does not postpone it.
+	stuckTime time.Duration
 }
 
 // addDamage does not let new damage wait for the retry of the old, which may be half an hour away.
@@ -246,6 +248,9 @@ func (q *repairQueue) finishRepair(attempt repairAttempt, err error) {
 		state.isUnrecoverable, state.forcedCloseTime = errors.Is(err, extent.ErrUnrecoverable), 0
 		state.retryDelay = wait.DoubleDelay(state.retryDelay, minRetryDelay, maxRetryDelay)
 		state.retryTime = q.getTimeAfter(state.retryDelay)
+		if state.hasTail && state.stuckTime == 0 {
+			state.stuckTime = q.getTimeAfter(stuckTailDelay)
+		}
 	}
 	state.addDamage(added)
 	q.insertExtent(attempt.id, state)
@@ -321,7 +326,7 @@ type queueSummary struct {
 	unreferenced map[record.ExtentID]repairState
 }
 
-func (s *queueSummary) addExtents(state repairState, ids *roaring64.Bitmap, offline extent.MemberSet) {
+func (s *queueSummary) addExtents(state repairState, ids *roaring64.Bitmap, offline extent.MemberSet, now time.Duration) {
 	if state.isUnreferenced {
 		for id := range roaring64.Values(ids) {
 			s.unreferenced[record.ExtentID(id)] = state
@@ -339,7 +344,7 @@ func (s *queueSummary) addExtents(state repairState, ids *roaring64.Bitmap, offl
 	if state.isUnrecoverable {
 		s.unrecoverableCount += int(ids.GetCardinality())
 		s.unrecoverable = appendFirstIDs(s.unrecoverable, ids)
-	} else if state.isRestagingRefused || state.hasTail && state.retryDelay >= stuckTailDelay {
+	} else if state.isRestagingRefused || state.stuckTime != 0 && state.stuckTime <= now {
 		s.stuckTails = appendFirstIDs(s.stuckTails, ids)
 	}
 }
@@ -356,10 +361,10 @@ func (q *repairQueue) summarize(offline extent.MemberSet) queueSummary {
 	defer q.mutex.Unlock()
 	summary := queueSummary{unreferenced: map[record.ExtentID]repairState{}}
 	for state, ids := range q.waiting {
-		summary.addExtents(state, ids, offline)
+		summary.addExtents(state, ids, offline, q.getNow())
 	}
 	for id, running := range q.running {
-		summary.addExtents(running.repairState, roaring64.BitmapOf(uint64(id)), offline)
+		summary.addExtents(running.repairState, roaring64.BitmapOf(uint64(id)), offline, q.getNow())
 	}
 	slices.Sort(summary.unrecoverable)
 	summary.unrecoverable = summary.unrecoverable[:min(len(summary.unrecoverable), maxListedExtents)]

@@ -92,3 +92,19 @@ func TestNodeWithAnOlderMapRefusesARepair(t *testing.T) {
 		require.Len(t, emptied.ListFiles("extents/v1/shards"), 1)
 	})
 }
+
+func TestTailBecomesStuckAlthoughADriveKeepsReturning(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue, offline := newRepairQueue(), extent.NewMemberSet([]int{5})
+		queue.addDamage(newTestDescriptor(1, 0, 1, 2, 3, 4, 5), damage{members: offline, hasTail: true})
+		for minute := range 6 {
+			queue.retryAll(0)
+			attempt, _ := queue.startNext(offline, math.MaxInt)
+			queue.finishRepair(attempt, extent.ErrUnavailable)
+			if minute != 4 {
+				require.Equal(t, minute > 4, len(queue.summarize(offline).stuckTails) == 1, "after %d minutes", minute)
+			}
+			time.Sleep(time.Minute)
+		}
+	})
+}
