@@ -90,3 +90,19 @@ func TestNewOwnerWaitsForLeasesBeforeItDeletesRemoteObjects(t *testing.T) {
 		require.Empty(t, c.stores[oldHost].ListKeys())
 	})
 }
+
+// A reader that is paused cannot send its lease to the key's new owner.
+func TestNewOwnerInheritsTheLeasesOnRemoteObjects(t *testing.T) {
+	runAtEachFormat(t, func(t *testing.T, c *testCluster) {
+		c.startLifecycle()
+		sequence := c.putTieredObject("key")
+		time.Sleep(catalog.ReadLeaseDuration)
+		c.Gateway.Client.SendReadLease(1, catalog.ReadLease{ID: 1, RemoteObject: c.getLatest("key").Remote.Object})(t.Context())
+		c.HandOff(catalog.GetAllSlots(), 2)
+		time.Sleep(catalog.PinInterval)
+		require.Len(t, c.WaitForLeader(2).Set.ListLeasedRemoteObjects(), 1)
+		c.deleteVersion("key", sequence)
+		time.Sleep(time.Minute)
+		require.Len(t, c.stores[oldHost].ListKeys(), 1)
+	})
+}

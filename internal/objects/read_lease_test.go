@@ -260,3 +260,23 @@ func TestReadDoesNotReturnToAMovedCopyThatItHasReleased(t *testing.T) {
 		requireNextBytes(13<<20 - 1)
 	})
 }
+
+func TestLeaseSurvivesTheRestartsOfAllVotersInTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		extent, readUpTo := c.startStalledRead()
+		gateway, voters := rpctest.GetAddress(c.Gateway.ID), catalog.GetVoters(c.View.GetMap(), 1)
+		c.Network.Pause(gateway)
+		holder := voters[2]
+		for _, voter := range voters[:2] { // Only holder has kept the lease in its memory.
+			restarted := c.StartNode(voter, c.CrashNode(voter))
+			require.Eventually(t, func() bool { return restarted.Set.Group().GetLeader() != 0 }, time.Minute, 100*time.Millisecond)
+			time.Sleep(2 * time.Second)
+		}
+		c.CrashNode(holder)
+		time.Sleep(10 * time.Second)
+		require.False(t, c.mayDropExtent(extent))
+		c.Network.Resume(gateway)
+		readUpTo(stalledBodyBytes)
+	})
+}

@@ -2,16 +2,15 @@ package catalogserver
 
 import (
 	"context"
-	"encoding/json"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
-	"github.com/poolstore/poolstore/internal/rpc"
 )
 
 const (
@@ -31,6 +30,8 @@ type pinTable struct {
 	leases             map[uint64]storedLease // by ID
 	pruneTime          time.Time
 	term               uint64 // in which graceEnds began
+	// leaseTerm is the last term in which this replica, as the leader, has had the leases of a majority.
+	leaseTerm atomic.Uint64
 }
 
 type storedLease struct {
@@ -100,23 +101,6 @@ func (t *pinTable) mergeLeases(listed []listedLease) {
 	}
 }
 
-// requestLeases asks the other voters for the leases that a new leader has missed, or lost in a restart. It does not
-// wait: the replies have DropGracePeriod to arrive, and a voter that fails or lacks the opcode adds none.
-func (s *Set) requestLeases() {
-	transport := s.server.config.Transport
-	for _, voter := range catalog.GetVoters(s.server.config.View.GetMap(), s.ID()) {
-		if voter == transport.GetNodeID() {
-			continue
-		}
-		transport.CallAsync(voter, rpc.ClassInteractive, catalog.MethodSetOperation, func(reply []byte, err error) {
-			var listed []listedLease
-			if err == nil && json.Unmarshal(reply, &listed) == nil {
-				s.pins.mergeLeases(listed)
-			}
-		}, catalog.AppendRequestHeader(nil, catalog.OpListLeases, s.ID()), []byte("{}"))
-	}
-}
-
 // ListLeaseHolders returns the nodes whose reads have a lease on extents at this replica.
 func (s *Set) ListLeaseHolders() (holders []clustermap.NodeID) {
 	s.pins.mutex.Lock()
@@ -163,13 +147,12 @@ func (s *Set) SelectUnpinned(unreferenced []record.ExtentID) (unpinned []record.
 	if term := s.group.GetStatus().Term; term != s.pins.term {
 		s.pins.term = term
 		clear(s.pins.graceEnds) // since then, the pins have gone to another leader
-		s.requestLeases()
 	}
 	now := time.Now()
 	isLeased := s.pins.listLeasedExtents(now)
 	for _, id := range unreferenced {
 		graceEnd, isKnown := s.pins.graceEnds[id]
-		if isKnown && !now.Before(graceEnd) && !now.Before(s.pins.pinEnds[id]) && !isLeased[id] {
+		if isKnown && s.pins.leaseTerm.Load() == s.pins.term && !now.Before(graceEnd) && !now.Before(s.pins.pinEnds[id]) && !isLeased[id] {
 			unpinned = append(unpinned, id)
 		}
 	}

@@ -149,6 +149,7 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 	set.supervisor.Go(set.checkFollowerLag)
 	set.supervisor.Go(set.watchOverride)
 	set.supervisor.Go(set.watchDivergence)
+	set.supervisor.Go(set.runLeaseCollections)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.sets[config.ID] = set
@@ -218,6 +219,7 @@ func (s *Set) propose(ctx context.Context, op catalog.Opcode, payload []byte) ([
 		return nil, err
 	}
 	if op == catalog.OpAcquire {
+		s.inheritRemoteLeases(payload)
 		return statemachine.UnpackResult(s.writes.proposeAcquire(ctx, entry))
 	}
 	return statemachine.UnpackResult(s.group.Propose(ctx, entry))
