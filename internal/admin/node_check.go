@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -71,14 +72,24 @@ func (h *Handler) checkNodes(ctx context.Context, query NodeQuery) (NodeCheck, e
 		check.Reasons = append(check.Reasons,
 			"the control group was rolled back, so its map may lack sets and votes; `poolstore status` has the remedy")
 	}
-	check.Reasons = append(check.Reasons, h.listStopRefusals(ctx, m, status, isStopped)...)
+	check.Reasons = append(check.Reasons, h.listStopRefusals(ctx, m, status, control.Evidence{}, isStopped)...)
+	if len(check.Reasons) == 0 { // The periodic reports suffice only to refuse.
+		sets := slices.DeleteFunc(m.ListLiveSets(), func(set clustermap.SetID) bool {
+			return !slices.ContainsFunc(m.GetSet(set).Members, func(member clustermap.Member) bool { return isStopped[member.Node] })
+		})
+		evidence := h.config.Agent.CollectEvidence(ctx, m, sets, slices.Collect(maps.Keys(isStopped)))
+		if status, err = h.config.Agent.GetCurrentStatus(ctx); err != nil {
+			return NodeCheck{}, err
+		}
+		check.Reasons = append(check.Reasons, h.listStopRefusals(ctx, h.config.Agent.GetMap(), status, evidence, isStopped)...)
+	}
 	check.Safe = len(check.Reasons) == 0
 	return check, nil
 }
 
 // listStopRefusals counts only drives that are up and caught up as survivors.
 func (h *Handler) listStopRefusals(
-	ctx context.Context, m *clustermap.Map, status control.ClusterStatus, isStopped map[clustermap.NodeID]bool,
+	ctx context.Context, m *clustermap.Map, status control.ClusterStatus, evidence control.Evidence, isStopped map[clustermap.NodeID]bool,
 ) (reasons []string) {
 	states, isServing := map[clustermap.DriveID]control.Health{}, map[clustermap.SetID]bool{}
 	for _, drive := range status.Drives {
@@ -98,10 +109,18 @@ func (h *Handler) listStopRefusals(
 		return isNamed(member) && states[member.Drive] != control.HealthDown
 	}
 	survives := func(member clustermap.Member) bool {
-		return !isNamed(member) && states[member.Drive] == control.HealthUp && !isRelayed[member.Node]
+		return !isNamed(member) && states[member.Drive] == control.HealthUp && !isRelayed[member.Node] && evidence.Confirms(member)
 	}
 	maySurvive := func(member clustermap.Member) bool {
-		return survives(member) || !isNamed(member) && states[member.Drive] == control.HealthUnknown
+		return survives(member) || !isNamed(member) && states[member.Drive] == control.HealthUnknown && !isRelayed[member.Node]
+	}
+	explainRefusal := func(refusal error, members []clustermap.Member) string {
+		return evidence.ExplainRefusal(refusal, func(member clustermap.Member) bool {
+			return slices.Contains(members, member) && !isNamed(member) && states[member.Drive] != control.HealthDown
+		}).Error()
+	}
+	if err := evidence.CheckCovers(m, isNamed); err != nil {
+		return []string{err.Error()}
 	}
 	for _, set := range m.ListLiveSets() {
 		// A set that serves without the nodes that are down loses nothing if they stay down.
@@ -117,13 +136,13 @@ func (h *Handler) listStopRefusals(
 			err = cmp.Or(checkDivergedReplicas(m, status, set, isLost), h.checkShardsComplete(ctx, m.GetSet(set), survives))
 		}
 		if err != nil {
-			reasons = append(reasons, err.Error())
+			reasons = append(reasons, explainRefusal(err, members))
 		}
 	}
 	// The control group has just answered, so it has a quorum without the nodes that its leader cannot reach.
 	if slices.ContainsFunc(m.ControlVoters, isLost) && m.CheckControlSurvives(survives) != nil {
-		reasons = append(reasons, cmp.Or(m.CheckControlSurvives(maySurvive),
-			errors.New("the state of the other control voters' drives is unknown; try again in a few seconds")).Error())
+		reasons = append(reasons, explainRefusal(cmp.Or(m.CheckControlSurvives(maySurvive),
+			errors.New("the state of the other control voters' drives is unknown; try again in a few seconds")), m.ControlVoters))
 	} else if stopsVoterDuringChange(m, status, isStopped) {
 		reasons = append(reasons, "the control group is changing its voters, and may still need these; try again in a few seconds")
 	}

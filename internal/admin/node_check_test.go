@@ -22,7 +22,7 @@ func listFirstNodeRefusals(t *testing.T, driveStates ...control.Health) []string
 		status.Drives = append(status.Drives, control.DriveStatus{ID: member.Drive, State: state})
 	}
 	m.Sets = []clustermap.Set{{ID: 1, Pool: 1, Members: m.ControlVoters}}
-	return NewHandler(Config{}).listStopRefusals(t.Context(), m, status, map[clustermap.NodeID]bool{1: true})
+	return NewHandler(Config{}).listStopRefusals(t.Context(), m, status, control.Evidence{}, map[clustermap.NodeID]bool{1: true})
 }
 
 func TestNodeCheckDistinguishesUnknownDrivesFromMissingOnes(t *testing.T) {

@@ -34,6 +34,8 @@ type leader struct {
 	lastError    atomic.Pointer[error]
 	// isDamaged means that the drives can no longer read the archive up to its end, so it needs a checkpoint.
 	isDamaged atomic.Bool
+	// needsRepair means that a drive lacks pieces although its revision may be unchanged.
+	needsRepair atomic.Bool
 	// checkpointLock is held while a checkpoint is written.
 	checkpointLock chan struct{}
 

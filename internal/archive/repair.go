@@ -27,6 +27,9 @@ func (l *leader) runRepairs(ctx context.Context) {
 			}
 		}
 		l.hasHardDisks.Store(2*hardDiskCount >= len(revisions))
+		if l.needsRepair.Swap(false) {
+			repaired = nil
+		}
 		if l.getTail().lineage == 0 || slices.Equal(revisions, repaired) && time.Since(repairTime) < listingInterval {
 			continue
 		}
@@ -88,6 +91,32 @@ func (l *leader) rebuildBlock(ctx context.Context, stored listing, b block) (fai
 	}
 	request := rebuildRequest{Piece: b.getPieceName(missing.ListMembers()[0]), StoringMembers: stored.storingMembers[b], Missing: missing}
 	return callWriter[extent.MemberSet](ctx, l, methodRebuild, logTimeout, request)
+}
+
+// ListIncompleteMembers returns the members that may lack pieces of the archive, and has those rebuilt.
+// It waits for onlineCount members. It returns none unless this node leads the set and the set has an archive.
+func (s *Service) ListIncompleteMembers(ctx context.Context, set clustermap.SetID, onlineCount int) (incomplete extent.MemberSet) {
+	running, exists := s.leaders.Load(set)
+	if !exists {
+		return 0
+	}
+	l := running.(*leader)
+	before := l.getTail()
+	stored, err := l.drives.listPiecesOf(ctx, onlineCount)
+	if err != nil {
+		return ^extent.MemberSet(0)
+	}
+	found, _ := stored.findChain()
+	for _, b := range found.listBlocks() {
+		if b.isLog() && b.lastIndex > before.last.Index {
+			break // It may be in flight.
+		}
+		incomplete |= stored.getMissingMembers(b)
+	}
+	if incomplete != 0 {
+		l.needsRepair.Store(true)
+	}
+	return incomplete | ^stored.answering
 }
 
 // ScrubSet has each drive check its pieces of the archive, and rebuilds the corrupt and missing ones.

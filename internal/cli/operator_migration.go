@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -28,7 +29,7 @@ func newMigrationCommand() *cobra.Command {
 		newOperatorCommand("window HH:MM-HH:MM|always", "Move data only in this part of each day, in UTC", setWindow),
 		newOperatorCommand("failures", "Name each version that the current or last run could not move, with the cause", listFailures),
 		newAcceptLossCommand(),
-		newOperatorCommand("report [RUN|POOL]", "Show the account of a run (default: the last)", showRunReport),
+		newRunReportCommand(),
 		newOperatorCommand("history", "Show which key ran which command, and when", func(s *operatorSession) error {
 			operations, err := s.client.ListOperations(s.ctx, "")
 			if err != nil {
@@ -65,10 +66,39 @@ func (p *printer) printOperations(operations []control.Operation) {
 	})
 }
 
+func newRunReportCommand() *cobra.Command {
+	command := newOperatorCommand("report [RUN|POOL]", "Show the account of a run (default: the last)", showRunReport)
+	command.Flags().Bool("pool", false, "take a number as the name of a pool")
+	command.Flags().Bool("run", false, "take a number as the ID of a run, although a pool has that name")
+	command.MarkFlagsMutuallyExclusive("pool", "run")
+	return command
+}
+
+// resolveRunQuery refuses a number that is also a pool's name, because the report says which machines can be powered off.
+func (s *operatorSession) resolveRunQuery(argument string) (control.RunQuery, error) {
+	byPool := control.RunQuery{Pool: argument}
+	isPool, poolErr := s.command.Flags().GetBool("pool")
+	isRun, runErr := s.command.Flags().GetBool("run")
+	id, parseErr := strconv.ParseUint(argument, 10, 64)
+	if err := errors.Join(poolErr, runErr); err != nil || isPool || parseErr != nil || id == 0 {
+		return byPool, err
+	}
+	if !isRun {
+		// That query fails unless the pool exists, or has been decommissioned.
+		_, err := s.client.ListRuns(s.ctx, byPool)
+		if err == nil {
+			return byPool, fmt.Errorf("%s is both the name of a pool and the number of a run; add --pool or --run", argument)
+		} else if refusal, isRefusal := errors.AsType[*admin.Error](err); !isRefusal || refusal.Code != admin.CodeRefused {
+			return byPool, err
+		}
+	}
+	return control.RunQuery{ID: clustermap.RunID(id)}, nil
+}
+
 func showRunReport(s *operatorSession) error {
-	query := control.RunQuery{Pool: s.getArgument(0)}
-	if id, err := strconv.ParseUint(query.Pool, 10, 64); err == nil && id != 0 {
-		query = control.RunQuery{ID: clustermap.RunID(id)}
+	query, err := s.resolveRunQuery(s.getArgument(0))
+	if err != nil {
+		return err
 	}
 	run, err := s.client.GetRun(s.ctx, query)
 	if err != nil {

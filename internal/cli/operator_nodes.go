@@ -126,7 +126,8 @@ func replaceNode(s *operatorSession) error {
 	return s.executeIrreversibleCommand(
 		control.Request{Kind: control.KindNodeReplace, Name: s.getArgument(0), Replacement: s.getArgument(1)},
 		"The replaced node can never rejoin with its data.",
-		"Replaced {subject}. Its drives are being rebuilt; `poolstore scrub status` shows the progress.")
+		"Replaced {subject}. Its drives are being rebuilt; `poolstore scrub status` shows the progress.\n"+
+			"If the old server still works, keep it running until that has ended.")
 }
 
 func newDriveCommand() *cobra.Command {
@@ -155,6 +156,7 @@ An empty drive that is mounted at the failed drive's path needs no command and n
 func replaceDrive(s *operatorSession) error {
 	return s.executeIrreversibleCommand(
 		control.Request{Kind: control.KindDriveReplace, Name: s.getArgument(0), Replacement: s.getArgument(1)},
-		"The replaced drive's data is never read again.",
-		"Replaced {subject}. It is being rebuilt; `poolstore scrub status` shows the progress.")
+		"The replaced drive leaves its set, and takes no further writes.",
+		"Replaced {subject}. It is being rebuilt; `poolstore scrub status` shows the progress.\n"+
+			"If the old drive still works, keep it mounted until that has ended.")
 }

@@ -86,6 +86,8 @@ type FormerDrive struct {
 	UUID        string `json:"UUID"`
 	Set         SetID  `json:"Set"`
 	MemberIndex int    `json:"MemberIndex"`
+	// Node has had the drive, and lets its set read it as a last resort, even once evicted. It needs format version 6.
+	Node NodeID `json:"Node,omitempty"`
 }
 
 // Pool is a group of erasure sets with one erasure code.

@@ -153,8 +153,11 @@ func (m *Map) ReplaceDrive(id DriveID, node NodeID, replacement DriveSpec) error
 				replacement.Path, former.Set)
 		}
 	}
-	m.FormerDrives = append(slices.Clip(m.FormerDrives),
-		FormerDrive{UUID: m.GetDrive(id).UUID, Set: set.ID, MemberIndex: index})
+	former := FormerDrive{UUID: m.GetDrive(id).UUID, Set: set.ID, MemberIndex: index}
+	if m.GetFormatVersion() >= FormatVersion6 {
+		former.Node = m.GetDrive(id).Node
+	}
+	m.FormerDrives = append(slices.Clip(m.FormerDrives), former)
 	m.Drives = slices.DeleteFunc(m.Drives, func(drive Drive) bool { return drive.ID == id })
 	set.Members[index] = m.addDrive(set.ID, node, replacement, false)
 	// A vote that stays on its node moves in this map, so that the new drive is recovering until it votes.

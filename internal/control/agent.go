@@ -17,6 +17,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
+	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/settings"
 )
 
@@ -39,6 +40,7 @@ type Agent struct {
 	undecided     atomic.Pointer[undecidedSlots]
 	leaderAddress atomic.Pointer[string]
 	isClusterFull atomic.Bool // as the leader last reported
+	isStopping    atomic.Bool
 	changed       broadcaster
 	services      Services      // set before joined is closed
 	joined        chan struct{} // closed once OnJoin has succeeded
@@ -138,6 +140,7 @@ func (a *Agent) registerHandlers() {
 	handleMethod(transport, methodGetReplicaStatus, a.recoverer.handleGetReplicaStatus)
 	handleMethod(transport, methodScheduleKeyRevocation, a.recoverer.handleScheduleKeyRevocation)
 	handleMethod(transport, methodDeleteRetainedReplicas, a.voterHost.handleDeleteRetainedReplicas)
+	rpc.HandleJSON(transport, methodProbePeers, a.handleProbePeers)
 	handleOnLeader(a, methodSync, (*coordinator).handleSync)
 	handleOnLeader(a, methodRegisterWaiting, (*coordinator).handleRegisterWaiting)
 	handleOnLeader(a, methodExecute, (*coordinator).handleExecute)

@@ -33,20 +33,22 @@ type (
 //
 //nolint:revive // Each alias has the documentation of its type.
 type (
-	ShardHealth   = clusterhealth.ShardHealth
-	Build         = clusterhealth.Build
-	Severity      = clusterhealth.Severity
-	DataSafety    = clusterhealth.DataSafety
-	RunEffect     = clusterhealth.RunEffect
-	Problem       = clusterhealth.Problem
-	Health        = clusterhealth.Health
-	Age           = clusterhealth.Age
-	PoolStatus    = clusterhealth.PoolStatus
-	SetStatus     = clusterhealth.SetStatus
-	NodeStatus    = clusterhealth.NodeStatus
-	DriveStatus   = clusterhealth.DriveStatus
-	WaitingServer = clusterhealth.WaitingServer
-	ClusterStatus = clusterhealth.ClusterStatus
+	ShardHealth     = clusterhealth.ShardHealth
+	ShardComparison = clusterhealth.ShardComparison
+	Evidence        = clusterhealth.Evidence
+	Build           = clusterhealth.Build
+	Severity        = clusterhealth.Severity
+	DataSafety      = clusterhealth.DataSafety
+	RunEffect       = clusterhealth.RunEffect
+	Problem         = clusterhealth.Problem
+	Health          = clusterhealth.Health
+	Age             = clusterhealth.Age
+	PoolStatus      = clusterhealth.PoolStatus
+	SetStatus       = clusterhealth.SetStatus
+	NodeStatus      = clusterhealth.NodeStatus
+	DriveStatus     = clusterhealth.DriveStatus
+	WaitingServer   = clusterhealth.WaitingServer
+	ClusterStatus   = clusterhealth.ClusterStatus
 )
 
 // The kinds and outcomes of commands, and the states of runs.

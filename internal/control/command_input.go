@@ -3,8 +3,10 @@ package control
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/control/internal/policy"
 )
@@ -15,8 +17,8 @@ func (c *mapChanger) gatherInput(ctx context.Context, request controlstate.Reque
 	case controlstate.KindPoolAdd:
 		input.Servers, input.Err = c.selectPoolServers(ctx, request.Pool)
 	case controlstate.KindPoolRemove:
-		if c.monitor.isPoolRead(m, request.Name) {
-			input.Err = fmt.Errorf("a GET is still reading a deleted version from %s; try again when that has ended", request.Name)
+		if pool := m.GetPoolByName(request.Name); pool != nil && c.monitor.isPoolRead(pool) {
+			input.Err = fmt.Errorf("a GET is still reading a deleted version from %s; try again when that has ended", pool.Name)
 		}
 	case controlstate.KindNodeReplace:
 		selection := controlstate.PoolRequest{NodeCount: 1}
@@ -27,10 +29,10 @@ func (c *mapChanger) gatherInput(ctx context.Context, request controlstate.Reque
 			input.Servers, input.Err = c.agent.enrollment.selectServers(ctx, selection)
 		}
 		if input.Err == nil {
-			input.Health = c.monitor.measureHealth(ctx)
+			input.Health = c.measureHealthWithEvidence(ctx, request)
 		}
 	case controlstate.KindNodeEvict, controlstate.KindDriveReplace:
-		input.Health = c.monitor.measureHealth(ctx)
+		input.Health = c.measureHealthWithEvidence(ctx, request)
 	case controlstate.KindSetAbandon, controlstate.KindPoolAbandon:
 		return c.gatherAbandonmentInput(ctx, request.Abandon)
 	case controlstate.KindClusterUpgrade:
@@ -44,6 +46,19 @@ func (c *mapChanger) gatherInput(ctx context.Context, request controlstate.Reque
 		input.Err = c.agent.enrollment.reserveServers(ctx, input.Servers.Nodes, claim{m.ClusterID, m.LastIDs.Node + 1})
 	}
 	return input
+}
+
+// measureHealthWithEvidence is measureHealth for a command that gives up nodes or drives.
+func (c *mapChanger) measureHealthWithEvidence(ctx context.Context, request controlstate.Request) *clusterhealth.Snapshot {
+	for {
+		m := c.getState().Map
+		sets, leavingNodes := policy.ListAffectedSets(m, request)
+		evidence := c.agent.CollectEvidence(ctx, m, sets, leavingNodes)
+		health := c.monitor.measureHealth(ctx)
+		if health.Evidence = evidence; slices.Equal(health.Map.Drives, m.Drives) || ctx.Err() != nil {
+			return health
+		}
+	}
 }
 
 func (c *mapChanger) selectPoolServers(ctx context.Context, pool controlstate.PoolRequest) (clustermap.PoolSpec, error) {

@@ -83,6 +83,10 @@ type LocalDrive struct {
 	MayReturn bool
 	// Recovering is set while the drive's catalog replica is catching up after a restart.
 	Recovering bool
+	// Done is closed when FS fails. The drive may then be opened again under the same UUID.
+	Done <-chan struct{}
+	// Verify fails the drive if it was swapped, erased or rolled back. It may block. It is unused if Failed.
+	Verify func()
 }
 
 // LocalReplica is one catalog replica of this node.
@@ -127,6 +131,8 @@ type Services struct {
 	FindNewerArchive func(context.Context, clustermap.SetID) (NewerArchive, error)
 	// GetShardHealth asks the set's leader.
 	GetShardHealth func(context.Context, clustermap.SetID) (clusterhealth.ShardHealth, error)
+	// CompareDrives has the set's leader compare its drives. It waits a few seconds for that.
+	CompareDrives func(context.Context, clustermap.SetID) (clusterhealth.ShardComparison, error)
 	// ListReplicas returns the node's running catalog replicas. It must not block.
 	ListReplicas func() []LocalReplica
 	// DeleteRetainedCatalogs deletes the node's replicas of a set that replica.Storage has kept.

@@ -39,6 +39,7 @@ const (
 	_
 	methodScheduleKeyRevocation
 	methodDeleteRetainedReplicas
+	methodProbePeers // needs format version 6
 )
 
 // Methods served by the control leader.

@@ -98,7 +98,7 @@ func (h *healthMonitor) recordNodeReport(
 	isRelayed := h.agent.config.Transport.IsTunnelled(h.agent.addresses.resolveAddress(node))
 	h.mutex.Lock()
 	observation := h.nodes[node.ID]
-	observation.RecordRoute(startTime, isRelayed && err == nil)
+	observation.RecordRoute(startTime, (isRelayed || report.IsLeaderUnreachable) && err == nil)
 	wasUp := observation.Err == nil
 	observation.RecordReport(startTime, time.Now(), pollNumber, report, err)
 	h.nodes[node.ID] = observation
@@ -221,8 +221,9 @@ func (h *healthMonitor) describeSets(m *clustermap.Map, sets []clustermap.SetID)
 
 // takeSnapshot copies the observations. A node counts as up if it has answered the poll PollNumber.
 func (h *healthMonitor) takeSnapshot(pollNumber uint64) *clusterhealth.Snapshot {
+	group := h.group.GetStatus()
 	snapshot := &clusterhealth.Snapshot{State: h.getState(), LeaderName: h.agent.config.Name, PollNumber: pollNumber,
-		ControlVoters: h.group.GetStatus().Voters, Now: time.Now(), WallTime: h.getTime()}
+		ControlVoters: group.Voters, LaggingControlVoters: group.LaggingVoters, Now: time.Now(), WallTime: h.getTime()}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	snapshot.Nodes, snapshot.Sets = maps.Clone(h.nodes), maps.Clone(h.setObservations)

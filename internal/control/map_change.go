@@ -77,7 +77,9 @@ func (c *mapChanger) decideMapChange(ctx context.Context, request controlstate.R
 		return err
 	}
 	if input.Health != nil && input.Health.Map != c.getState().Map { // another change has had the lock
+		evidence := input.Health.Evidence
 		input.Health = c.monitor.measureHealth(ctx, input.Abandonment.Sets...)
+		input.Health.Evidence = evidence
 	}
 	change := c.newMapChange(operation)
 	err := policy.DecideMapCommand(c.getState(), request, input, change)

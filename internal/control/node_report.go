@@ -42,7 +42,8 @@ type nodeReporter struct {
 	agentPart
 	incarnation string // random
 	// newVotes has the driveVotes that this process has seen unassigned, and not yet seen in use.
-	newVotes sync.Map
+	newVotes   sync.Map
+	leaderLink leaderLink
 }
 
 // buildReport never waits long for a drive: the leader would take the whole node for down.
@@ -53,6 +54,7 @@ func (r *nodeReporter) buildReport() clusterhealth.NodeReport {
 	}
 	report := clusterhealth.NodeReport{StateVersion: r.agent.getStoredStateVersion(), Drives: r.measureDrives(), Incarnation: r.incarnation,
 		Faults: r.config.Faults.ListReports(), Build: r.describeBuild(), ReadSets: readSets, RootKeyID: r.config.RootKeys.GetCurrentID()}
+	report.IsStopping = r.agent.isStopping.Load()
 	if !r.agent.hasJoined() {
 		return report
 	}
@@ -63,6 +65,7 @@ func (r *nodeReporter) buildReport() clusterhealth.NodeReport {
 	current := r.agent.voterHost.voter.Load()
 	report.IsVoterStopped = (current == nil || current.group.Err() != nil) &&
 		slices.Contains(clusterhealth.ListVoterNodes(r.agent.GetMap()), r.agent.GetNodeID())
+	report.IsLeaderUnreachable = r.isLeaderUnreachable(slices.ContainsFunc(r.agent.listWorkingDrives(), r.agent.voterHost.isVoterRecovering))
 	report.Replicas, _ = mapConcurrently(r.agent.services.ListReplicas(),
 		func(local LocalReplica) (clusterhealth.ReplicaReport, error) {
 			described := clusterhealth.ReplicaReport{Set: local.Set, Status: local.Status, LeaseHolders: local.LeaseHolders}

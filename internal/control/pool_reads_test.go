@@ -104,3 +104,26 @@ func TestPoolIsNotRemovedDuringAGet(t *testing.T) {
 		c.RequireApplied(removePool)
 	})
 }
+
+func TestPoolIsNotRemovedInAnotherLetterCaseDuringAGet(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		finishRead := drainDuringRead(t, c, c.Servers[gatewayIndex])
+		defer finishRead()
+		c.RequireRefused(control.Request{Kind: control.KindPoolRemove, Name: "POOL-1"}, "a GET is still reading")
+	})
+}
+
+func TestNewControlLeaderKnowsOfTheGetOfASilentGateway(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		finishRead := drainDuringRead(t, c, c.Servers[gatewayIndex])
+		defer finishRead()
+		time.Sleep(5 * time.Second)
+		leader := c.GetLeader()
+		c.Pause(c.Servers[gatewayIndex].Address)
+		defer c.Resume(c.Servers[gatewayIndex].Address)
+		require.NoError(t, leader.GetAgent().Resign(t.Context()))
+		time.Sleep(10 * time.Second)
+		require.NotEqual(t, leader.Name, c.GetStatus().ControlLeader)
+		requirePoolRead(t, c.GetStatus())
+	})
+}

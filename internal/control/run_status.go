@@ -14,7 +14,6 @@ import (
 	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/control/internal/phrase"
-	"github.com/poolstore/poolstore/internal/fault"
 )
 
 // retirementSeconds follows the walks of a decommission: the last control vote moves, and a scan proves the pool empty.
@@ -98,11 +97,11 @@ func (r *runSupervisor) describeRun(m *clustermap.Map, run *controlstate.RunReco
 		status.Message = fmt.Sprintf("%s is empty and retired, but %s must keep running: no other node has taken its control vote yet. "+
 			"Start, replace or evict the nodes that `poolstore status` shows as down", run.FormatPoolNames(), phrase.FormatList(voters))
 	}
-	for _, pool := range status.Pools {
-		if status.SafeToPowerOff && r.monitor.isPoolRead(m, pool) {
+	for _, id := range run.ListPools() {
+		if pool := m.GetPool(id); status.SafeToPowerOff && pool != nil && r.monitor.isPoolRead(pool) {
 			status.SafeToPowerOff = false
 			status.Message = fmt.Sprintf("%s is empty and retired, but a GET is still reading a deleted version from it; "+
-				"keep its nodes running until that ends", pool)
+				"keep its nodes running until that ends", pool.Name)
 		}
 	}
 	for _, set := range slices.Sorted(maps.Keys(run.Reports)) {
@@ -167,16 +166,12 @@ func (r *runSupervisor) listRetiredVoters(m *clustermap.Map, run *controlstate.R
 	return names
 }
 
-func (h *healthMonitor) isPoolRead(m *clustermap.Map, pool string) bool {
-	nodes := m.ListGatewayNodes()
+func (h *healthMonitor) isPoolRead(pool *clustermap.Pool) bool {
 	// A new leader has no reports yet.
-	h.waitForNodes(nodes, statusTimeout, func(observation clusterhealth.NodeObservation) bool {
+	h.waitForNodes(h.getState().Map.ListGatewayNodes(), statusTimeout, func(observation clusterhealth.NodeObservation) bool {
 		return !errors.Is(observation.Err, clusterhealth.ErrNotContacted)
 	})
-	return slices.ContainsFunc(nodes, func(node clustermap.Node) bool {
-		observation := h.getNodeObservation(node.ID)
-		return fault.IsPoolRead(observation.ListPoolReads(time.Now()), pool)
-	})
+	return h.takeSnapshot(0).IsPoolRead(pool)
 }
 
 func applyObservation(s *controlstate.RunStatus, observed runObservation) {

@@ -58,8 +58,9 @@ func (h *voterHost) isVoterRecovering(local LocalDrive) bool {
 // IsVoterDriveLost reports whether any replica of the control group that the node had is on a failed or missing drive.
 func (a *Agent) IsVoterDriveLost() bool { return a.voterHost.isDriveLost.Load() }
 
-// Resign hands the control leadership to another voter, before a graceful stop.
+// Resign hands the control leadership to another voter, before a graceful stop. No verdict counts on the node afterwards.
 func (a *Agent) Resign(ctx context.Context) error {
+	a.isStopping.Store(true)
 	if current := a.voterHost.voter.Load(); current != nil {
 		return current.group.Resign(ctx)
 	}
@@ -210,8 +211,13 @@ func (h *voterHost) startReplica(local LocalDrive, mayStart func() bool) error {
 	if err == nil {
 		h.voter.Store(opened)
 		h.agent.workers.Go(func() {
-			if <-opened.group.Done(); errors.Is(opened.group.Err(), replica.ErrSuperseded) {
-				h.voterWakeup.notifyAll()
+			select {
+			case <-local.Done: // An idle replica would notice that only at its next write, and count as a voter until then.
+				opened.group.Fail(fmt.Errorf("drive %s: %w", local.Path, drive.ErrFailed))
+			case <-opened.group.Done():
+				if errors.Is(opened.group.Err(), replica.ErrSuperseded) {
+					h.voterWakeup.notifyAll()
+				}
 			}
 		})
 	}

@@ -33,6 +33,8 @@ type Drive struct {
 
 	identityLock chan struct{} // held by VerifyIdentity
 	wasReplaced  atomic.Bool
+	continuity   *ContinuityMarker
+	hasSynced    atomic.Bool // since the last VerifyIdentity
 }
 
 // Open locks filesystem against other processes, and gives it a random UUID if it has none.
@@ -54,11 +56,16 @@ func Open(filesystem FS) (*Drive, error) {
 	d.Watchdog = newWatchdog(func() { _ = d.Remove(probeName) }) // A device error fails the drive.
 	d.FS = d.WatchReads(filesystem)
 	d.failure, d.fail = context.WithCancelCause(context.Background())
+	d.continuity = NewContinuityMarker(d.FS, continuityName)
+	_ = d.continuity.Verify(true) // The next call repeats the comparison.
 	return d, nil
 }
 
 // Close releases the lock. It may be called again.
-func (d *Drive) Close() error { return d.unlock() }
+func (d *Drive) Close() error {
+	d.continuity.Close()
+	return d.unlock()
+}
 
 // MarkFailed takes the drive out of service.
 func (d *Drive) MarkFailed(cause error) { d.fail(fmt.Errorf("%w: %w", ErrFailed, cause)) }
@@ -155,7 +162,10 @@ func (f *guardedFile) WriteAt(data []byte, offset int64) (count int, err error) 
 	return count, err
 }
 
-func (f *guardedFile) Sync() error { return f.drive.guardWrite(f.File.Sync) }
+func (f *guardedFile) Sync() error {
+	defer f.drive.hasSynced.Store(true)
+	return f.drive.guardWrite(f.File.Sync)
+}
 
 func (f *guardedFile) Truncate(size int64) error {
 	return f.drive.guardWrite(func() error { return f.File.Truncate(size) })

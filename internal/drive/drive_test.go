@@ -7,6 +7,9 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -142,4 +145,32 @@ func TestLargeDirectTransfers(t *testing.T) {
 	require.NoError(t, file.Close())
 	_, err = file.WriteAt(written, 0)
 	require.Error(t, err)
+}
+
+func TestDriveNoticesThatACopyHasReplacedIt(t *testing.T) {
+	for name, replaceFiles := range map[string]func(root, image string) error{
+		"mounted over it": func(root, image string) error {
+			return errors.Join(os.Rename(root, root+".covered"), os.Rename(image, root))
+		},
+		"restored into it": func(root, image string) error {
+			return exec.CommandContext(t.Context(), "cp", "-R", image+"/.", root).Run()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			root, image := filepath.Join(t.TempDir(), "root"), filepath.Join(t.TempDir(), "image")
+			filesystem, err := drive.NewOSFS(root)
+			require.NoError(t, err)
+			opened, err := drive.Open(filesystem)
+			require.NoError(t, err)
+			defer func() { require.NoError(t, opened.Close()) }()
+			require.NoError(t, os.CopyFS(image, os.DirFS(root)))
+			require.NoError(t, drive.WriteFile(opened, "new", 1, nil))
+			opened.VerifyIdentity()
+			require.NoError(t, opened.Err())
+			require.NoError(t, replaceFiles(root, image))
+			opened.VerifyIdentity()
+			require.ErrorIs(t, opened.Err(), drive.ErrFailed)
+			require.True(t, opened.WasReplaced())
+		})
+	}
 }

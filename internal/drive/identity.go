@@ -19,6 +19,9 @@ const (
 	legacyIdentityVersion = 1
 )
 
+// continuityName is the drive's ContinuityMarker.
+const continuityName = "drive.marker"
+
 // ExtentsDirectory holds a drive's shards. A drive that has it is not blank.
 const ExtentsDirectory = "extents"
 
@@ -124,8 +127,17 @@ func (d *Drive) IsReplaced() bool { return errors.Is(d.compareIdentity(), errRep
 // WasReplaced is IsReplaced, but stays true when the drive is mounted again.
 func (d *Drive) WasReplaced() bool { return d.wasReplaced.Load() || d.IsReplaced() }
 
-// VerifyIdentity fails the drive if it was replaced or its device no longer answers. Files that are
-// already open would otherwise keep accepting writes. It rewrites a damaged identity file.
+// MarkRolledBack fails the drive, and lets it be opened again like a replacement. It does nothing
+// to a drive that has failed, because the kernel may have discarded that one's ContinuityMarker.
+func (d *Drive) MarkRolledBack(cause error) {
+	if d.Err() == nil {
+		d.wasReplaced.Store(true)
+		d.MarkFailed(cause)
+	}
+}
+
+// VerifyIdentity fails the drive if it was replaced or rolled back, or its device no longer answers. Files
+// that are already open would otherwise keep accepting writes. It rewrites a damaged identity file.
 func (d *Drive) VerifyIdentity() {
 	d.identityLock <- struct{}{}
 	defer func() { <-d.identityLock }()
@@ -137,5 +149,7 @@ func (d *Drive) VerifyIdentity() {
 		d.MarkFailed(errReplaced)
 	} else if IsDeviceError(err) {
 		d.MarkFailed(err)
+	} else if err := d.continuity.Verify(d.hasSynced.Swap(false)); err != nil {
+		d.MarkRolledBack(err)
 	}
 }

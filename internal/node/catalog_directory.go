@@ -143,5 +143,6 @@ func (n *Node) deleteFormerDriveFiles(former clustermap.FormerDrive) error {
 		return err
 	}
 	probeName := catalogProbeName + "-" + former.UUID
-	return errors.Join(ssd.RemoveAll(GetStagingDirectory(former.UUID)), ssd.RemoveAll(probeName), ssd.RemoveAll(probeName+".tmp"))
+	return errors.Join(ssd.RemoveAll(GetStagingDirectory(former.UUID)), ssd.RemoveAll(probeName), ssd.RemoveAll(probeName+".tmp"),
+		ssd.RemoveAll(getSSDMarkerName(former.UUID)))
 }

@@ -16,6 +16,11 @@ func (n *Node) getShardHealth(ctx context.Context, set clustermap.SetID) (contro
 	}, err
 }
 
+func (n *Node) compareDrives(ctx context.Context, set clustermap.SetID) (control.ShardComparison, error) {
+	comparison, err := n.services.Load().Repair.CompareDrives(ctx, set)
+	return control.ShardComparison(comparison), err
+}
+
 func (n *Node) listReplicas() (replicas []control.LocalReplica) {
 	for _, local := range n.drives {
 		if set := local.getReplica(); set != nil && local.getWorkingDrive() != nil {

@@ -38,6 +38,9 @@ type localDrive struct {
 	controlReserve atomic.Pointer[controlReserve]
 	installation   atomic.Pointer[installation] // nil unless a restored catalog waits
 
+	// ssdMarker detects a rollback of catalog-dir. It is nil unless the drive is attached and the node has one.
+	ssdMarker atomic.Pointer[drive.ContinuityMarker]
+
 	ssdWatchdog   *drive.Watchdog // shared by the node's drives; nil without a catalog-dir
 	isOpenHung    atomic.Bool     // the first attempt to open the drive has not returned
 	isOpenRefused atomic.Bool     // the last attempt to open the drive lacked a resource or timed out
@@ -132,6 +135,8 @@ func (n *Node) describeDrives() []control.LocalDrive {
 				UUID:   opened.GetUUID(),
 				FS:     local.getControlFS(opened),
 				Failed: opened.Err() != nil,
+				Done:   opened.Failed(),
+				Verify: func() { local.verifyDrive(opened) },
 			}
 		}
 		described[index].Failed = described[index].Failed || local.isHung()
@@ -205,7 +210,18 @@ func (d *localDrive) waitForChange(mapChanged <-chan struct{}) {
 	case <-d.node.ctx.Done():
 	case <-time.After(driveCheckInterval):
 		if opened != nil {
-			opened.VerifyIdentity()
+			d.verifyDrive(opened)
+		}
+	}
+}
+
+// verifyDrive fails the drive if it, or its part of catalog-dir, has been swapped, erased or rolled back. It is then
+// opened again as after a restart: its replicas recover before they vote, and its set checks its shards and pieces.
+func (d *localDrive) verifyDrive(opened *drive.Drive) {
+	opened.VerifyIdentity()
+	if marker := d.ssdMarker.Load(); marker != nil && !d.isSSDHung() {
+		if err := marker.Verify(true); err != nil {
+			opened.MarkRolledBack(fmt.Errorf("catalog-dir: %w", err))
 		}
 	}
 }
@@ -250,6 +266,30 @@ func (d *localDrive) openReplacement() {
 // GetStagingDirectory returns the directory within Config.CatalogFS that holds the journal of a drive.
 func GetStagingDirectory(driveUUID string) string { return "staging-" + driveUUID }
 
+func getSSDMarkerName(driveUUID string) string { return "marker-" + driveUUID }
+
+// getStoreConfig leaves the set to its caller.
+func (d *localDrive) getStoreConfig(opened *drive.Drive) drivestore.DriveConfig {
+	config := drivestore.DriveConfig{
+		UUID: opened.GetUUID(), Path: d.Path, FS: opened, Limit: d.Limit, IsHung: d.isHung, OnFailure: opened.MarkFailed,
+	}
+	if ssd := d.node.config.CatalogFS; ssd != nil {
+		config.Staging = &drivestore.StagingDirectory{FS: ssd, Name: GetStagingDirectory(opened.GetUUID()), Path: "catalog-dir"}
+	}
+	return config
+}
+
+// findDetachedDrive implements drivestore.ServerConfig.FindDetachedDrive.
+func (n *Node) findDetachedDrive(uuid string) (drivestore.DriveConfig, bool) {
+	for _, local := range n.drives {
+		opened := local.getWorkingDrive()
+		if opened != nil && opened.GetUUID() == uuid && local.attachment.Load() == nil && !local.isHung() && n.ctx.Err() == nil {
+			return local.getStoreConfig(opened), true
+		}
+	}
+	return drivestore.DriveConfig{}, false
+}
+
 // serveSet runs the drive's shard server, catalog replica and background tasks
 // until the drive loses its assignment.
 func (d *localDrive) serveSet(opened *drive.Drive, assigned clustermap.Drive) {
@@ -259,12 +299,15 @@ func (d *localDrive) serveSet(opened *drive.Drive, assigned clustermap.Drive) {
 	}
 	defer d.endAttachment(attached)
 
-	config := drivestore.DriveConfig{
-		Set: assigned.Set, Path: d.Path, FS: opened, Limit: d.Limit, IsHung: d.isHung, OnFailure: opened.MarkFailed,
-	}
 	if ssd := d.node.config.CatalogFS; ssd != nil {
-		config.Staging = &drivestore.StagingDirectory{FS: ssd, Name: GetStagingDirectory(opened.GetUUID()), Path: "catalog-dir"}
+		marker := drive.NewContinuityMarker(ssd, getSSDMarkerName(opened.GetUUID()))
+		defer marker.Close()
+		_ = marker.Verify(true) // The next call repeats the comparison.
+		d.ssdMarker.Store(marker)
+		defer d.ssdMarker.Store(nil)
 	}
+	config := d.getStoreConfig(opened)
+	config.Set = assigned.Set
 	detach, err := d.node.services.Load().ExtentServer.AttachUnlessAbandoned(attached.ctx, config)
 	if err != nil {
 		d.logger.Error("cannot attach the drive", "set", assigned.Set, "error", err)
@@ -293,7 +336,9 @@ func (d *localDrive) serveSet(opened *drive.Drive, assigned clustermap.Drive) {
 		}
 		d.waitForChange(changed)
 	}
-	if err := opened.Err(); err != nil {
+	if err := opened.Err(); errors.Is(err, drive.ErrRolledBack) {
+		d.logger.Error("the drive was rolled back, and is opened again to catch up", "set", assigned.Set, "error", err)
+	} else if err != nil {
 		d.logger.Error(
 			"taking the drive out of service; replace it, or repair it and restart the node",
 			"set",

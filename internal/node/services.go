@@ -68,7 +68,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 		Transport: transport, View: view, Logger: logger, Registerer: registry,
 	})
 	s.ExtentServer = drivestore.NewServer(drivestore.ServerConfig{
-		Transport: transport, DriveCount: len(config.Drives), Faults: &n.faults,
+		Transport: transport, DriveCount: len(config.Drives), FindDetachedDrive: n.findDetachedDrive, Faults: &n.faults,
 		Logger: logger, Registerer: registry,
 	})
 	s.Extents = extent.NewClient(extent.ClientConfig{
@@ -122,7 +122,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	})
 	s.Repair = repair.NewService(repair.Config{
 		Transport: transport, View: view, Catalog: s.Catalog.ExtentClient, Extents: s.Extents, ScrubArchive: s.Archive.ScrubSet,
-		Faults: &n.faults, Now: config.Now, Logger: logger, Registerer: registry,
+		CheckArchive: s.Archive.ListIncompleteMembers, Faults: &n.faults, Now: config.Now, Logger: logger, Registerer: registry,
 	})
 	walker := migration.New(migration.Config{
 		Transport: transport, View: view, Catalog: s.Catalog.WalkClient, Extents: s.Extents, Throttle: s.Throttle, IsRunEnding: view.IsRunEnding,
@@ -163,7 +163,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	return control.Services{Replicas: s.Replicas, Catalog: s.Catalog.ControlClient, IsBucketEmpty: s.Catalog.IsBucketEmpty, IsTierInUse: s.Catalog.IsTierInUse,
 		WaitUntilArchived: s.Catalog.WaitUntilStateArchived, FindNewerArchive: s.Archive.FindNewerArchive,
 		FindScrubBlocker: findRetirementBlocker, DeleteRetainedCatalogs: n.deleteRetainedCatalogs,
-		GetShardHealth: n.getShardHealth, ListReplicas: n.listReplicas, ListReadSets: s.Objects.ListReadSets}, nil
+		GetShardHealth: n.getShardHealth, CompareDrives: n.compareDrives, ListReplicas: n.listReplicas, ListReadSets: s.Objects.ListReadSets}, nil
 }
 
 func (n *Node) getDataServices() admin.DataServices {

@@ -287,7 +287,7 @@ func (w *setWorker) findTails(ctx context.Context) map[record.ExtentID]bool {
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
 	hasTail := map[record.ExtentID]bool{}
-	for _, status := range w.drives.GetStatuses(ctx) {
+	for _, status := range w.getDriveStatuses(ctx) {
 		for _, id := range status.Unfinished {
 			hasTail[id] = true
 		}
@@ -302,7 +302,7 @@ func (i *inventory) findIncompleteMembers(descriptor extent.Descriptor, listing 
 	// A drive may have lost the stripes or the tail of an extent that was open when it restarted.
 	restarted := i.restarted & i.listRestartedSince(descriptor.ID)
 	if isUncommittedUpload(descriptor) {
-		return restarted & listing.findLaggingMembers(descriptor)
+		return restarted & listing.findLaggingMembers(descriptor, i.listRestartedSince(descriptor.ID))
 	}
 	return restarted
 }
@@ -314,10 +314,11 @@ func isUncommittedUpload(descriptor extent.Descriptor) bool {
 }
 
 // findLaggingMembers returns the members that may lack bytes which the writer of an open extent counts as durable.
-// Every member has synced those, so among any m+1 members one still has them.
-func (l pageListing) findLaggingMembers(descriptor extent.Descriptor) (lagging extent.MemberSet) {
+// Every member has recorded those, but the record of an unfinished shard is not synced, and a power loss may have
+// discarded it on all restarted members. Among any m+1 others, one still has it. With fewer, nothing is proven.
+func (l pageListing) findLaggingMembers(descriptor extent.Descriptor, restarted extent.MemberSet) (lagging extent.MemberSet) {
 	const absent = -1 // Below the empty prefix, which a file has if a power loss has discarded its slot.
-	lengths, longest := map[int]int64{}, int64(absent)
+	lengths, longest, witnessCount := map[int]int64{}, int64(absent), 0
 	for _, member := range descriptor.Layout.Members {
 		if shards := l.shards[member]; shards != nil {
 			length, exists := shards[descriptor.ID]
@@ -325,10 +326,13 @@ func (l pageListing) findLaggingMembers(descriptor extent.Descriptor) (lagging e
 				length = absent
 			}
 			lengths[int(member)], longest = length, max(longest, length)
+			if !restarted.Contains(int(member)) {
+				witnessCount++
+			}
 		}
 	}
 	for member, length := range lengths {
-		if length < longest || len(lengths) <= descriptor.Layout.ParityShards {
+		if length < longest || witnessCount <= descriptor.Layout.ParityShards {
 			lagging.Add(member)
 		}
 	}

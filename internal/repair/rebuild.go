@@ -179,9 +179,9 @@ func (w *setWorker) applyReply(attempt *repairAttempt, reply repairReply) error 
 	return reply.Failure
 }
 
-// repairNow repairs every stripe of an extent, whatever its retry delay.
-func (w *setWorker) repairNow(ctx context.Context, descriptor extent.Descriptor, corrupt extent.MemberSet) error {
-	w.queue.addDamage(descriptor, damage{scope: extent.RepairAll, members: corrupt})
+// repairNow repairs an extent, whatever its retry delay.
+func (w *setWorker) repairNow(ctx context.Context, descriptor extent.Descriptor, found damage) error {
+	w.queue.addDamage(descriptor, found)
 	for {
 		var batch repairBatch
 		attempt, isQueued, err := w.queue.startExtent(descriptor.ID)

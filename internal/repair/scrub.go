@@ -188,6 +188,10 @@ func (s *scrubber) scrubExtent(ctx context.Context, descriptor extent.Descriptor
 	if descriptor.Closed && descriptor.LiveBytes == 0 {
 		return nil
 	}
+	if w := s.worker; descriptor.Closed && w.findTails(ctx)[descriptor.ID] && !w.queue.isRetryDelayed(descriptor.ID) {
+		// No shard has a tail's bytes before the extent's first repair. What that cannot write is then found missing.
+		_ = w.repairNow(ctx, descriptor, damage{hasTail: true})
+	}
 	shardErrors, err := s.worker.drives.ScrubExtent(
 		admission.WithClass(ctx, admission.ClassScrub),
 		descriptor,
@@ -217,9 +221,10 @@ func (s *scrubber) scrubExtent(ctx context.Context, descriptor extent.Descriptor
 		return nil
 	}
 	status.CorruptShards += corrupt.CountMembers()
+	found := damage{scope: extent.RepairAll, members: corrupt}
 	if !descriptor.Closed { // The repair may have to wait for the end of an upload.
-		s.worker.queue.addDamage(descriptor, damage{scope: extent.RepairAll, members: corrupt})
-	} else if err := s.worker.repairNow(ctx, descriptor, corrupt); err == nil {
+		s.worker.queue.addDamage(descriptor, found)
+	} else if err := s.worker.repairNow(ctx, descriptor, found); err == nil {
 		status.RepairedShards += corrupt.CountMembers()
 	} else if errors.Is(err, extent.ErrUnrecoverable) {
 		status.UnrecoverableExtents++

@@ -48,6 +48,7 @@ const (
 	methodCopyRanges
 	methodReleaseForKey
 	methodPollDrain
+	methodCompareDrives
 )
 
 const (
@@ -67,6 +68,8 @@ type Config struct {
 	Now       func() time.Time
 	// ScrubArchive checks and rebuilds the pieces of the set's archive.
 	ScrubArchive func(context.Context, clustermap.SetID) (corruptCount, rebuiltCount int, err error)
+	// CheckArchive returns the members that may lack pieces of the set's archive.
+	CheckArchive func(ctx context.Context, set clustermap.SetID, onlineCount int) extent.MemberSet
 	Faults       *fault.Registry
 	Logger       *slog.Logger
 	Registerer   prometheus.Registerer
@@ -96,6 +99,7 @@ func NewService(config Config) *Service {
 		return worker.scrubber.start(ctx, true)
 	})
 	rpc.HandleJSON(config.Transport, methodReleaseForKey, s.handleReleaseForKey)
+	rpc.HandleJSON(config.Transport, methodCompareDrives, s.handleCompareDrives)
 	rpc.HandleJSON(config.Transport, methodPollDrain, s.handlePollDrain)
 	rpc.HandleJSON(config.Transport, methodRepairExtents, s.handleRepairExtents)
 	config.Transport.Handle(methodCopyRanges, s.handleCopyRanges)

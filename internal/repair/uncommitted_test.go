@@ -141,3 +141,44 @@ func TestScrubDoesNotCountUnsyncedBytesAsDamage(t *testing.T) {
 		require.Zero(t, status.Scrub.CorruptShards+status.Scrub.SkippedShards+status.PendingExtents)
 	})
 }
+
+// The power loss discards the prefixes of the unfinished shards on all drives, so none shows that the copy is behind.
+func TestDriveRolledBackDuringAnUploadIsIncompleteAfterAPowerLoss(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		time.Sleep(3 * time.Second) // The first inventory ends.
+		writer := f.Gateway.Extents.NewWriter(t.Context(), testSet, clustermap.SlotRange{}, 0)
+		defer writer.Close()
+		_, err := writer.Write(make([]byte, 16<<20))
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		f.Nodes[2].FS.SyncAll()
+		image := f.Nodes[2].FS.CrashClone(nil)
+		require.Len(t, image.ListFiles(shardsDirectory), 1)
+		_, err = writer.Write(make([]byte, 54<<20)) // 64 MiB are synced.
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		f.reattachDrive(2, image)
+		for _, id := range []clustermap.NodeID{1, 3} {
+			f.reattachDrive(id, f.Nodes[id].FS.CrashClone(nil))
+		}
+		f.restartRepair()
+		require.Contains(t, f.getStatusAfter(5*time.Second).IncompleteMembers, 1)
+	})
+}
+
+func TestScrubDoesNotCountAStagedTailAsDamage(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		time.Sleep(3 * time.Second) // The first inventory ends.
+		data := f.generateData(100_000)
+		location, err := f.Gateway.Packer.Append(t.Context(), testSet, extent.Body{Slot: f.View.GetMap().HashSlot(testBucket, "key"), Data: data})
+		require.NoError(t, err)
+		f.putObject("key", data, catalog.Body{Set: testSet, Location: location})
+		// The leader closes the extent of a dead writer likewise.
+		_, err = f.Gateway.Client.CloseExtent(t.Context(), testSet, location[0].Extent, extent.CloseAtReferencedLength)
+		require.NoError(t, err)
+		status := f.runScrub()
+		require.Equal(t, 1, status.Scrub.CheckedExtents)
+		require.Zero(t, status.Scrub.CorruptShards)
+		f.requireBodies()
+	})
+}

@@ -36,6 +36,11 @@ type setWorker struct {
 	driveRestarted chan struct{}
 	polledStatuses chan []extent.DriveStatus // from runPolls to runTailProtections, while that is idle
 
+	lastComparison       atomic.Pointer[comparisonRun]
+	requestedComparisons chan *comparisonRun
+
+	// readCount sums the reads that the drives have reported since the last poll.
+	readCount     atomic.Uint64
 	isBusy        atomic.Bool
 	hasHardDisks  atomic.Bool
 	hasFullDrive  atomic.Bool
@@ -66,6 +71,7 @@ func (m memberState) needsInventory() bool {
 func newSetWorker(service *Service, set *catalogserver.Set, drives *extent.Maintainer) *setWorker {
 	w := &setWorker{service: service, set: set, drives: drives, logger: service.config.Logger.With("set", set.ID())}
 	w.driveRestarted, w.polledStatuses = make(chan struct{}, 1), make(chan []extent.DriveStatus)
+	w.requestedComparisons = make(chan *comparisonRun, 1)
 	w.members = make([]memberState, drives.CountMembers())
 	w.queue, w.scrubber = newRepairQueue(), newScrubber(w)
 	return w
@@ -75,7 +81,7 @@ func (w *setWorker) run(ctx context.Context) {
 	var loops sync.WaitGroup
 	for _, loop := range []func(context.Context){
 		w.runPolls, w.runCollections, w.runInventories, w.runQueuedRepairs, w.scrubber.run, w.runCompaction,
-		w.watchStaging, w.runTailProtections, w.runDeferredDeletions,
+		w.watchStaging, w.runTailProtections, w.runDeferredDeletions, w.runComparisons,
 	} {
 		loops.Go(func() { loop(ctx) })
 	}
@@ -157,9 +163,7 @@ func (w *setWorker) runPolls(ctx context.Context) {
 		statuses := w.pollDrives(ctx, pollInterval)
 		operationCount := w.set.GetSummary().AppliedIndex - appliedIndex
 		appliedIndex += operationCount
-		for _, status := range statuses {
-			operationCount += status.ReadCount
-		}
+		operationCount += w.readCount.Swap(0)
 		w.isBusy.Store(float64(operationCount) >= minBusyRate*pollInterval.Seconds())
 		w.logFailure(ctx, "handle drive reports", w.handleReports(ctx, statuses))
 		w.retainTails(ctx, statuses, retained)
@@ -185,11 +189,20 @@ func (w *setWorker) runTailProtections(ctx context.Context) {
 	}
 }
 
+// getDriveStatuses keeps the counts of reads, which a drive reports only once.
+func (w *setWorker) getDriveStatuses(ctx context.Context) []extent.DriveStatus {
+	statuses := w.drives.GetStatuses(ctx)
+	for _, status := range statuses {
+		w.readCount.Add(status.ReadCount)
+	}
+	return statuses
+}
+
 // pollDrives returns the drives' reports, and notes which drives are online or have restarted.
 func (w *setWorker) pollDrives(ctx context.Context, timeout time.Duration) []extent.DriveStatus {
 	pollContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	statuses := w.drives.GetStatuses(pollContext)
+	statuses := w.getDriveStatuses(pollContext)
 	if ctx.Err() != nil {
 		return nil
 	}

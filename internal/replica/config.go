@@ -140,4 +140,7 @@ type Status struct {
 	Learners     []clustermap.NodeID `json:"Learners"` // sorted
 	// WaitReason says what a recovering replica waits for.
 	WaitReason string `json:"WaitReason"`
+	// LaggingVoters are those that a leader cannot count on. For maxFollowerLag, they have lacked a
+	// committed entry, or not answered on a connection of their own. Only a leader has them.
+	LaggingVoters []clustermap.NodeID `json:"LaggingVoters,omitempty"`
 }

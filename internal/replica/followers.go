@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/replica/raftlog"
 	"github.com/poolstore/poolstore/internal/replica/snapshot"
 	"github.com/poolstore/poolstore/internal/reserve"
@@ -14,11 +15,15 @@ import (
 // responsiveAge is the age up to which a response shows that a follower answers. It tolerates one lost heartbeat.
 const responsiveAge = 2 * heartbeatInterval
 
+const maxLagTicks = int(maxFollowerLag / heartbeatInterval)
+
 // followerTracker is what a leader has learned from its followers' responses in one term. It performs no I/O.
 type followerTracker struct {
 	state     *raftlog.State // the leader's ID, membership and commit index
 	byID      map[uint64]*follower
 	tickCount int // the heartbeat intervals of the term
+	// commitIndexes has the commit index at each of the last maxLagTicks ticks, by tickCount.
+	commitIndexes [maxLagTicks]uint64
 }
 
 type follower struct {
@@ -93,6 +98,19 @@ func (t *followerTracker) hasActiveQuorum() bool {
 		}
 	}
 	return activeCount >= t.state.Membership.GetQuorum()
+}
+
+// updateLaggingVoters runs once for each tickCount, and returns Status.LaggingVoters.
+// A follower cannot tell either by itself: it may have been paused, and it still receives when it cannot dial.
+func (t *followerTracker) updateLaggingVoters() (lagging []clustermap.NodeID) {
+	oldCommit := &t.commitIndexes[t.tickCount%maxLagTicks]
+	for _, id := range t.state.Membership.Voters {
+		if f := t.getFollower(id); id != t.state.ID && (f.matchIndex < *oldCommit || t.tickCount-f.dialledTick > maxLagTicks) {
+			lagging = append(lagging, getNode(id))
+		}
+	}
+	*oldCommit = t.state.Commit
+	return lagging
 }
 
 // listResponsiveMembers returns the leader, and then the members that answer it and store minimumIndex.

@@ -63,7 +63,8 @@ type Group struct {
 	hasRestoredDrives atomic.Bool
 	commitIndex       atomic.Uint64
 	appliedIndex      atomic.Uint64
-	voterSpace        atomic.Uint64 // an encoded reserve.Space
+	voterSpace        atomic.Uint64                       // an encoded reserve.Space
+	laggingVoters     atomic.Pointer[[]clustermap.NodeID] // nil unless the replica leads
 	segmentStarted    chan struct{}
 }
 
@@ -178,6 +179,9 @@ func (g *Group) GetStatus() Status {
 	status := g.published.Load().Status
 	status.AppliedIndex = g.appliedIndex.Load()
 	status.CommitIndex = max(g.commitIndex.Load(), status.AppliedIndex)
+	if lagging := g.laggingVoters.Load(); lagging != nil {
+		status.LaggingVoters = *lagging
+	}
 	return status
 }
 

@@ -38,6 +38,7 @@ func (l *raftLoop) updateLeader(state *raft.SoftState) {
 	}
 	if old := l.leadership; old != nil {
 		l.leadership, l.followers = nil, followerTracker{state: l.state}
+		l.group.laggingVoters.Store(nil)
 		l.pacing.endLeadership()
 		l.countLeadership(-1)
 		l.resetElectionTimer(electionTimeout)
@@ -95,6 +96,7 @@ func (l *raftLoop) advanceLeadership() time.Time {
 		}
 		s.references.dropExpired(l.now)
 		l.group.voterSpace.Store(l.combineVoterSpace().Encode())
+		l.group.laggingVoters.Store(new(l.followers.updateLaggingVoters()))
 		l.checkQuorum()
 		l.raft.Tick()
 	}

@@ -22,14 +22,18 @@ type ServerConfig struct {
 	Transport *rpc.Transport
 	// DriveCount is how many drives share the node's descriptors. Zero counts as one.
 	DriveCount int
-	Faults     *fault.Registry
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	// FindDetachedDrive, if set, returns the working drive with a UUID, without its set. It must
+	// not return one from before its Attach begins until it is detached. It must not block.
+	FindDetachedDrive func(uuid string) (DriveConfig, bool)
+	Faults            *fault.Registry
+	Logger            *slog.Logger
+	Registerer        prometheus.Registerer
 }
 
 // DriveConfig describes a drive to a Server.
 type DriveConfig struct {
-	Set clustermap.SetID
+	Set  clustermap.SetID
+	UUID string
 	// Path names the drive in fault reports.
 	Path string
 	FS   drive.FS
@@ -41,6 +45,8 @@ type DriveConfig struct {
 	OnFailure func(err error)
 	// Staging, if set, holds the drive's journal instead of FS.
 	Staging *StagingDirectory
+
+	isFormer bool // A replaced drive reports neither faults nor its usage.
 }
 
 // Server serves the shard files and tail journals of a node's drives.
@@ -51,6 +57,8 @@ type Server struct {
 
 	mutex  sync.RWMutex
 	stores map[clustermap.SetID]*store
+
+	formerDrives sync.Map // a UUID to its *formerDrive
 }
 
 // storeHandler serves one request. Both request and reply are recycled afterwards.
@@ -92,6 +100,7 @@ func NewServer(config ServerConfig) *Server {
 			s.dispatchRequest(handler, request, respond)
 		})
 	}
+	config.Transport.Handle(protocol.MethodReadFormerWindow, s.handleReadFormerWindow)
 	config.Transport.HandleAsync(protocol.MethodQueueWrite, s.handleQueueWrite)
 	config.Transport.HandleAsync(protocol.MethodAppendTails, s.handleAppendTails)
 	config.Transport.HandleMessage(protocol.MethodReleaseTail, s.handleReleaseTail)
@@ -114,6 +123,9 @@ func (s *Server) Attach(config DriveConfig) error {
 // AttachUnlessAbandoned is Attach for a set without a drive. It fails if ctx ends before the drive is open.
 // detach waits for this drive's requests, and leaves any later drive of the set attached.
 func (s *Server) AttachUnlessAbandoned(ctx context.Context, config DriveConfig) (detach func(), err error) {
+	if former, exists := s.formerDrives.Load(config.UUID); exists {
+		former.(*formerDrive).closeStore()
+	}
 	opened, err := openStore(s, config)
 	if err != nil {
 		return nil, fmt.Errorf("open the extents of set %d: %w", config.Set, err)
@@ -167,6 +179,9 @@ func (s *Server) Close() {
 	s.mutex.Unlock()
 	for _, detached := range stores {
 		detached.close()
+	}
+	for _, former := range s.formerDrives.Range {
+		former.(*formerDrive).closeStore()
 	}
 }
 

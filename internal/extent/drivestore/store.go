@@ -42,6 +42,7 @@ const (
 type store struct {
 	server    *Server
 	set       clustermap.SetID
+	uuid      string
 	fs        drive.FS
 	space     *spaceAccount
 	isHung    func() bool // may be nil
@@ -99,7 +100,7 @@ func openStore(server *Server, config DriveConfig) (*store, error) {
 	}
 	s := &store{
 		inventory: inventory,
-		server:    server, set: config.Set, fs: fs, isHung: config.IsHung, onFailure: config.OnFailure,
+		server:    server, set: config.Set, uuid: config.UUID, fs: fs, isHung: config.IsHung, onFailure: config.OnFailure,
 		space:             newDriveAccount(config, server.config.Faults),
 		incarnation:       rand.Uint64() | 1,
 		files:             newFileCache(fs, server.maxOpenFiles),
@@ -117,7 +118,11 @@ func openStore(server *Server, config DriveConfig) (*store, error) {
 	}
 	s.clientWrites = newWriteQueue(s, min(maxDriveWriteQueueBytes, maxNodeUploadQueueBytes/max(server.config.DriveCount, 1)))
 	s.backgroundWrites = newWriteQueue(s, maxDriveWriteQueueBytes)
-	s.scheduler.ReportUsage(uint32(s.set))
+	if config.isFormer {
+		s.space.faults = nil
+	} else {
+		s.scheduler.ReportUsage(uint32(s.set))
+	}
 	s.stripeLock.mutex = semaphore.NewWeighted(1)
 	s.cellBuffers = semaphore.NewWeighted(int64(s.clientWrites.limitBytes))
 	s.ctx, s.cancel = context.WithCancel(context.Background())

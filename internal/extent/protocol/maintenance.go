@@ -17,6 +17,8 @@ const (
 	MethodGetInventory = rpc.MethodBaseExtent + 64 + iota
 	MethodMarkPage
 	MethodGetHighestID
+	// MethodReadFormerWindow is MethodReadWindow for a replaced drive. It needs format version 6.
+	MethodReadFormerWindow
 )
 
 const (

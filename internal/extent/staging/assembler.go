@@ -29,6 +29,9 @@ type coding struct {
 	journals uint64
 }
 
+// NoMember is the member of pieces that help to decode, and protect nothing. It has no bit in a set of journals.
+const NoMember = 64
+
 // AddPieces takes the pieces that member holds, and keeps referring to their data.
 func (a *Assembler) AddPieces(member int, pieces []Piece) {
 	if a.codings == nil && len(pieces) > 0 {

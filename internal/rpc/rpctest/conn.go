@@ -20,6 +20,7 @@ const windowBytes = 4 << 20
 type pipe struct {
 	network            *Network
 	link               link
+	dialler            string
 	changed            *sync.Cond
 	partial            []byte // an incomplete frame
 	frames             []queuedFrame
@@ -117,7 +118,7 @@ func (c *conn) Read(destination []byte) (int, error) {
 		switch {
 		case p.broken:
 			return 0, syscall.ECONNRESET
-		case p.network.isBlocked(p.link) || len(p.frames) == 0 && !p.finished:
+		case p.network.isBlocked(p.link) || p.network.cannotDial[p.dialler] || len(p.frames) == 0 && !p.finished:
 			p.changed.Wait()
 		case len(p.frames) == 0:
 			return 0, io.EOF

@@ -37,6 +37,7 @@ type Network struct {
 	pipes          map[*pipe]struct{}
 	blocked        map[link]bool
 	paused         map[string]bool
+	cannotDial     map[string]bool
 	conditions     Conditions
 	linkConditions map[link]Conditions
 	observer       RequestObserver
@@ -87,6 +88,16 @@ func (n *Network) RefuseTunnels() { n.applyChange(func() { n.refusesTunnels = tr
 // if the link is unblocked before the connection is closed.
 func (n *Network) Block(from, to string) { n.applyChange(func() { n.blocked[link{from, to}] = true }) }
 
+// BlockDials holds back the connections that the host at address has opened or opens, as a firewall does. It still accepts others.
+func (n *Network) BlockDials(address string) {
+	n.applyChange(func() {
+		if n.cannotDial == nil {
+			n.cannotDial = map[string]bool{}
+		}
+		n.cannotDial[address] = true
+	})
+}
+
 // Unblock reverses Block.
 func (n *Network) Unblock(from, to string) {
 	n.applyChange(func() { delete(n.blocked, link{from, to}) })
@@ -115,6 +126,7 @@ func (n *Network) Heal() {
 	n.applyChange(func() {
 		clear(n.blocked)
 		clear(n.paused)
+		clear(n.cannotDial)
 	})
 }
 
@@ -181,7 +193,7 @@ func (h *Host) Dial(ctx context.Context, address string) (net.Conn, error) {
 	const retransmitInterval = 200 * time.Millisecond
 	n, outgoing, incoming := h.network, link{h.address, address}, link{address, h.address}
 	n.mutex.Lock()
-	for n.isBlocked(outgoing) || n.isBlocked(incoming) {
+	for n.isBlocked(outgoing) || n.isBlocked(incoming) || n.cannotDial[h.address] {
 		n.mutex.Unlock()
 		select {
 		case <-time.After(retransmitInterval):
@@ -197,6 +209,7 @@ func (h *Host) Dial(ctx context.Context, address string) (net.Conn, error) {
 	}
 	acceptor := peer.listener
 	local := &conn{outgoing: n.newPipe(outgoing), incoming: n.newPipe(incoming)}
+	local.outgoing.dialler, local.incoming.dialler = h.address, h.address
 	remote := &conn{outgoing: local.incoming, incoming: local.outgoing}
 	n.mutex.Unlock()
 	select {

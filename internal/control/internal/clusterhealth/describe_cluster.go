@@ -54,10 +54,16 @@ func (s *Snapshot) getStatisticsAge(set *SetHealth) Age {
 	return newAge(s.WallTime.Sub(set.Statistics.Time))
 }
 
+// isControlVoterWorking reports whether the replica of a Raft voter runs and keeps up. That its node answers proves neither.
+func (s *Snapshot) isControlVoterWorking(id clustermap.NodeID) bool {
+	return s.Map.GetNode(id) != nil && s.GetNodeState(id) == HealthUp && !s.Nodes[id].Report.IsVoterStopped &&
+		!slices.Contains(s.LaggingControlVoters, id)
+}
+
 func (s *Snapshot) countToleratedControlFailures() int {
 	upCount := 0
 	for _, id := range s.ControlVoters {
-		if s.Map.GetNode(id) != nil && s.GetNodeState(id) == HealthUp && !s.Nodes[id].IsRelayed() {
+		if s.isControlVoterWorking(id) && !s.Nodes[id].IsRelayed() {
 			upCount++
 		}
 	}
@@ -78,11 +84,11 @@ func (s *Snapshot) DescribeNodes() []NodeStatus {
 		case status.State == HealthUp:
 			status.Problem, status.Faults = observation.Report.Problem, observation.Report.Faults
 		case status.State == HealthDown && observation.Err != nil:
-			status.Problem, status.Faults = observation.Err.Error(), observation.ListPoolReads(s.Now)
+			status.Problem, status.Faults = observation.Err.Error(), s.ListPoolReads(node.ID)
 		case status.State == HealthDown:
-			status.Problem = "no reply"
+			status.Problem, status.Faults = "no reply", s.ListPoolReads(node.ID)
 		case status.State == HealthRetired:
-			status.Faults = observation.ListPoolReads(s.Now)
+			status.Faults = s.ListPoolReads(node.ID)
 		}
 		nodes[index] = status
 	}

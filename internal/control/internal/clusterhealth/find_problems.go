@@ -32,6 +32,7 @@ type findingClass struct {
 	cause         string     // a detail that all findings of the class share
 	data          DataSafety // if empty, the state of the sets decides
 	isAdvice      bool
+	isCritical    bool // requests fail although their sets are available
 }
 
 // listProblems returns every problem, the most severe first.
@@ -40,7 +41,8 @@ func (s *Snapshot) listProblems(sets []*SetHealth) []Problem {
 	for _, set := range sets {
 		findings = append(append(findings, s.findSetProblems(set)...), s.findMemberProblems(set)...)
 	}
-	findings = slices.Concat(findings, s.findNodeFaults(sets), s.findControlProblems(), s.findMissingControlVoters(),
+	findings = append(findings, s.findNodeFaults(sets)...)
+	findings = slices.Concat(findings, s.findFailingControlVoters(findings), s.findControlProblems(), s.findMissingControlVoters(),
 		s.findRunProblems(sets), s.findRackProblems(), s.findDeletionHolds())
 	var classes []findingClass
 	groups := map[findingClass][]finding{}
@@ -87,7 +89,7 @@ func (s *Snapshot) mergeFindings(findings []finding) Problem {
 	switch problem.Data = cmp.Or(first.data, problem.Data); {
 	case first.isAdvice:
 		problem.Severity = SeverityAdvice
-	case doRequestsFail || problem.Data != DataSafe && problem.Data != DataUnknown:
+	case first.isCritical || doRequestsFail || problem.Data != DataSafe && problem.Data != DataUnknown:
 		problem.Severity = SeverityCritical
 	}
 	if s.Map.Run != nil {
@@ -367,6 +369,9 @@ func (s *Snapshot) findMemberProblems(set *SetHealth) (findings []finding) {
 			}
 			found.remedy = "wait before you restart other nodes of their sets; " +
 				"`poolstore scrub status` shows the progress"
+			if member.isLagging && !member.report.Recovering {
+				found.title, found.remedy = "drives whose replica does not keep up with its leader", laggingVoterRemedy
+			}
 		default:
 			continue
 		}
@@ -402,6 +407,7 @@ func (s *Snapshot) findNodeFaults(sets []*SetHealth) (findings []finding) {
 func newFaultFinding(node string, report fault.Report, sets []*SetHealth) finding {
 	found := finding{subject: node, node: node, detail: report.Cause, startTime: report.StartTime}
 	found.kind, found.remedy, found.isAdvice = report.Kind, strings.TrimSuffix(report.Remedy, "."), report.IsAdvice
+	found.isCritical = report.Kind == fault.WritesRefused
 	if found.title = strings.ReplaceAll(string(report.Kind), "_", " "); report.Subject != "" {
 		found.title += " at " + report.Subject
 	}
@@ -418,6 +424,22 @@ func newFaultFinding(node string, report fault.Report, sets []*SetHealth) findin
 		found.pool, found.sets = sets[index].Pool.Name, sets[index:index+1]
 	}
 	return found
+}
+
+const laggingVoterRemedy = "stop no other node; if it lasts, check their disks, and that they can open connections to their peers"
+
+// findFailingControlVoters names the voters that do not count although their nodes are not down, unless one of known does.
+func (s *Snapshot) findFailingControlVoters(known []finding) (findings []finding) {
+	for _, id := range s.ControlVoters {
+		node := s.Map.GetNode(id)
+		if node == nil || s.isControlVoterWorking(id) || !node.Evicted && s.GetNodeState(id) != HealthUp ||
+			slices.ContainsFunc(known, func(found finding) bool { return found.node == node.Name && !found.isAdvice }) {
+			continue
+		}
+		findings = append(findings, finding{subject: node.Name, node: node.Name, findingClass: findingClass{
+			kind: ProblemControlAtRisk, title: "control voters whose replica is stopped or does not keep up", remedy: laggingVoterRemedy}})
+	}
+	return findings
 }
 
 func (s *Snapshot) findControlProblems() (findings []finding) {

@@ -25,6 +25,10 @@ type NodeReport struct {
 	// IsVoterStopped is set if the node should run a replica of the control group, and does not.
 	IsVoterStopped bool  `json:"IsVoterStopped,omitempty"`
 	Build          Build `json:"Build"`
+	// IsLeaderUnreachable is set if the node cannot open a connection to the control leader.
+	IsLeaderUnreachable bool `json:"IsLeaderUnreachable,omitempty"`
+	// IsStopping is set once the node has begun a graceful stop.
+	IsStopping bool `json:"IsStopping,omitempty"`
 	// LinkDelay is the node's rpc.Link.GetLongTermDelay.
 	LinkDelay time.Duration `json:"LinkDelay,omitempty"`
 	Load      NodeLoad      `json:"Load,omitzero"`

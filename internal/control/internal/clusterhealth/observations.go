@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/fault"
@@ -56,7 +55,7 @@ type NodeObservation struct {
 	RelayedSince     time.Time // since when the node has answered only through a relay, or zero
 }
 
-// IsRelayed reports whether the node has answered only through a relay. It then gets no entries of the control group's log.
+// IsRelayed reports whether the node has answered only through a relay, or cannot dial the leader. It cannot vote in the control group then.
 func (o NodeObservation) IsRelayed() bool { return !o.RelayedSince.IsZero() }
 
 // RecordRoute enters whether the contact that began at startTime has succeeded through a relay.
@@ -94,15 +93,6 @@ func (o *NodeObservation) RecordReport(startTime, now time.Time, pollNumber uint
 // HasAcknowledged reports whether the node has stored the pending map of change.
 func (o *NodeObservation) HasAcknowledged(change *controlstate.MapChange) bool {
 	return o.Report.StateVersion.PendingEpoch == change.Map.Epoch && o.Report.Problem == ""
-}
-
-// ListPoolReads returns the last report's faults of kind PoolStillRead. A node
-// that is down may only be paused, so its reads count until their leases end.
-func (o *NodeObservation) ListPoolReads(now time.Time) []fault.Report {
-	if o.IsDown() && now.Sub(o.reportTime) > catalog.ReadLeaseDuration {
-		return nil
-	}
-	return slices.DeleteFunc(slices.Clone(o.Report.Faults), func(found fault.Report) bool { return found.Kind != fault.PoolStillRead })
 }
 
 // HasFault reports whether the last report has a fault of kind for set.

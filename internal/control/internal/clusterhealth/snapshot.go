@@ -16,13 +16,16 @@ type Snapshot struct {
 	Now           time.Time // the monotonic clock of the observations
 	WallTime      time.Time // the clock of logged times
 	LeaderName    string
-	ControlVoters []clustermap.NodeID     // the Raft membership, which follows the map's
-	Run           *controlstate.RunStatus // only for DescribeCluster
-	PollNumber    uint64
-	PollAge       time.Duration
-	Nodes         map[clustermap.NodeID]NodeObservation
-	Sets          map[clustermap.SetID]SetObservation
-	Checks        map[clustermap.SetID]SetCheck
+	ControlVoters []clustermap.NodeID // the Raft membership, which follows the map's
+	// LaggingControlVoters is the control group's replica.Status.LaggingVoters.
+	LaggingControlVoters []clustermap.NodeID
+	Evidence             Evidence                // only for a command that gives up nodes or drives
+	Run                  *controlstate.RunStatus // only for DescribeCluster
+	PollNumber           uint64
+	PollAge              time.Duration
+	Nodes                map[clustermap.NodeID]NodeObservation
+	Sets                 map[clustermap.SetID]SetObservation
+	Checks               map[clustermap.SetID]SetCheck
 }
 
 // MemberHealth is the assessment of one drive of a set.
@@ -34,6 +37,9 @@ type MemberHealth struct {
 	IsVoter      bool
 	HasAllShards bool
 	isInherited  bool // HasAllShards is from the set's previous leader
+	isLagging    bool // as in replica.Status.LaggingVoters
+	// isUnreliable means that the node is shutting down, or that the drive's vote in the control group does not count.
+	isUnreliable bool
 }
 
 func (m MemberHealth) isCatchingUp() bool {
@@ -41,9 +47,9 @@ func (m MemberHealth) isCatchingUp() bool {
 }
 
 // IsUnconfirmed reports whether a command must wait before it relies on the drive. A drive is shown
-// as up while a new leader checks it again, and while it takes over a vote.
+// as up while a new leader checks it again, while it takes over a vote, and while its node shuts down.
 func (m MemberHealth) IsUnconfirmed() bool {
-	return m.isCatchingUp() || m.State == HealthUp && (m.isInherited || m.report.Recovering)
+	return m.isCatchingUp() || m.State == HealthUp && (m.isInherited || m.report.Recovering || m.isUnreliable)
 }
 
 // IsWorking reports whether the drive is in service, even if it still lacks shards or its vote.
@@ -51,7 +57,7 @@ func (m MemberHealth) IsWorking() bool { return m.State == HealthUp || m.isCatch
 
 // IsVoting reports whether the member counts towards its set's quorum now.
 func (m MemberHealth) IsVoting() bool {
-	return m.IsVoter && m.IsWorking() && m.Replica != nil &&
+	return m.IsVoter && m.IsWorking() && !m.isLagging && m.Replica != nil &&
 		(m.Replica.Role == replica.RoleFollower || m.Replica.Role == replica.RoleLeader)
 }
 
@@ -176,6 +182,8 @@ func (s *Snapshot) assessMember(set *SetHealth, index int, member clustermap.Mem
 		return health
 	}
 	health.Replica = observation.findReplicaReport(set.ID)
+	health.isUnreliable = observation.Report.IsStopping ||
+		slices.Contains(s.Map.ControlVoters, member) && slices.Contains(s.LaggingControlVoters, member.Node)
 	shards := check.getShardState(index, member)
 	_, health.isInherited = check.inherited[index]
 	isChecked := !shards.time.IsZero() && !shards.time.Before(observation.ChangeTime) &&
@@ -230,6 +238,10 @@ func (s *Snapshot) assessQuorum(set *SetHealth) {
 	for index := range set.Members {
 		member := &set.Members[index]
 		member.IsVoter = slices.Contains(voters, member.Node)
+		member.isLagging = leader != nil && slices.Contains(leader.Replica.LaggingVoters, member.Node)
+		if member.isLagging && member.State == HealthUp {
+			member.State = HealthRecovering
+		}
 		if observation := s.Nodes[member.Node]; observation.StartTime.After(reportTime) {
 			reportTime = observation.StartTime
 		}
@@ -288,7 +300,8 @@ func (s *Snapshot) NewSurvivalCheck() func(clustermap.Member) bool {
 	survivors := map[clustermap.Member]bool{}
 	for _, set := range s.AssessSets() {
 		for _, member := range set.Members {
-			survivors[member.Member] = member.State == HealthUp && !member.IsUnconfirmed() && set.Check.ShardErr == nil
+			survivors[member.Member] = member.State == HealthUp && !member.IsUnconfirmed() && set.Check.ShardErr == nil &&
+				s.Evidence.Confirms(member.Member)
 			if set.IsUnformed {
 				survivors[member.Member] = member.IsWorking() &&
 					(!slices.Contains(s.Map.ControlVoters, member.Member) || slices.Contains(s.ControlVoters, member.Node))

@@ -64,7 +64,12 @@ func DecideMapCommand(s *controlstate.State, request controlstate.Request, input
 	if err := s.Settings.CheckNotRevoked(request.Actor); err != nil { // the gateway's keys may be stale
 		return err
 	}
-	return FindMapTransition(request.Kind)(&mapCommand{request, input, s.Settings, change})
+	if err := FindMapTransition(request.Kind)(&mapCommand{request, input, s.Settings, change}); err != nil || input.Health == nil {
+		return err
+	}
+	return input.Health.Evidence.CheckCovers(s.Map, func(member clustermap.Member) bool {
+		return change.Map.GetDrive(member.Drive) == nil || s.Map.IsMember(member.Node) && !change.Map.IsMember(member.Node)
+	})
 }
 
 func (*mapCommand) refuseSecondInit() error { return errors.New("the cluster is already initialized") }
@@ -140,6 +145,25 @@ func (c *mapCommand) stopRun() error {
 	return change.Map.StopDecommission(c.GetDrain().Pools...)
 }
 
+// ListAffectedSets returns the sets that an eviction or a replacement can take a drive from, and the nodes that it evicts.
+// It ignores the names that the command will refuse.
+func ListAffectedSets(m *clustermap.Map, request controlstate.Request) (sets []clustermap.SetID, evictedNodes []clustermap.NodeID) {
+	for _, drive := range m.Drives {
+		node := m.GetNode(drive.Node)
+		isNamed := func(name string) bool { return strings.EqualFold(name, node.Name) }
+		isAffected := request.Name == strconv.Itoa(int(drive.ID)) || strings.HasPrefix(filepath.Clean(request.Name), node.Name+":")
+		if request.Kind != controlstate.KindDriveReplace {
+			if isAffected = isNamed(request.Name) || slices.ContainsFunc(request.Nodes, isNamed); isAffected {
+				evictedNodes = clusterhealth.AppendNew(evictedNodes, node.ID)
+			}
+		}
+		if isAffected && m.GetSetPool(drive.Set).State != clustermap.PoolRetired {
+			sets = clusterhealth.AppendNew(sets, drive.Set)
+		}
+	}
+	return sets, evictedNodes
+}
+
 func (c *mapCommand) evictNodes() error {
 	if len(c.Nodes) == 0 {
 		return errors.New("name at least one node to evict")
@@ -194,10 +218,14 @@ func (c *mapCommand) explainRefusal(refusal error, nodes ...string) error {
 	if refusal == nil {
 		return nil
 	}
-	return cmp.Or(c.Health.CheckSetsAnswer(func(member clusterhealth.MemberHealth) bool {
+	isNamed := func(member clustermap.Member) bool {
 		name := c.Health.Map.GetNode(member.Node).Name
 		return slices.ContainsFunc(nodes, func(node string) bool { return strings.EqualFold(node, name) })
-	}), refusal)
+	}
+	return cmp.Or(c.Health.CheckSetsAnswer(func(member clusterhealth.MemberHealth) bool { return isNamed(member.Member) }),
+		c.Health.Evidence.ExplainRefusal(refusal, func(member clustermap.Member) bool {
+			return !isNamed(member) && c.Health.GetNodeState(member.Node) == clusterhealth.HealthUp
+		}))
 }
 
 func (c *mapCommand) replaceNode() error {
@@ -235,7 +263,7 @@ func (c *mapCommand) checkRedundancyPreserved() error {
 	for _, set := range c.Health.AssessSets() {
 		isReplaced := func(member clusterhealth.MemberHealth) bool { return c.change.Map.GetDrive(member.Drive) == nil }
 		incompleteNodes := c.Health.ListMemberNames(set, func(member clusterhealth.MemberHealth) bool {
-			return !isReplaced(member) && !member.HasAllShards
+			return !isReplaced(member) && (!member.HasAllShards || !set.IsUnformed && !c.Health.Evidence.Confirms(member.Member))
 		})
 		if !c.Force && len(incompleteNodes) > 0 &&
 			set.CountMembers(func(member clusterhealth.MemberHealth) bool { return isReplaced(member) && member.HasAllShards }) > 0 {

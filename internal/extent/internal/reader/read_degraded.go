@@ -87,10 +87,14 @@ func recoverPieces(ctx context.Context, extent *members.Extent, span stripeio.Wi
 		}
 		loaded := stripeio.NewWindow(extent, span)
 		startTime := time.Now()
-		unreachable = loaded.LoadWithSpares(ctx, members, spares, func() bool {
+		fillPieces := func() bool {
 			pieces = slices.DeleteFunc(pieces, func(missed piece) bool { return fillPiece(loaded, missed) })
 			return len(pieces) == 0
-		})
+		}
+		unreachable = loaded.LoadWithSpares(ctx, members, spares, fillPieces)
+		if len(pieces) > 0 && (attempt > 0 || errors.Is(unreachable, context.DeadlineExceeded)) {
+			loaded.LoadFormerDrives(ctx, fillPieces)
+		}
 		loaded.ReportCorruptFrames()
 		loaded.Release()
 		if len(pieces) == 0 {

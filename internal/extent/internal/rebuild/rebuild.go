@@ -363,7 +363,7 @@ func (r *extentRepair) repairWindow(ctx context.Context, start, end int64) error
 	if count, err := r.countFailedShards(ctx); r.keepsExcess && count > extent.ParityShards {
 		return err // A longer version of the last stripe would not decode, and be overwritten from the journals.
 	}
-	lostStripes := stored.DecodeStripes(stripes, r.length)
+	lostStripes := stored.DecodeStripes(ctx, stripes, r.length)
 	r.storedLength = max(r.length, start+stripes.Length)
 	if err := stripes.Encode(); err != nil {
 		return err

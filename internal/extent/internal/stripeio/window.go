@@ -49,6 +49,8 @@ type Window struct {
 	Staged  staging.Assembler
 	replies [][]byte
 
+	former formerReads
+
 	// Scratch space of decodeFrame.
 	row          [][]byte
 	required     []bool
@@ -75,6 +77,9 @@ func NewWindow(extent *members.Extent, span WindowSpan) *Window {
 
 // Release recycles the replies, which the frames and fragments refer to.
 func (w *Window) Release() {
+	if w.former.cancel != nil {
+		w.former.cancel()
+	}
 	for _, reply := range w.replies {
 		rpc.ReleaseBuffer(reply)
 	}
@@ -143,14 +148,7 @@ func (w *Window) sendRequests(
 	replies chan<- windowReply,
 ) []uint8 {
 	for _, member := range sources {
-		rowCount := w.EndRow - w.FirstRow
-		if !slices.Contains(w.Extent.Members, member) {
-			rowCount = 0
-		}
-		request := codec.AppendBool(
-			protocol.EncodeIntegers(int64(w.Extent.ID), w.FirstRow, rowCount, w.Start, w.End),
-			isDataOnly,
-		)
+		request := w.encodeRequest(member, isDataOnly)
 		go func() {
 			data, err := w.Extent.Set.CallMember(ctx, member, members.ApplyWorkClass(ctx, w.GetClass()), protocol.MethodReadWindow, nil, request)
 			replies <- windowReply{member, data, err}
@@ -159,22 +157,41 @@ func (w *Window) sendRequests(
 	return append(outstanding, sources...)
 }
 
-func (w *Window) addReply(reply windowReply) error {
-	w.replies = append(w.replies, reply.data)
-	content, suffix := protocol.SplitSuffix(reply.data, protocol.WindowSuffixBytes)
+func (w *Window) encodeRequest(member uint8, isDataOnly bool) []byte {
+	rowCount := w.EndRow - w.FirstRow
+	if !slices.Contains(w.Extent.Members, member) {
+		rowCount = 0
+	}
+	return codec.AppendBool(protocol.EncodeIntegers(int64(w.Extent.ID), w.FirstRow, rowCount, w.Start, w.End), isDataOnly)
+}
+
+// decodeReply keeps reply until Release, because its results refer to it.
+func (w *Window) decodeReply(reply []byte) (pieces []staging.Piece, frames []byte, err error) {
+	w.replies = append(w.replies, reply)
+	content, suffix := protocol.SplitSuffix(reply, protocol.WindowSuffixBytes)
 	reader := codec.NewReader(content)
-	pieces, err := staging.DecodePieces(reader.Raw(int(suffix.Uint32())))
-	frames := reader.Rest()
-	if err := cmp.Or(suffix.Finish(), reader.Finish(), err); err != nil {
+	pieces, err = staging.DecodePieces(reader.Raw(int(suffix.Uint32())))
+	frames = reader.Rest()
+	return pieces, frames, cmp.Or(suffix.Finish(), reader.Finish(), err)
+}
+
+// checkFrames returns the stripe fill of each of a shard's frames, or 0 for a corrupt one.
+func (w *Window) checkFrames(shard int, frames []byte) []int {
+	fills := make([]int, len(frames)/format.FrameBytes)
+	for index := range fills {
+		fills[index] = w.Extent.GetShardID(shard).CheckFrame(frames[index*format.FrameBytes:], w.FirstRow+int64(index))
+	}
+	return fills
+}
+
+func (w *Window) addReply(reply windowReply) error {
+	pieces, frames, err := w.decodeReply(reply.data)
+	if err != nil {
 		return err
 	}
 	w.Staged.AddPieces(int(reply.member), pieces)
 	if shard := slices.Index(w.Extent.Members, reply.member); shard >= 0 {
-		w.Frames[shard], w.fills[shard] = frames, make([]int, len(frames)/format.FrameBytes)
-		for index := range w.fills[shard] {
-			w.fills[shard][index] = w.Extent.GetShardID(shard).
-				CheckFrame(frames[index*format.FrameBytes:], w.FirstRow+int64(index))
-		}
+		w.Frames[shard], w.fills[shard] = frames, w.checkFrames(shard, frames)
 	}
 	return nil
 }
@@ -197,6 +214,12 @@ func (w *Window) ListFills(row int64, minFill int) (fills []int) {
 			fills = append(fills, fill)
 		}
 	}
+	for _, former := range w.former.shards {
+		if index := int(row - w.FirstRow); index < len(former.fills) && former.fills[index] >= minFill &&
+			!slices.Contains(fills, former.fills[index]) {
+			fills = append(fills, former.fills[index])
+		}
+	}
 	return fills
 }
 
@@ -205,10 +228,16 @@ func (w *Window) getFrame(shard int, row int64, fill int) []byte {
 	if int(row%int64(w.Extent.GetCellFrames())) >= w.Extent.CountStripeFrames(shard, fill) {
 		return zeroFrame[:] // A short stripe does not store its padding.
 	}
-	if w.getFill(shard, row) != fill {
-		return nil
+	index := int(row - w.FirstRow)
+	if w.getFill(shard, row) == fill {
+		return w.Frames[shard][index*format.FrameBytes:][:format.FrameBytes]
 	}
-	return w.Frames[shard][(row-w.FirstRow)*format.FrameBytes:][:format.FrameBytes]
+	for _, former := range w.former.shards {
+		if former.shard == shard && index < len(former.fills) && former.fills[index] == fill {
+			return former.frames[index*format.FrameBytes:][:format.FrameBytes]
+		}
+	}
+	return nil
 }
 
 // decodeFrame is getFrame for a data shard, but reconstructs a missing frame. The

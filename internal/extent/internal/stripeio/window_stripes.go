@@ -1,6 +1,7 @@
 package stripeio
 
 import (
+	"context"
 	"slices"
 
 	"github.com/poolstore/poolstore/internal/extent/format"
@@ -15,29 +16,36 @@ func (w *Window) HasLongerStripe(end int64) bool {
 
 // DecodeStripes fills dst with the logical bytes of an extent of the given length.
 // It returns the indexes, within dst, of the stripes that it could not recover.
-func (w *Window) DecodeStripes(dst *Chunk, length int64) (lostStripes []int) {
+func (w *Window) DecodeStripes(ctx context.Context, dst *Chunk, length int64) (lostStripes []int) {
 	stripeBytes := w.Extent.GetStripeBytes()
 	buffer := rpc.GetBuffer(int(stripeBytes))
 	defer rpc.ReleaseBuffer(buffer)
 	for offset := dst.Start; offset < dst.Start+dst.Capacity; offset += stripeBytes {
-		// A stored version is preferred to the journals' bytes, which may be the only copy that is left.
-		stripe := buffer[:min(length-offset, stripeBytes)]
-		fills := w.ListFills(w.Extent.CountFrames(0, offset), len(stripe))
-		slices.Sort(fills) // Every repair chooses the same one of two versions.
-		if index := slices.IndexFunc(
-			fills,
-			func(fill int) bool { return fill <= len(buffer) && w.readStripe(buffer[:fill], offset) },
-		); index >= 0 {
-			stripe = buffer[:fills[index]]
-		} else if !w.Staged.GetFragments().ReadAt(
-			stripe,
-			offset,
-		) {
+		var stripe []byte
+		decodeStripe := func() (isDecoded bool) {
+			stripe, isDecoded = w.decodeStripe(buffer, offset, length)
+			return isDecoded
+		}
+		if !decodeStripe() && !w.LoadFormerDrives(ctx, decodeStripe) {
 			lostStripes = append(lostStripes, int((offset-dst.Start)/stripeBytes))
 		}
 		dst.AppendData(stripe)
 	}
 	return lostStripes
+}
+
+// decodeStripe returns the part of buffer that the stripe at offset takes, in an extent of the given length.
+func (w *Window) decodeStripe(buffer []byte, offset, length int64) (stripe []byte, isDecoded bool) {
+	// A stored version is preferred to the journals' bytes, which may be the only copy that is left.
+	stripe = buffer[:min(length-offset, int64(len(buffer)))]
+	fills := w.ListFills(w.Extent.CountFrames(0, offset), len(stripe))
+	slices.Sort(fills) // Every repair chooses the same one of two versions.
+	for _, fill := range fills {
+		if fill <= len(buffer) && w.readStripe(buffer[:fill], offset) {
+			return buffer[:fill], true
+		}
+	}
+	return stripe, w.Staged.GetFragments().ReadAt(stripe, offset)
 }
 
 // readStripe decodes the version of a stripe that has len(dst) bytes.
