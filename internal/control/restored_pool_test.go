@@ -103,7 +103,7 @@ func TestResumedIntactPoolContinuesWhenTheControlGroupReturns(t *testing.T) {
 		time.Sleep(time.Minute)
 		summary, err := c.GetGateway().GetServices().Catalog.GetSummary(t.Context(), 2)
 		require.NoError(t, err)
-		require.Len(t, summary.PositionSkips, 1)
+		require.Len(t, summary.PositionSkips, 2, "the offset of the set, and one random skip")
 		c.WaitUntilHealthy()
 	})
 }

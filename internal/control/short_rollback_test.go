@@ -52,7 +52,7 @@ func TestChangeOfLeaderAfterAColdStartSkipsNoPositions(t *testing.T) {
 			time.Sleep(5 * time.Second)
 			summary, err := c.GetGateway().GetServices().Catalog.GetSummary(t.Context(), 1)
 			require.NoError(t, err)
-			require.Len(t, summary.PositionSkips, 1)
+			require.Len(t, summary.PositionSkips, 2, "the offset of the set, and one random skip")
 			c.StartServers(s)
 		}
 	})
