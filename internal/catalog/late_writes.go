@@ -1,6 +1,9 @@
 package catalog
 
 import (
+	"encoding/hex"
+	"strings"
+
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/sdkattempt"
@@ -37,6 +40,19 @@ type RetrySource struct {
 	Source clustermap.Source `json:"source"`
 	// Horizon is the latest signing time of an attempt that one of those retries can supersede.
 	Horizon int64 `json:"horizon"`
+	// RecentCalls has the GetCallPrefix of each retry that can supersede an attempt signed at RecentSince or later.
+	// Both are zero if the source has too many, and before format version 6.
+	RecentCalls string `json:"recent_calls,omitempty"`
+	RecentSince int64  `json:"recent_since,omitempty"`
+}
+
+// GetCallPrefix returns six hexadecimal digits of call.
+func GetCallPrefix(call sdkattempt.CallID) string { return hex.EncodeToString(call[:3]) }
+
+// MaySupersede reports whether the source may have a later attempt of attempt's call.
+func (s *RetrySource) MaySupersede(attempt sdkattempt.Attempt) bool {
+	isListed := s.RecentSince != 0 && attempt.SigningTime >= s.RecentSince
+	return attempt.SigningTime <= s.Horizon && (!isListed || strings.Contains(s.RecentCalls, GetCallPrefix(attempt.Call)))
 }
 
 // RetryQuery asks a source for up to Limit stored retries of Slots, in the order of slot and call.

@@ -19,6 +19,9 @@ const RequestVersionWithRevision = 3
 // RequestVersionWithConfirmation replaces it from format version 5. The reply then ends with a ReplyKind.
 const RequestVersionWithConfirmation = 4
 
+// RequestVersionWithWrite replaces that in a write from format version 6. The request then has an sdkattempt.Write.
+const RequestVersionWithWrite = 5
+
 // The catalog's RPC methods.
 const (
 	MethodSetOperation = rpc.MethodBaseCatalog + iota // a command or a query

@@ -58,6 +58,9 @@ func (a *Agent) changeBucket(
 	request.Request = controlstate.Request{ID: controlstate.NewOperationID(), Kind: kind, Actor: GetActor(ctx), Name: name}
 	if a.hasFormatVersion5() {
 		request.Attempt = sdkattempt.GetAttempt(ctx)
+		if a.GetMap().GetFormatVersion() >= clustermap.FormatVersion6 {
+			request.Write = sdkattempt.GetWrite(ctx)
+		}
 	}
 	if err := a.authorizeBucketChange(ctx, &request); err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/control/internal/policy"
+	"github.com/poolstore/poolstore/internal/sdkattempt"
 )
 
 // coordinator runs on the control leader. Commands only log the desired state and
@@ -39,7 +40,7 @@ func newCoordinator(ctx context.Context, a *Agent, v *voter) *coordinator {
 	c.publisher = &nodePublisher{leaderTerm: term, monitor: monitor}
 	c.maps = &mapChanger{leaderTerm: term, monitor: monitor, mapLock: newChannelLock()}
 	c.settings = &settingsChanger{leaderTerm: term, monitor: monitor, settingsLock: newChannelLock(),
-		decider: policy.NewSettingsDecider()}
+		decider: policy.NewSettingsDecider(), bucketWrites: sdkattempt.NewHistory(a.config.Now())}
 	c.updater = &setUpdater{leaderTerm: term, monitor: monitor, maps: c.maps, settings: c.settings}
 	c.diverter = &slotDiverter{leaderTerm: term, monitor: monitor, maps: c.maps}
 	c.runs = &runSupervisor{leaderTerm: term, monitor: monitor, maps: c.maps, diverter: c.diverter,

@@ -15,6 +15,7 @@ import (
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
+	"github.com/poolstore/poolstore/internal/sdkattempt"
 	"github.com/poolstore/poolstore/internal/settings"
 )
 
@@ -127,4 +128,28 @@ func TestFirstAttemptOfABucketChangeIsRefusedAfterItsRetryAndAnElection(t *testi
 		require.Equal(t, http.StatusServiceUnavailable, sendAttempt(http.MethodDelete, path, "", "delete", 1))
 		require.NotNil(t, c.GetLeader().GetAgent().GetSettings().GetBucket(lateBucketName))
 	})
+}
+
+func TestAbandonedBucketChangeWithAHiddenCloseDoesNotFollowALaterOne(t *testing.T) {
+	for _, hasElection := range []bool{false, true} {
+		t.Run(fmt.Sprint("election=", hasElection), func(t *testing.T) {
+			nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+				sendChange := func(versioning clustermap.Versioning, signingTime time.Time) error {
+					write := &sdkattempt.Write{Client: 1, Content: uint64(len(fmt.Sprint(versioning))), SigningTime: signingTime.Unix(), ArrivalTime: time.Now()}
+					write.Delay = time.Since(signingTime)
+					return setVersioning(sdkattempt.WithWrite(t.Context(), write), c.GetGateway().GetAgent(), versioning)
+				}
+				require.NoError(t, c.GetAgent().CreateBucket(t.Context(), clustermap.Bucket{Name: lateBucketName}))
+				abandonedTime := time.Now()
+				time.Sleep(3 * time.Second)
+				require.NoError(t, sendChange(clustermap.VersioningEnabled, time.Now()))
+				if hasElection {
+					c.CrashServers(c.GetLeader())
+					c.GetLeader()
+				}
+				require.ErrorIs(t, sendChange(clustermap.VersioningSuspended, abandonedTime), sdkattempt.ErrOvertaken)
+				require.Equal(t, clustermap.VersioningEnabled, c.GetLeader().GetAgent().GetSettings().GetBucket(lateBucketName).Versioning)
+			})
+		})
+	}
 }

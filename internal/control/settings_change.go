@@ -6,11 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/control/internal/policy"
+	"github.com/poolstore/poolstore/internal/sdkattempt"
 	"github.com/poolstore/poolstore/internal/settings"
 )
 
@@ -20,6 +24,7 @@ type settingsChanger struct {
 	monitor      *healthMonitor
 	settingsLock channelLock            // held from reading the settings until their successor is logged
 	decider      policy.SettingsDecider // guarded by settingsLock
+	bucketWrites *sdkattempt.History    // likewise
 }
 
 // executeSettingsChange logs a change unless an earlier attempt has, and waits until
@@ -98,6 +103,9 @@ func (c *settingsChanger) logSettingsChange(ctx context.Context, request control
 	if request.Kind.IsBucketChange() && s.GetFormatVersion() >= clustermap.FormatVersion5 {
 		operation.BaseRevision, operation.Attempt = s.Settings.Revision, request.Attempt
 		checkErr = cmp.Or(s.CheckBucketChangeOrder(&request, operation.Time), checkErr)
+		if checkErr == nil {
+			checkErr = c.admitBucketChange(s, request)
+		}
 	}
 	switch {
 	case checkErr != nil:
@@ -110,6 +118,14 @@ func (c *settingsChanger) logSettingsChange(ctx context.Context, request control
 		return c.relocateUnusedTier(ctx, request, operation)
 	}
 	return c.commitChange(request, scan, operation)
+}
+
+// admitBucketChange refuses a client's change that its own later one has overtaken. The caller holds settingsLock.
+func (c *settingsChanger) admitBucketChange(s *controlstate.State, request controlstate.LeaderRequest) error {
+	now := c.agent.config.Now()
+	request.Write.ArrivalTime = now.Add(-time.Since(request.Write.ArrivalTime))
+	stored := sdkattempt.StoredChange{ReadTime: now, Time: s.GetBucketChangeTime(request.Name)}
+	return c.bucketWrites.Admit(xxh3.HashString(request.Name), &request.Write, stored, now)
 }
 
 func (c *settingsChanger) commitChange(request controlstate.LeaderRequest, scan policy.TierScan, operation controlstate.Operation) error {

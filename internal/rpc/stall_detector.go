@@ -18,6 +18,7 @@ const (
 // have waited meanwhile: their sender may have died without cancelling them, and they would replace later writes.
 type stallDetector struct {
 	lastTickTime, drainEndTime atomic.Pointer[time.Time]
+	stallStartTime             atomic.Pointer[time.Time] // set before drainEndTime
 }
 
 func (d *stallDetector) isTickLate() bool {
@@ -28,6 +29,9 @@ func (d *stallDetector) isTickLate() bool {
 func (d *stallDetector) recordTick() {
 	now := time.Now()
 	if d.isTickLate() {
+		if drainEndTime := d.drainEndTime.Load(); drainEndTime == nil || d.lastTickTime.Load().After(*drainEndTime) {
+			d.stallStartTime.Store(d.lastTickTime.Load())
+		}
 		d.drainEndTime.Store(new(now.Add(stallDrainDuration)))
 	}
 	d.lastTickTime.Store(&now)
@@ -39,6 +43,19 @@ func (d *stallDetector) hasRecentStall() bool {
 	}
 	drainEndTime := d.drainEndTime.Load()
 	return drainEndTime != nil && time.Now().Before(*drainEndTime)
+}
+
+// GetRecentPause returns how long a request that the process reads now may have waited in a socket because
+// the process was paused, and how much longer that holds for new ones. Usually both are zero.
+func (t *Transport) GetRecentPause() (waitDuration, drainDuration time.Duration) {
+	d := &t.stalls
+	if lastTickTime := d.lastTickTime.Load(); lastTickTime != nil && time.Since(*lastTickTime) > maxTickInterval {
+		return time.Since(*lastTickTime), stallDrainDuration + silenceInterval
+	}
+	if drainEndTime := d.drainEndTime.Load(); drainEndTime != nil && time.Until(*drainEndTime) > 0 {
+		return time.Since(*d.stallStartTime.Load()), time.Until(*drainEndTime)
+	}
+	return 0, 0
 }
 
 // mayHoldAbandonedWrites is false from format version 5, at which a leader has a late write confirmed by its gateway.

@@ -69,6 +69,7 @@ var translations = []struct {
 	{usage.ErrQuotaExceeded, apiError{status: http.StatusForbidden, code: "QuotaExceeded"}},
 	{iam.ErrMalformed, errMalformedPolicy},
 	{sdkattempt.ErrSuperseded, errServiceUnavailable.withMessage("")},
+	{sdkattempt.ErrOvertaken, errServiceUnavailable.withMessage("")},
 	{sdkattempt.ErrTooOld, errServiceUnavailable.withMessage("")},
 
 	{auth.ErrMissingCredentials, errAccessDenied},

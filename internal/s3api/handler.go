@@ -25,6 +25,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/objects"
+	"github.com/poolstore/poolstore/internal/sdkattempt"
 	"github.com/poolstore/poolstore/internal/settings"
 	"github.com/poolstore/poolstore/internal/sts"
 	"github.com/poolstore/poolstore/internal/usage"
@@ -70,6 +71,8 @@ type Config struct {
 	Logger         *slog.Logger
 	Registerer     prometheus.Registerer
 	Now            func() time.Time
+	// GetRecentPause is that of rpc.Transport.
+	GetRecentPause func() (waitDuration, drainDuration time.Duration)
 }
 
 // Handler is the S3 endpoint of one node. It must not be placed behind an
@@ -88,6 +91,7 @@ type Handler struct {
 	auditLog        *audit.Log
 	warningLimiter  *rate.Limiter // an outage fails thousands of requests a second
 	now             func() time.Time
+	getRecentPause  func() (waitDuration, drainDuration time.Duration)
 	verifier        *auth.Verifier
 	routes          routeTable
 	stsRoutes       map[string]*stsRoute
@@ -96,6 +100,7 @@ type Handler struct {
 	admission       *admission
 	metrics         *metrics
 	observeLatency  func(time.Duration)
+	clockOffsets    sdkattempt.ClockOffsets
 	lastRequestID   atomic.Uint64
 	settingsFetch   settingsFetch
 	confirmation    wait.SharedCall[struct{}]
@@ -105,6 +110,9 @@ type Handler struct {
 func NewHandler(config Config) *Handler {
 	if config.Now == nil {
 		config.Now = time.Now
+	}
+	if config.GetRecentPause == nil {
+		config.GetRecentPause = func() (time.Duration, time.Duration) { return 0, 0 }
 	}
 	handler := &Handler{
 		faults:          config.Faults,
@@ -120,6 +128,7 @@ func NewHandler(config Config) *Handler {
 		auditLog:        config.AuditLog,
 		warningLimiter:  rate.NewLimiter(10, 100),
 		now:             config.Now,
+		getRecentPause:  config.GetRecentPause,
 		verifier:        auth.NewVerifier(auth.Config{GetSettings: config.Cluster.GetSettings, Now: config.Now}),
 		observeLatency:  config.ObserveLatency,
 		routes:          newRouteTable(),
@@ -137,7 +146,11 @@ func NewHandler(config Config) *Handler {
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
 	startTime := time.Now()
 	r := &request{Request: httpRequest, original: httpRequest, writer: writer, route: h.routes.unknown, startTime: h.now()}
-	r.id = strconv.FormatUint(h.lastRequestID.Add(1), 16)
+	r.write.RequestID, r.write.ArrivalTime = h.lastRequestID.Add(1), startTime
+	r.id = strconv.FormatUint(r.write.RequestID, 16)
+	if r.isWrite() {
+		r.write.Pause, _ = h.getRecentPause()
+	}
 
 	err := h.serveRequest(r)
 	responseStarted := !r.canSendError()
@@ -196,10 +209,11 @@ func (h *Handler) serveRequest(r *request) error {
 			return explainMinIOAdminPath(r, err)
 		}
 	}
-	r.attachAttempt()
+	h.attachWrite(r)
 	h.attachOrigin(r)
 	h.admission.attachWaiter(r)
 	err := r.route.serve(h, r)
+	h.delayRefusal(r, err)
 	if errors.Is(err, catalog.ErrNoSuchBucket) && !r.settingsAreCurrent {
 		return h.retryRecreatedBucket(r)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/sdkattempt"
 )
 
 func (h *Handler) deleteObject(r *request) error {
@@ -160,15 +161,20 @@ func (h *Handler) deleteObjects(r *request) error {
 		}
 		deletes, names = append(deletes, converted), append(names, name)
 	}
-	var bucketErr error
+	var bucketErr, refusal error
 	for index, result := range h.objects.DeleteVersions(r.Context(), deletes) {
 		h.addDeleteResult(r, &response, names[index], result.WriteResult, result.Err)
 		if errors.Is(result.Err, catalog.ErrNoSuchBucket) {
 			bucketErr = result.Err
+		} else if errors.Is(result.Err, sdkattempt.ErrOvertaken) {
+			refusal = result.Err
 		}
 	}
 	if bucketErr != nil {
 		return bucketErr // serveRequest checks whether the name has a new bucket
+	}
+	if refusal != nil {
+		return refusal // clients repeat a failed request, and not a failed entry
 	}
 	if document.Quiet {
 		response.Deleted = nil

@@ -47,6 +47,7 @@ func (h *Handler) postObject(r *request) error {
 	}
 	body.source, body.allowedSizes.Max = file, min(body.allowedSizes.Max, maxPutBytes)
 	r.Header = fields
+	r.describeWrite()
 	if err := cmp.Or(validateKey(r.key), convertFormFields(fields), checkFileEncoding(fields, file.part),
 		body.parseContentMD5(fields), body.parseChecksumHeaders(fields)); err != nil {
 		return err

@@ -35,6 +35,7 @@ type request struct {
 	access               authorization // of the route's action
 	quota                quotaAuthorizer
 	startTime            time.Time
+	write                sdkattempt.Write
 
 	notes         auditNotes
 	held          reservations
@@ -62,17 +63,6 @@ func (r *request) getHeader(canonicalName string) string {
 		return values[0]
 	}
 	return ""
-}
-
-// attachAttempt puts the SDK's attempt into the context of a write. A presigned URL
-// or a form has none, because the time of its signature is not that of the attempt.
-func (r *request) attachAttempt() {
-	if r.Method == http.MethodGet || r.Method == http.MethodHead || r.identity.SigningTime.IsZero() {
-		return
-	}
-	if attempt := sdkattempt.ParseRequest(r.Request, r.hostBucket, r.identity.SigningTime); !attempt.IsZero() {
-		r.Request = r.WithContext(sdkattempt.WithAttempt(r.Request.Context(), attempt))
-	}
 }
 
 // setHeader sets a response header. name is sent in the given letter case.

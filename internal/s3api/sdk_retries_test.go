@@ -48,30 +48,17 @@ func TestFirstAttemptDoesNotReplaceTheWriteAfterItsRetry(t *testing.T) {
 	}
 }
 
-// A node cannot tell such a request from that of a slow client that still waits.
-func TestWriteWithoutARetryOrAVisibleCloseIsAppliedOnArrival(t *testing.T) {
-	for name, sendLateWrite := range map[string]func(*testing.T, *testGateway){
-		"no invocation ID": func(t *testing.T, g *testGateway) { g.requireWrite(t, http.MethodPut, "/videos/key", "earlier") },
-		"no retry has arrived": func(t *testing.T, g *testGateway) {
-			headers := append(listAttemptHeaders(1), "Amz-Sdk-Invocation-Id", "another call")
-			g.requireWrite(t, http.MethodPut, "/videos/key", "earlier", headers...)
-		},
-		"presigned": func(t *testing.T, g *testGateway) {
-			request := newTestRequest(http.MethodPut, "/videos/key", "earlier")
-			auth.NewSigner("admin", testSecret, defaultRegion).Presign(request, 7*24*time.Hour, time.Now().Add(-48*time.Hour))
-			for _, number := range []int{2, 1} {
-				response := g.sendRequest(newTestRequest(http.MethodPut, request.URL.String(), "earlier", listAttemptHeaders(number)...))
-				require.Equal(t, http.StatusOK, response.Code, response.Body.String())
-			}
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				gateway, _ := newStorageGateway(t, Config{})
-				gateway.requireWrite(t, http.MethodPut, "/videos/key", "later", listAttemptHeaders(2)...)
-				sendLateWrite(t, gateway)
-				require.Equal(t, "earlier", gateway.sendAsAdmin(http.MethodGet, "/videos/key", "").Body.String())
-			})
-		})
-	}
+func TestFirstAttemptWithoutASignatureOfItsOwnIsRefusedAfterItsRetry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateway, _ := newStorageGateway(t, Config{})
+		request := newTestRequest(http.MethodPut, "/videos/key", "earlier")
+		auth.NewSigner("admin", testSecret, defaultRegion).Presign(request, 7*24*time.Hour, time.Now().Add(-48*time.Hour))
+		sendAttempt := func(number int) int {
+			return gateway.sendRequest(newTestRequest(http.MethodPut, request.URL.String(), "earlier", listAttemptHeaders(number)...)).Code
+		}
+		require.Equal(t, http.StatusOK, sendAttempt(2))
+		gateway.requireWrite(t, http.MethodPut, "/videos/key", "later")
+		require.Equal(t, http.StatusServiceUnavailable, sendAttempt(1))
+		require.Equal(t, "later", gateway.readObject(t, "/videos/key"))
+	})
 }

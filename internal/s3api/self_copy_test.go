@@ -78,6 +78,7 @@ func (f *selfCopyFixture) copyDuring(sourceQuery string, write func(), headers .
 	buffers, responses := f.copier.handler.admission.buffers, make(chan *httptest.ResponseRecorder)
 	held := exhaustBudget(f.t, buffers, shareKey{class: classMetadata, name: "admin", host: "192.0.2.1"}, 1<<20)
 	headers = append(headers, "X-Amz-Copy-Source", selfCopyPath+sourceQuery, "X-Amz-Storage-Class", "STANDARD")
+	headers = append(headers, "X-Forwarded-For", "192.0.2.2") // A copy that its own client has overtaken is refused.
 	go func() { responses <- f.copier.sendAsAdmin(http.MethodPut, selfCopyPath, "", headers...) }()
 	time.Sleep(bufferWaitTimeout / 10)
 	write()

@@ -2,7 +2,7 @@
 //
 // A proxy or the network can hide that a client has closed its connection. But the AWS SDKs send all attempts of a call
 // with one amz-sdk-invocation-id, and number them in amz-sdk-request. Whoever applies a retry remembers it, and then
-// refuses the earlier attempts.
+// refuses the earlier attempts. History covers the clients that number no attempts.
 package sdkattempt
 
 import (
@@ -43,7 +43,7 @@ type CallID [16]byte
 type Attempt struct {
 	Call        CallID `json:"call"`
 	Number      uint16 `json:"number"`       // from 1
-	SigningTime int64  `json:"signing_time"` // Unix seconds, by the client's clock
+	SigningTime int64  `json:"signing_time"` // Unix seconds, by the client's clock; without a signature of its own, its arrival
 }
 
 // ParseRequest returns the zero Attempt unless request has both headers. hostBucket is the bucket of a virtual-hosted

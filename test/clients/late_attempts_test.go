@@ -123,8 +123,12 @@ func TestFirstAttemptsChangeNothingAfterTheirRetriesAndADecommission(t *testing.
 		expectedVersions, expectedMarkers := listBucketVersions(t, reader, tested.name)
 		for _, request := range proxies[index].withheld {
 			requestLine, _, _ := strings.Cut(string(request[:min(len(request), 200)]), "\r\n")
+			response := deliverRequest(t, servers[1], request)
+			for count := 0; strings.Contains(response, "its client may have sent a later write") && count < 5; count++ {
+				response = deliverRequest(t, servers[1], request) // passes for a retry, so that only the stored one can refuse it
+			}
 			// A gateway itself refuses a part of a finished upload, and the creation of a bucket that exists.
-			assert.Regexp(t, "amz-sdk-invocation-id|NoSuchUpload|BucketAlreadyOwnedByYou", deliverRequest(t, servers[1], request), requestLine)
+			assert.Regexp(t, "amz-sdk-invocation-id|NoSuchUpload|BucketAlreadyOwnedByYou", response, requestLine)
 		}
 		versions, markers := listBucketVersions(t, reader, tested.name)
 		assert.Equal(t, expectedVersions, versions, tested.name)

@@ -259,6 +259,12 @@ type keyCall struct {
 	// oldestEpoch is the epoch of the oldest record that the operation reads, or zero if
 	// it is unknown. It lets the owner skip a dry run; a wrong value costs only time.
 	oldestEpoch clustermap.Epoch
+	// commutes is set for a write that can undo no other, and so may be overtaken.
+	commutes bool
+	// scope, unless zero, is a hash of the part of the key's records that a write is confined to.
+	scope uint64
+
+	write sdkattempt.Write // set by callKey
 
 	// These are set for each attempt.
 	grant            catalog.Grant
@@ -278,6 +284,10 @@ func (c *router) callKey(ctx context.Context, call *keyCall) ([]byte, error) {
 	if len(call.body.Data) > catalog.MaxSmallBodyBytes {
 		return nil, fmt.Errorf("%w: Body.Data has %d bytes, more than %d", catalog.ErrInvalidRequest,
 			len(call.body.Data), catalog.MaxSmallBodyBytes)
+	}
+	if write := sdkattempt.GetWrite(ctx); !write.IsZero() && !call.commutes {
+		write.Client, write.ReadyAge = write.Client^call.scope, max(1, time.Since(write.ArrivalTime))
+		call.write = write
 	}
 	_, owner := c.GetOwner(call.target.Bucket, call.target.Key)
 	route := c.getRoute(owner)
@@ -359,7 +369,8 @@ func (c *router) attemptKeyCall(
 	request := header.AppendTo(catalog.AppendRequestHeader(make([]byte, 0, header.EstimateSize()), call.op, route.set))
 	request = codec.AppendUvarint(request, call.oldestEpoch)
 	request[0] = catalog.RequestVersionWithRevision
-	hasConfirmations := c.view.GetMap().GetFormatVersion() >= clustermap.FormatVersion5
+	format := c.view.GetMap().GetFormatVersion()
+	hasConfirmations := format >= clustermap.FormatVersion5
 	if hasConfirmations {
 		var attempt sdkattempt.Attempt
 		var origin catalog.Origin
@@ -368,6 +379,10 @@ func (c *router) attemptKeyCall(
 		}
 		request = origin.AppendTo(attempt.AppendTo(request))
 		request[0] = catalog.RequestVersionWithConfirmation
+	}
+	if !isRead && !call.write.IsZero() && format >= clustermap.FormatVersion6 {
+		request = call.write.AppendTo(request, time.Now())
+		request[0] = catalog.RequestVersionWithWrite
 	}
 	request = record.AppendLocation(request, call.body.Location)
 	indirectCallCount := route.forwarder.CountIndirectCalls()

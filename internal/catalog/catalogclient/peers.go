@@ -67,3 +67,8 @@ func (c *PeerClient) DropSource(ctx context.Context, fence catalog.Fence) error 
 	_, err := callSetJSON[struct{}](ctx, c.router, fence.Target, catalog.OpDropSource, fence)
 	return err
 }
+
+// ReadVersion is ObjectClient.GetVersion for a leader that needs a version outside of a key operation.
+func (c *PeerClient) ReadVersion(ctx context.Context, request *catalog.GetRequest) (*catalog.Version, error) {
+	return (&ObjectClient{router: c.router}).GetVersion(ctx, request)
+}

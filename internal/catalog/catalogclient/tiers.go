@@ -17,7 +17,7 @@ func (c *ObjectClient) RequestRestore(
 	ctx context.Context, target catalog.Target, selector catalog.Selector, expiry time.Time,
 ) (isStarted bool, err error) {
 	payload := codec.AppendVarint(selector.AppendTo(nil), expiry.UnixMilli())
-	reply, err := c.callKey(ctx, &keyCall{op: catalog.OpRequestRestore, target: target, payload: payload})
+	reply, err := c.callKey(ctx, &keyCall{op: catalog.OpRequestRestore, target: target, payload: payload, commutes: true})
 	return codec.NewReader(reply).Bool(), err
 }
 

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
@@ -51,7 +53,7 @@ func (c *ObjectClient) CreateUpload(
 		return record.Sequence{}, err
 	}
 	result, err := catalog.DecodeWriteResult(c.callKey(ctx, &keyCall{
-		op: catalog.OpCreateUpload, target: target, payload: upload.AppendValue(nil),
+		op: catalog.OpCreateUpload, target: target, payload: upload.AppendValue(nil), commutes: true,
 	}))
 	return result.Sequence, err
 }
@@ -64,9 +66,9 @@ func (c *ObjectClient) PutPart(
 		return catalog.WriteResult{}, err
 	}
 	part := record.Record{Immutable: request.Immutable}
-	payload := part.AppendValue(codec.AppendUint16(record.AppendSequence(nil, upload), number))
+	name := codec.AppendUint16(record.AppendSequence(nil, upload), number)
 	return catalog.DecodeWriteResult(c.callKey(ctx, &keyCall{
-		op: catalog.OpPutPart, target: request.Target, payload: payload, body: request.Body,
+		op: catalog.OpPutPart, target: request.Target, scope: xxh3.Hash(name), payload: part.AppendValue(name), body: request.Body,
 	}))
 }
 
@@ -77,7 +79,7 @@ func (c *ObjectClient) PullPart(ctx context.Context, part *record.Identity, body
 		part.Sequence)
 	_, err := c.callKey(ctx, &keyCall{
 		op: catalog.OpPullPart, target: catalog.Target{Bucket: part.Bucket, Key: part.Key}, payload: payload,
-		body: body,
+		body: body, commutes: true,
 	})
 	return err
 }
@@ -87,6 +89,7 @@ func (c *ObjectClient) DropLostPart(ctx context.Context, part *record.Identity, 
 	payload := record.AppendSequence(codec.AppendUint16(record.AppendSequence(nil, part.Upload), part.PartNumber), part.Sequence)
 	_, err := c.callKey(ctx, &keyCall{
 		op: catalog.OpDropLostPart, target: catalog.Target{Bucket: part.Bucket, Key: part.Key}, payload: codec.AppendUint32(payload, uint32(bodySet)),
+		commutes: true,
 	})
 	return err
 }
@@ -124,7 +127,7 @@ func (c *ObjectClient) ListParts(
 // AbortUpload deletes an upload and its parts. It also works in a deleted bucket.
 func (c *ObjectClient) AbortUpload(ctx context.Context, target catalog.Target, upload record.Sequence) error {
 	_, err := c.callKey(ctx, &keyCall{
-		op: catalog.OpAbortUpload, target: target, payload: record.AppendSequence(nil, upload),
+		op: catalog.OpAbortUpload, target: target, payload: record.AppendSequence(nil, upload), commutes: true,
 	})
 	return err
 }

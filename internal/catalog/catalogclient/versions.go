@@ -83,7 +83,7 @@ func (c *ObjectClient) PinExtents(ctx context.Context, set clustermap.SetID, ids
 
 // DeleteVersion adds a marker or permanently deletes a version.
 func (c *ObjectClient) DeleteVersion(ctx context.Context, request *catalog.DeleteRequest) (catalog.WriteResult, error) {
-	call := keyCall{op: catalog.OpDeleteVersion, target: request.Target}
+	call := keyCall{op: catalog.OpDeleteVersion, target: request.Target, commutes: !request.Version.IsLatest() && !request.Version.Null}
 	call.payload = request.Conditions.AppendTo(request.Version.AppendTo(make([]byte, 0, 32)))
 	call.payload = codec.AppendBool(call.payload, request.BypassGovernance)
 	if request.Conditions.IsEmpty() {

@@ -41,6 +41,8 @@ type keyRequest struct {
 	respond     func([]byte, error)
 
 	requestVersion byte
+	write          sdkattempt.Write        // zero before format version 6
+	storedChange   sdkattempt.StoredChange // zero unless the leader's history is too short for write
 
 	admittedBytes  int64
 	sourceRounds   int
@@ -50,7 +52,7 @@ type keyRequest struct {
 
 func (s *Server) handleKeyOperation(_ clustermap.NodeID, request []byte, respond func([]byte, error)) {
 	r, version := codec.NewReader(request), byte(catalog.RequestVersionWithRevision)
-	if len(request) > 0 && request[0] == catalog.RequestVersionWithConfirmation {
+	if len(request) > 0 && (request[0] == catalog.RequestVersionWithConfirmation || request[0] == catalog.RequestVersionWithWrite) {
 		version = request[0]
 	}
 	set, op, err := s.enterSet(r, version)
@@ -67,6 +69,9 @@ func (s *Server) handleKeyOperation(_ clustermap.NodeID, request []byte, respond
 	q.Op, q.Header, q.oldestEpoch = op, catalog.ReadKeyHeader(r), clustermap.Epoch(r.Uvarint())
 	if version >= catalog.RequestVersionWithConfirmation {
 		q.Attempt.Attempt, q.Origin = sdkattempt.ReadAttempt(r), catalog.ReadOrigin(r)
+	}
+	if version >= catalog.RequestVersionWithWrite {
+		q.write = sdkattempt.ReadWrite(r, s.config.Now())
 	}
 	q.Location, q.data = record.ReadLocation(r), r.Rest()
 	if q.Header.ID.Nonce%stageSampleDivisor == 0 {

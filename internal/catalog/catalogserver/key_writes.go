@@ -12,6 +12,7 @@ import (
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/replica"
+	"github.com/poolstore/poolstore/internal/sdkattempt"
 )
 
 func (q *keyRequest) appendBody() {
@@ -79,6 +80,8 @@ func (q *keyRequest) handleApplied(result any, err error) {
 	switch outcome, err := statemachine.NewKeyOutcome(statemachine.UnpackResult(result, err)); {
 	case outcome.Missing != nil:
 		go q.writeWithSources(outcome.Missing)
+	case errors.Is(err, sdkattempt.ErrNeedsStoredChange):
+		go q.writeWithStoredChange()
 	case len(q.data) > 0 && errors.Is(err, catalog.ErrInvalidLocation):
 		q.set.server.config.Packer.Abandon(q.set.ID(), q.Location)
 		q.finish(nil, fmt.Errorf("%w: %v", catalog.ErrUnavailable, err))

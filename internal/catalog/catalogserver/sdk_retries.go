@@ -2,6 +2,7 @@ package catalogserver
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -9,7 +10,9 @@ import (
 	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/replica"
+	"github.com/poolstore/poolstore/internal/sdkattempt"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
@@ -17,6 +20,8 @@ const (
 	// retryPageLength keeps the merge of a page to about two milliseconds.
 	retryPageLength    = 512
 	retryPurgeInterval = time.Hour
+	// lateWriteReadTimeout ends a read that shows whether a write is late. It is a little longer than an election.
+	lateWriteReadTimeout = 3 * time.Second
 )
 
 // checkAttemptAtSources continues a write unless one of sources, which the slot has at epoch, stores a later attempt of its call.
@@ -40,8 +45,42 @@ func (q *keyRequest) checkAttemptAtSources(sources []clustermap.Source, epoch cl
 	q.startOperation()
 }
 
+// writeWithStoredChange proposes a write again, with the time of the last change that it could undo.
+func (q *keyRequest) writeWithStoredChange() {
+	now := q.set.server.config.Now()
+	q.storedChange = sdkattempt.StoredChange{ReadTime: now, Time: now}
+	if changeTime, isKnown := q.readChangeTime(); isKnown {
+		q.storedChange.Time = changeTime
+	}
+	q.proposeWrite()
+}
+
+func (q *keyRequest) readChangeTime() (changeTime time.Time, isKnown bool) {
+	request := catalog.GetRequest{Target: catalog.Target{Bucket: q.Header.Bucket, Key: q.Header.Key}, AllowsPlaceholder: true}
+	switch q.Op {
+	case catalog.OpPutPart: // CompleteMultipartUpload compares each part's ETag
+		return time.Time{}, true
+	case catalog.OpUpdateVersion:
+		request.Version = catalog.ReadSelector(codec.NewReader(q.Header.Payload))
+	}
+	ctx, cancel := context.WithTimeout(q.set.ctx, lateWriteReadTimeout)
+	defer cancel()
+	version, err := q.set.server.config.Client.ReadVersion(ctx, &request)
+	if err != nil {
+		return time.Time{}, errors.Is(err, catalog.ErrNoSuchKey) || errors.Is(err, catalog.ErrNoSuchVersion)
+	}
+	// A change of the tags, the retention or the legal hold stores no time.
+	return time.Unix(0, version.ModTime), q.Op != catalog.OpUpdateVersion || version.Revision.IsZero()
+}
+
+type retryCopyName struct {
+	source clustermap.Source
+	slots  clustermap.SlotRange
+}
+
 // copyRetries copies the stored retries of each slot's sources, until ctx ends. The replica must be the leader.
 func (s *Set) copyRetries(ctx context.Context) {
+	var nextQueries sync.Map // the catalog.RetryQuery at which a failed copy continues, by retryCopyName
 	for ctx.Err() == nil {
 		stateChanged, pendingSlots := s.StateChanged(), map[clustermap.Source][]clustermap.SlotRange{}
 		for _, state := range s.GetSlotStates() {
@@ -54,7 +93,7 @@ func (s *Set) copyRetries(ctx context.Context) {
 		var copies sync.WaitGroup
 		for source, ranges := range pendingSlots {
 			copies.Go(func() {
-				if err := s.copyRetriesFrom(ctx, source, ranges); err != nil && wait.Sleep(ctx, maintenanceInterval) == nil {
+				if err := s.copyRetriesFrom(ctx, source, ranges, &nextQueries); err != nil && wait.Sleep(ctx, maintenanceInterval) == nil {
 					s.logger.Warn("cannot copy the stored retries of a source", "source", source.Set, "error", err)
 				}
 			})
@@ -68,9 +107,13 @@ func (s *Set) copyRetries(ctx context.Context) {
 	}
 }
 
-func (s *Set) copyRetriesFrom(ctx context.Context, source clustermap.Source, ranges []clustermap.SlotRange) (err error) {
+func (s *Set) copyRetriesFrom(ctx context.Context, source clustermap.Source, ranges []clustermap.SlotRange, nextQueries *sync.Map) (err error) {
 	for _, slots := range ranges {
 		query := catalog.RetryQuery{Slots: slots, SealEpoch: source.SealEpoch, Limit: retryPageLength}
+		name := retryCopyName{source, slots}
+		if next, hasFailed := nextQueries.Load(name); hasFailed {
+			query = next.(catalog.RetryQuery)
+		}
 		for page := (catalog.MergeRetriesCommand{Slots: slots, Source: source}); !page.IsLast; {
 			if page.Retries, err = s.server.config.Client.ReadRetries(ctx, source.Set, query); err != nil {
 				return err
@@ -83,7 +126,9 @@ func (s *Set) copyRetriesFrom(ctx context.Context, source clustermap.Source, ran
 			if _, err := s.proposeBackground(ctx, admission.ClassMove, catalog.OpMergeRetries, command); err != nil {
 				return err
 			}
+			nextQueries.Store(name, query)
 		}
+		nextQueries.Delete(name)
 	}
 	return nil
 }
@@ -99,6 +144,9 @@ func (s *Set) purgeRetriesPeriodically(ctx context.Context) {
 
 func (s *Set) purgeRetries(ctx context.Context) error {
 	command := catalog.PurgeRetriesCommand{Time: s.server.config.Now().Unix()}
+	if s.store.GetFormatVersion() >= clustermap.FormatVersion6 {
+		command.Time = s.writes.getConfirmedTime().Unix()
+	}
 	hasMore, err := s.store.HasRetries()
 	for ; hasMore && err == nil; err = wait.Sleep(ctx, purgeInterval) {
 		if command.Cursor, err = proposeJSON[[]byte](ctx, s, catalog.OpPurgeRetries, command); err != nil {

@@ -3,6 +3,7 @@ package catalogserver_test
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -153,8 +154,8 @@ func TestSourceThatFailsBeforeItsRetriesAreCopiedDelaysOnlyTheAttemptsThatItMayS
 	})
 }
 
-func TestRetriesArePurgedOnceTheirFirstAttemptsAreTooOld(t *testing.T) {
-	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+func TestRetriesArePurgedOnceTheirFirstAttemptsAreTooOldAtFormatVersion5(t *testing.T) {
+	runAtFormat(t, 1, clustermap.FormatVersion5, func(t *testing.T, f *fixture) {
 		signingTime, leader := time.Now(), f.WaitForLeader(1)
 		f.requireAttempts(pagedCallCount, 2, signingTime, nil)
 		leader.ClockSkew.Store(int64(23 * time.Hour))
@@ -179,5 +180,60 @@ func TestRetriesAreNotStoredAtFormatVersion4(t *testing.T) {
 		f.UpgradeFormat()
 		f.requireAttempts(1, 2, time.Now(), nil)
 		f.requireAttempts(1, 1, time.Now(), sdkattempt.ErrSuperseded)
+	})
+}
+
+// sendClientAttempt is sendAttempt for a request that has just arrived at its gateway.
+func (f *fixture) sendClientAttempt(call int, number uint16, signingTime time.Time) error {
+	write := &sdkattempt.Write{Client: 1, Content: uint64(call), RequestID: rand.Uint64(), SigningTime: signingTime.Unix(), ArrivalTime: time.Now()}
+	ctx := sdkattempt.WithWrite(f.newAttemptContext(call, number, signingTime), write)
+	return discardResult(f.client.DeleteVersion(ctx, &catalog.DeleteRequest{Target: newTarget(fmt.Sprint("key-", call/2))}))
+}
+
+func TestSourceThatFailsBeforeItsRetriesAreCopiedBlocksNoNewCall(t *testing.T) {
+	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
+		signingTime := time.Now()
+		oldTime := signingTime.Add(-2 * time.Hour)
+		f.requireAttempts(pagedCallCount, 2, oldTime, nil)
+		f.requireAttempts(1, 3, signingTime, nil)
+		handoffs := f.beginHandoff()
+		f.pauseSet(1)
+		require.NoError(t, f.client.Acquire(t.Context(), 2, 2, handoffs))
+		require.NoError(t, f.sendAttempt(2*pagedCallCount, 1, signingTime.Add(-14*time.Minute)))
+		require.ErrorIs(t, f.sendAttempt(0, 1, signingTime.Add(29*time.Minute)), catalog.ErrUnavailable)
+		require.ErrorIs(t, f.sendAttempt(1, 1, oldTime), catalog.ErrUnavailable)
+	})
+}
+
+func TestLeaderWhoseClockIsAheadNeitherRefusesAttemptsNorForgetsRetries(t *testing.T) {
+	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+		signingTime, leader := time.Now(), f.WaitForLeader(1)
+		leader.ClockSkew.Store(int64(48 * time.Hour))
+		require.NoError(t, f.sendClientAttempt(0, 2, signingTime))
+		require.NoError(t, leader.Set.PurgeRetries())
+		f.requireAttempts(1, 1, signingTime, sdkattempt.ErrSuperseded)
+	})
+}
+
+func TestRetriesArePurgedOnceTheLeaderAndAClientAgreeThatTheirFirstAttemptsAreTooOld(t *testing.T) {
+	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+		signingTime, leader := time.Now(), f.WaitForLeader(1)
+		f.requireAttempts(pagedCallCount, 2, signingTime, nil)
+		require.NoError(t, f.sendAttempt(pagedCallCount, 1, signingTime.Add(48*time.Hour)))
+		leader.ClockSkew.Store(int64(23 * time.Hour))
+		require.NoError(t, leader.Set.PurgeRetries())
+		f.requireAttempts(pagedCallCount, 1, signingTime, sdkattempt.ErrSuperseded)
+
+		leader.ClockSkew.Store(int64(25 * time.Hour))
+		time.Sleep(2 * time.Minute) // the term's first purge
+		hasRetries, err := leader.Set.HasRetries()
+		require.NoError(t, err)
+		require.False(t, hasRetries)
+		f.requireAttempts(1, 1, signingTime, sdkattempt.ErrTooOld)
+
+		f.CrashNode(leader.ID)
+		write := &sdkattempt.Write{Client: 1, SigningTime: signingTime.Unix(), ArrivalTime: time.Now().Add(-25 * time.Hour)}
+		_, err = f.client.DeleteVersion(sdkattempt.WithWrite(f.newAttemptContext(0, 1, signingTime), write), &catalog.DeleteRequest{Target: newTarget("key-0")})
+		require.ErrorIs(t, err, sdkattempt.ErrTooOld)
 	})
 }

@@ -180,7 +180,7 @@ func (s *Set) stop() error {
 	s.unregisterSet()
 	err := s.group.Close()
 	s.supervisor.Wait()
-	s.writes.close()
+	s.writes.updateTerm()
 	s.requests.CloseAndWait()
 	return errors.Join(err, s.closeStore())
 }
@@ -250,6 +250,7 @@ func proposeJSON[Reply any](ctx context.Context, s *Set, op catalog.Opcode, requ
 // lead runs the set's maintenance and the node's services for one term.
 func (s *Set) lead(ctx context.Context, runServices func(context.Context, *Set)) {
 	defer s.store.ClearResultIndex()
+	s.writes.updateTerm()
 	for err := s.checkExtentIDs(ctx); err != nil; err = s.checkExtentIDs(ctx) {
 		if wait.Sleep(ctx, maintenanceInterval) != nil {
 			return

@@ -14,6 +14,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog/statemachine"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/replica"
+	"github.com/poolstore/poolstore/internal/sdkattempt"
 )
 
 // A client that gives up a write may send it again and then write the key anew, while the first request is still on its
@@ -26,6 +27,8 @@ import (
 //
 // The leader has not seen the writes of earlier terms and earlier owners. So the start of a term and an Acquire each count
 // as a write of every key, and drop the queued writes. models/latewrite searches this protocol.
+//
+// A proxy or the network can hide the close. So each write also passes the term's sdkattempt.History when it is proposed.
 const (
 	// writeMarkCount marks take 1 MiB. Keys that share a mark cause each other needless confirmations.
 	writeMarkCount = 1 << 16
@@ -50,6 +53,8 @@ type termWrites struct {
 	marks       [writeMarkCount]writeMark // by key hash
 	queues      map[uint64][]*queuedWrite // by key hash; none is empty
 	unconfirmed map[uint64]*queuedWrite   // by ticket
+	history     *sdkattempt.History
+	clock       sdkattempt.ClientClock
 }
 
 // writeMark summarizes the proposed writes of some keys.
@@ -86,6 +91,7 @@ func (s *writeSequencer) enterTerm() *termWrites {
 		s.current = &termWrites{
 			term: term, seed: maphash.MakeSeed(), allKeys: writeMark{position: s.set.store.GetPosition()},
 			queues: map[uint64][]*queuedWrite{}, unconfirmed: map[uint64]*queuedWrite{},
+			history: sdkattempt.NewHistory(s.set.server.config.Now()),
 		}
 	}
 	return s.current
@@ -103,7 +109,7 @@ func (s *writeSequencer) submitWrite(q *keyRequest, entry []byte, done func(resu
 	mark := t.getMark(keyHash)
 	switch {
 	case mark.isCoveredBy(position) && t.allKeys.isCoveredBy(position) && t.queues[keyHash] == nil:
-		return s.proposeEntry(mark, entry, done)
+		return s.proposeWrite(q, keyHash, entry, done)
 	case q.requestVersion >= catalog.RequestVersionWithConfirmation:
 		s.queueWrite(&queuedWrite{request: q, entry: bytes.Clone(entry), done: done, keyHash: keyHash, ticket: rand.Uint64()})
 		return nil
@@ -111,6 +117,28 @@ func (s *writeSequencer) submitWrite(q *keyRequest, entry []byte, done func(resu
 		return catalog.ErrRequestExpired
 	}
 	return s.proposeEntry(mark, entry, done) // a gateway cannot confirm at format version 4
+}
+
+// proposeWrite is proposeEntry for q, unless that has come too late. The caller holds the mutex.
+func (s *writeSequencer) proposeWrite(q *keyRequest, keyHash uint64, entry []byte, done func(result any, err error)) error {
+	t, now := s.current, s.set.server.config.Now()
+	if err := t.clock.ObserveAttempt(q.Attempt.Attempt, &q.write, now); err != nil {
+		return err
+	}
+	if err := t.history.Admit(keyHash, &q.write, q.storedChange, now); err != nil {
+		return err
+	}
+	return s.proposeEntry(t.getMark(keyHash), entry, done)
+}
+
+// getConfirmedTime returns the leader's time as far as the clients of its term confirm it.
+func (s *writeSequencer) getConfirmedTime() time.Time {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if t := s.enterTerm(); t != nil {
+		return t.clock.GetConfirmedTime(s.set.server.config.Now())
+	}
+	return time.Unix(0, 0)
 }
 
 // proposeEntry counts entry in mark until it is applied. The caller holds the mutex.
@@ -172,7 +200,7 @@ func (s *writeSequencer) advanceQueue(keyHash uint64, overdueCount int) {
 		err := catalog.ErrRequestExpired
 		if w.isConfirmed {
 			statemachine.SetKeyWriteTime(w.entry, s.set.server.config.Now().UnixNano())
-			err = s.proposeEntry(t.getMark(keyHash), w.entry, w.done)
+			err = s.proposeWrite(w.request, keyHash, w.entry, w.done)
 		}
 		if w.timer.Stop(); err != nil {
 			s.dropWrite(w, err)
@@ -226,11 +254,12 @@ func (s *writeSequencer) submitAcquire(entry []byte, done func(result any, err e
 		return replica.ErrNotLeader
 	}
 	s.dropQueuedWrites(catalog.ErrRequestExpired)
+	t.history.MarkIncomplete(s.set.server.config.Now())
 	return s.proposeEntry(&t.allKeys, entry, done)
 }
 
-// close drops the queued writes of a replica that has stopped.
-func (s *writeSequencer) close() {
+// updateTerm starts the history of a new leader, or drops the queued writes of a replica that has stopped.
+func (s *writeSequencer) updateTerm() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.enterTerm()

@@ -36,6 +36,7 @@ func applySeal(a *applyContext, command catalog.SealCommand) (handoffs []catalog
 		return nil, err
 	}
 	table, self := a.state.Slots, clustermap.Source{Set: a.store.set, SealEpoch: command.Epoch}
+	var counts retryCounts
 	for _, slots := range command.Slots {
 		if err := catalog.ValidateSlotRange(slots); err != nil {
 			return nil, err
@@ -52,7 +53,7 @@ func applySeal(a *applyContext, command catalog.SealCommand) (handoffs []catalog
 				sources := append([]clustermap.Source{self}, state.Sources...)
 				handoffs = append(handoffs, catalog.Handoff{
 					Slots: state.Slots, Sources: sources, SettingsRevision: a.state.settings.Revision,
-					FormatVersion: catalog.GetHandoffFormat(a.formatVersion), RetrySources: a.listRetrySources(state, self),
+					FormatVersion: catalog.GetHandoffFormat(a.formatVersion), RetrySources: a.listRetrySources(state, self, &counts),
 				})
 			}
 		})

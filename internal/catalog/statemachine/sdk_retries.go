@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -18,6 +19,7 @@ import (
 //
 //   - the new owner's leader copies them in the background, and cannot drop a source before it has;
 //   - until then, it asks those sources about each attempt that is old enough to have a retry there.
+//     If a source has few recent retries, the handoff names their calls, and no other new call needs that source.
 //
 // A sealed slot gains no retry, so a source's answer holds for the slot's whole epoch.
 const (
@@ -26,6 +28,11 @@ const (
 	horizonStep = int64(10 * time.Minute / time.Second)
 	// maxPurgedRetries keeps a purge to about a millisecond.
 	maxPurgedRetries = 1024
+	// A seal names the calls of up to maxNamedRetries retries, in 6 KiB. It reads up to maxScannedRetries, in about 30 ms.
+	maxNamedRetries   = 1024
+	maxScannedRetries = 1 << 16
+	// recentDuration, before setState.RetryHorizon, is at least 20 minutes before the last retry. No new signature is that old.
+	recentDuration = int64(time.Hour / time.Second)
 )
 
 func getRetryOperation(op catalog.Opcode) operation {
@@ -53,7 +60,7 @@ func (c *CheckedAttempt) listUncheckedSources(slot *catalog.SlotState) (sources 
 		return nil
 	}
 	for _, pending := range slot.RetrySources {
-		if c.SigningTime <= pending.Horizon {
+		if pending.MaySupersede(c.Attempt) {
 			sources = append(sources, pending.Source)
 		}
 	}
@@ -123,8 +130,10 @@ func (a *applyContext) admitAttempt(k *keyContext, attempt *CheckedAttempt) erro
 	if attempt.IsZero() {
 		return nil
 	}
-	if err := attempt.CheckAge(time.Unix(0, k.now)); err != nil {
-		return err
+	if a.formatVersion < clustermap.FormatVersion6 { // from then on, the leader's sdkattempt.ClientClock checks the age
+		if err := attempt.CheckAge(time.Unix(0, k.now)); err != nil {
+			return err
+		}
 	}
 	if len(attempt.listUncheckedSources(k.slotState)) > 0 { // the slot has been acquired again since the leader's check
 		return catalog.ErrRequestExpired
@@ -137,13 +146,20 @@ func (a *applyContext) admitAttempt(k *keyContext, attempt *CheckedAttempt) erro
 	return err
 }
 
-func (r *reader) listRetries(query catalog.RetryQuery) (retries []catalog.StoredRetry) {
+// scanRetries ignores query.Limit.
+func (r *reader) scanRetries(query catalog.RetryQuery, visit func(catalog.StoredRetry) bool) {
 	upper := []byte{prefixRetry + 1}
 	if query.Slots.Last < catalog.GetAllSlots().Last {
 		upper = encodeRetryKey(query.Slots.Last+1, sdkattempt.CallID{})
 	}
 	r.scan(encodeRetryKey(query.Slots.First, query.FirstCall), upper, func(key, value []byte) bool {
-		retries = append(retries, catalog.StoredRetry{Slot: clustermap.Slot(binary.BigEndian.Uint16(key[1:])), Attempt: r.decodeRetry(value)})
+		return visit(catalog.StoredRetry{Slot: clustermap.Slot(binary.BigEndian.Uint16(key[1:])), Attempt: r.decodeRetry(value)})
+	})
+}
+
+func (r *reader) listRetries(query catalog.RetryQuery) (retries []catalog.StoredRetry) {
+	r.scanRetries(query, func(retry catalog.StoredRetry) bool {
+		retries = append(retries, retry)
 		return len(retries) < query.Limit
 	})
 	return retries
@@ -162,12 +178,34 @@ func (s *Store) HasRetries() (hasRetries bool, err error) {
 	return hasRetries, err
 }
 
+// retryCounts is what one seal has read and named.
+type retryCounts struct{ scanned, named int }
+
+func (c *retryCounts) isWithinLimits() bool {
+	return c.scanned <= maxScannedRetries && c.named <= maxNamedRetries
+}
+
 // listRetrySources returns catalog.Handoff.RetrySources for slots that self has sealed.
-func (a *applyContext) listRetrySources(state *catalog.SlotState, self clustermap.Source) []catalog.RetrySource {
+func (a *applyContext) listRetrySources(state *catalog.SlotState, self clustermap.Source, counts *retryCounts) []catalog.RetrySource {
 	if !a.hasRetries(state.Slots) {
 		return state.RetrySources
 	}
-	return append([]catalog.RetrySource{{Source: self, Horizon: a.state.RetryHorizon}}, state.RetrySources...)
+	source := catalog.RetrySource{Source: self, Horizon: a.state.RetryHorizon}
+	if a.formatVersion >= clustermap.FormatVersion6 {
+		var calls strings.Builder
+		since := source.Horizon - recentDuration
+		a.scanRetries(catalog.RetryQuery{Slots: state.Slots}, func(retry catalog.StoredRetry) bool {
+			if counts.scanned++; retry.GetHorizon() >= since {
+				counts.named++
+				calls.WriteString(catalog.GetCallPrefix(retry.Call))
+			}
+			return counts.isWithinLimits()
+		})
+		if counts.isWithinLimits() {
+			source.RecentCalls, source.RecentSince = calls.String(), since
+		}
+	}
+	return append([]catalog.RetrySource{source}, state.RetrySources...)
 }
 
 // omitRetrySource returns a copy of sources without those of set.

@@ -30,6 +30,11 @@ func TestLateBucketChangeIsRefusedAfterTheLaterOneHasLeftTheHistory(t *testing.T
 	require.ErrorIs(t, checkOrder("bucket-1", 0, newAttempt(1, 1)), sdkattempt.ErrSuperseded)
 	require.ErrorIs(t, checkOrder("bucket-5", 5, sdkattempt.Attempt{}), settings.ErrBucketChanged)
 	require.NoError(t, checkOrder("bucket-5", 6, newAttempt(5, 3)))
+
+	// With a Write, the dropped retry blocks no other call. The leader's history gets a time that covers it.
+	other := LeaderRequest{Request: Request{Name: "other"}, Attempt: sdkattempt.Attempt{Number: 1, SigningTime: 3600}, Write: sdkattempt.Write{Client: 1}}
+	require.NoError(t, s.CheckBucketChangeOrder(&other, now))
+	require.Equal(t, now, s.GetBucketChangeTime("bucket-1"))
 }
 
 func TestRetryFromAWrongClockBlocksNoBucketChange(t *testing.T) {
@@ -40,6 +45,6 @@ func TestRetryFromAWrongClockBlocksNoBucketChange(t *testing.T) {
 		for call := range maxOperations + 1 {
 			retries.recordAttempt(sdkattempt.Attempt{Call: sdkattempt.CallID{byte(call), byte(call >> 8), 1}, Number: 2, SigningTime: nextYear.Unix()}, leaderTime)
 		}
-		require.NoError(t, retries.checkAttempt(sdkattempt.Attempt{Number: 1, SigningTime: now.Unix()}, now))
+		require.NoError(t, retries.checkAttempt(sdkattempt.Attempt{Number: 1, SigningTime: now.Unix()}, false, now))
 	}
 }

@@ -142,6 +142,8 @@ type LeaderRequest struct {
 	// before it checked its client. It and Attempt are zero before format version 5.
 	CheckedRevision uint64             `json:"CheckedRevision,omitempty"`
 	Attempt         sdkattempt.Attempt `json:"Attempt,omitzero"`
+	// Write describes a client's bucket change, from format version 6.
+	Write sdkattempt.Write `json:"Write,omitzero"`
 	// AuthorizedRevision is that of the settings which allow an S3 request's bucket change, and
 	// Issuer is that of its session. Both are zero before format version 5.
 	AuthorizedRevision uint64 `json:"AuthorizedRevision,omitempty"`

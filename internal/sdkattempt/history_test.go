@@ -1,0 +1,52 @@
+package sdkattempt
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/poolstore/poolstore/internal/codec"
+)
+
+func TestHistoryAsksForTheStoredChangeOnceItHasDroppedAWrite(t *testing.T) {
+	now := time.Unix(1_800_000_000, 0)
+	history := NewHistory(now)
+	admit := func(subject uint64, signingTime time.Time, stored StoredChange) error {
+		now = now.Add(100 * time.Microsecond)
+		write := Write{Client: 1 << 63, SigningTime: signingTime.Unix(), ArrivalTime: now, Delay: now.Sub(signingTime)}
+		return history.Admit(subject, &write, stored, now)
+	}
+	abandonedTime := now.Add(time.Second)
+	now = now.Add(5 * time.Second)
+	laterTime := now
+	for subject := range uint64(2 * generationLength) {
+		require.NoError(t, admit(subject, now, StoredChange{}))
+	}
+	require.NoError(t, admit(0xffffff, now, StoredChange{}))
+	require.LessOrEqual(t, len(history.latest.current)+len(history.latest.previous), 2*generationLength)
+	require.ErrorIs(t, admit(0, abandonedTime, StoredChange{}), ErrNeedsStoredChange)
+	require.ErrorIs(t, admit(0, abandonedTime, StoredChange{ReadTime: laterTime}), ErrNeedsStoredChange)
+	require.ErrorIs(t, admit(0, abandonedTime, StoredChange{ReadTime: now, Time: laterTime}), ErrOvertaken)
+	require.NoError(t, admit(1, abandonedTime, StoredChange{ReadTime: now, Time: abandonedTime.Add(-time.Second)}))
+}
+
+func FuzzReadWrite(f *testing.F) {
+	now := time.Unix(1_800_000_000, 0)
+	f.Add((&Write{1, 2, 3, 4, now.Add(-time.Second), time.Minute, 5, 6}).AppendTo(nil, now))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		r := codec.NewReader(data)
+		if write := ReadWrite(r, now); r.Finish() == nil && !write.IsZero() {
+			require.Equal(t, write, ReadWrite(codec.NewReader(write.AppendTo(nil, now)), now))
+			_ = NewHistory(now).Admit(0, &write, StoredChange{}, now)
+		}
+	})
+}
+
+func BenchmarkAdmit(b *testing.B) {
+	now := time.Now()
+	history, write := NewHistory(now), &Write{Client: 1, SigningTime: now.Unix(), ArrivalTime: now}
+	for subject := uint64(0); b.Loop(); subject += 0x9e3779b97f4a7c15 {
+		_ = history.Admit(subject, write, StoredChange{}, now)
+	}
+}

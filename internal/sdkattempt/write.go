@@ -1,0 +1,85 @@
+package sdkattempt
+
+import (
+	"context"
+	"encoding/hex"
+	"time"
+
+	"github.com/poolstore/poolstore/internal/codec"
+)
+
+// Write is what a gateway knows about the sender and the timing of a client's write. The zero value stands for the cluster's own.
+type Write struct {
+	// Client is a hash of the principal and the client's address. It is not zero.
+	Client uint64
+	// Content is a hash of what the request's head says about its effect. It is equal in a retry.
+	Content uint64
+	// RequestID is equal for the writes of one request.
+	RequestID uint64
+	// SigningTime is in Unix seconds, by the client's clock. It is zero unless the signature was made for this attempt.
+	SigningTime int64
+	// ArrivalTime is when the gateway read the request's head, by the clock of the node that holds the value.
+	ArrivalTime time.Time
+	// Pause is how long a request without a SigningTime may have waited for a paused gateway before ArrivalTime.
+	Pause time.Duration
+	// Delay is how long before ArrivalTime a request with a SigningTime may have been sent, by ClockOffsets.
+	Delay time.Duration
+	// ReadyAge is the time from ArrivalTime until the gateway began to send the write, or zero if that is unknown.
+	ReadyAge time.Duration
+}
+
+// IsZero reports whether no client has sent the write.
+func (w *Write) IsZero() bool { return w.Client == 0 }
+
+// AppendTo appends the encoding of w: is-set [client(8) content(8) request-id(8) signing-time elapsed pause delay ready-age].
+// elapsed is the time from w.ArrivalTime to now, so the clocks of two nodes are never compared.
+func (w *Write) AppendTo(dst []byte, now time.Time) []byte {
+	if dst = codec.AppendBool(dst, !w.IsZero()); w.IsZero() {
+		return dst
+	}
+	dst = codec.AppendUint64(codec.AppendUint64(codec.AppendUint64(dst, w.Client), w.Content), w.RequestID)
+	dst = codec.AppendVarint(codec.AppendVarint(dst, w.SigningTime), int64(now.Sub(w.ArrivalTime)))
+	return codec.AppendVarint(codec.AppendVarint(codec.AppendVarint(dst, int64(w.Pause)), int64(w.Delay)), int64(w.ReadyAge))
+}
+
+// ReadWrite reads what Write.AppendTo wrote, at the time now of the reader's clock.
+func ReadWrite(r *codec.Reader, now time.Time) Write {
+	if !r.Bool() {
+		return Write{}
+	}
+	return Write{
+		r.Uint64(), r.Uint64(), r.Uint64(), r.Varint(), now.Add(-time.Duration(r.Varint())),
+		time.Duration(r.Varint()), time.Duration(r.Varint()), time.Duration(r.Varint()),
+	}
+}
+
+// MarshalText returns the encoding of w in hexadecimal. Call it for each transmission.
+func (w Write) MarshalText() ([]byte, error) {
+	return hex.AppendEncode(nil, w.AppendTo(nil, time.Now())), nil
+}
+
+// UnmarshalText reads what MarshalText returned.
+func (w *Write) UnmarshalText(text []byte) error {
+	encoded, err := hex.AppendDecode(nil, text)
+	if err != nil {
+		return err
+	}
+	r := codec.NewReader(encoded)
+	*w = ReadWrite(r, time.Now())
+	return r.Finish()
+}
+
+type writeKey struct{}
+
+// WithWrite returns a context whose writes are described by write.
+func WithWrite(ctx context.Context, write *Write) context.Context {
+	return context.WithValue(ctx, writeKey{}, write)
+}
+
+// GetWrite returns the write of WithWrite, or the zero value.
+func GetWrite(ctx context.Context) Write {
+	if write, isSet := ctx.Value(writeKey{}).(*Write); isSet {
+		return *write
+	}
+	return Write{}
+}
