@@ -31,12 +31,17 @@ func (c *testCluster) uploadWithIntent() *catalog.Transition {
 }
 
 // revealLostEntries makes set find the shards of an extent that its log has not opened.
+// It then confirms the loss, as a control leader would, so that no deletion hold keeps a remote object.
 func (c *testCluster) revealLostEntries(set clustermap.SetID) {
 	for _, member := range c.View.GetMap().GetSet(set).Members {
 		const unassignedID = 1000
 		require.NoError(c.t, drive.WriteFile(c.Nodes[member.Node].FS, format.GetShardPath(unassignedID), 1, nil))
 	}
 	require.NoError(c.t, c.WaitForLeader(set).Set.Group().Resign(c.t.Context()))
+	time.Sleep(10 * time.Second)
+	loss := c.WaitForLeader(set).Set.GetSummary().UnheldLoss
+	require.NotNil(c.t, loss)
+	require.NoError(c.t, c.Gateway.Client.ConfirmHold(c.t.Context(), set, catalog.ConfirmHoldCommand{Position: loss.Position}))
 }
 
 // requireRemoteObjectUntilRelease requires that the only remote object is deleted when set releases its kept extents.
