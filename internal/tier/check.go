@@ -47,15 +47,17 @@ func (c *Client) checkAccess(ctx context.Context, whileStored func(key string)) 
 	return c.checkMultipartAccess(ctx, newBytesSource(data))
 }
 
-// checkMultipartAccess completes one upload, and leaves another for Delete to find and abort.
+// checkMultipartAccess completes one upload, and finds and aborts another.
 func (c *Client) checkMultipartAccess(ctx context.Context, source Source) error {
 	object := c.NewObjectName(checkDirectory, c.partBytes+1)
 	key := c.formatKey(object)
-	if err := c.uploadParts(ctx, key, source); err != nil {
+	if err := c.uploadParts(ctx, key, source); errors.Is(err, errNoMultipart) {
+		return nil // Upload then sends each object in one request.
+	} else if err != nil {
 		return errors.Join(c.wrapError("write", object, err), c.Delete(ctx, object))
 	}
 	upload, err := c.s3.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: &c.config.Bucket, Key: key}, retryOnlyThrottling)
-	if deleteErr := c.Delete(ctx, object); deleteErr != nil && err == nil {
+	if deleteErr := errors.Join(c.wrapError("abort uploads of", object, c.abortUploads(ctx, key)), c.Delete(ctx, object)); deleteErr != nil && err == nil {
 		// The check fails either way. These two requests name no bucket, so they may still remove what it has written.
 		_, _ = c.s3.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: &c.config.Bucket, Key: key, UploadId: upload.UploadId})
 		_, _ = c.s3.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &c.config.Bucket, Key: key})

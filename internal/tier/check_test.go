@@ -32,3 +32,24 @@ func TestCheckTriesEveryRequestOfALargeObject(t *testing.T) {
 		require.ErrorContains(t, client.checkAccess(t.Context(), nil), "AccessDenied", denied)
 	}
 }
+
+// singlePartStore does not implement multipart uploads.
+type singlePartStore struct{ *tiertest.Store }
+
+func (s singlePartStore) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.Query().Has("uploads") {
+		return &http.Response{StatusCode: http.StatusNotImplemented, Header: http.Header{}, Body: http.NoBody}, nil
+	}
+	return s.Store.RoundTrip(request)
+}
+
+func TestStoreWithoutMultipartUploadsGetsEachObjectInOneRequest(t *testing.T) {
+	store := singlePartStore{tiertest.NewStore()}
+	client := newClient(*tiertest.NewConfig("COLD"), store)
+	client.partBytes = testPartBytes
+	require.NoError(t, client.checkAccess(t.Context(), nil))
+	object := client.NewObjectName("cluster", 2*testPartBytes)
+	require.NoError(t, client.Upload(t.Context(), object, newBytesSource(generateBytes(2*testPartBytes))))
+	require.NoError(t, client.Delete(t.Context(), object))
+	require.Empty(t, store.ListKeys())
+}

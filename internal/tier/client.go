@@ -209,6 +209,10 @@ func hasStatus(err error, status int) bool {
 	return ok && responseError.HTTPStatusCode() == status
 }
 
+func isNotImplemented(err error) bool {
+	return hasStatus(err, http.StatusNotImplemented) || hasStatus(err, http.StatusMethodNotAllowed)
+}
+
 func hasCode(err error, code string) bool {
 	apiError, ok := errors.AsType[smithy.APIError](err)
 	return ok && apiError.ErrorCode() == code

@@ -17,7 +17,7 @@ import (
 func (c *Client) Delete(ctx context.Context, object string) error {
 	key := c.formatKey(object)
 	if strings.HasSuffix(object, multipartSuffix) {
-		if err := c.abortUploads(ctx, key); err != nil {
+		if err := c.abortUploads(ctx, key); err != nil && !isNotImplemented(err) {
 			return c.wrapError("abort uploads of", object, err)
 		}
 	}

@@ -22,6 +22,9 @@ import (
 // multipartSuffix tells Delete that an interrupted upload may have left parts.
 const multipartSuffix = ".multipart"
 
+// errNoMultipart means that the store does not know CreateMultipartUpload.
+var errNoMultipart = errors.New("the store has no multipart uploads")
+
 // Source is a body to upload.
 type Source struct {
 	Size int64
@@ -40,11 +43,7 @@ func (c *Client) NewObjectName(clusterID string, size int64) string {
 
 // Upload stores source as object, reads the object back and compares its CRC with source.CRC.
 func (c *Client) Upload(ctx context.Context, object string, source Source) error {
-	upload := c.uploadWhole
-	if source.Size > c.partBytes {
-		upload = c.uploadParts
-	}
-	if err := upload(ctx, c.formatKey(object), source); err != nil {
+	if err := c.sendObject(ctx, c.formatKey(object), source); err != nil {
 		return c.wrapError("write", object, err)
 	}
 	body, err := c.Open(ctx, object, 0, source.Size)
@@ -58,6 +57,15 @@ func (c *Client) Upload(ctx context.Context, object string, source Source) error
 			size, digest.Sum64(), source.Size, source.CRC)
 	}
 	return c.wrapError("verify", object, errors.Join(err, body.Close()))
+}
+
+func (c *Client) sendObject(ctx context.Context, key *string, source Source) error {
+	if source.Size > c.partBytes {
+		if err := c.uploadParts(ctx, key, source); !errors.Is(err, errNoMultipart) {
+			return err
+		}
+	}
+	return c.uploadWhole(ctx, key, source)
 }
 
 // uploadWhole makes one attempt: a failed one could arrive after a second had succeeded and
@@ -77,7 +85,9 @@ func (c *Client) uploadParts(ctx context.Context, key *string, source Source) er
 	upload, err := c.s3.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{
 		Bucket: &c.config.Bucket, Key: key, StorageClass: types.StorageClass(c.config.StorageClass),
 	}, retryOnlyThrottling)
-	if err != nil {
+	if isNotImplemented(err) || hasCode(err, "NoSuchKey") {
+		return errNoMultipart
+	} else if err != nil {
 		return err
 	}
 	partBytes := max(c.partBytes, source.Size/maxPartCount+1)
