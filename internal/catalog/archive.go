@@ -19,11 +19,19 @@ const (
 	OpSuspendArchive
 	// OpExpediteArchive is a query without arguments. For a second, the archive serves its waiters without its usual spacing.
 	OpExpediteArchive
+	// OpWaitUntilDeletesArchived is OpWaitUntilArchived for the receipts of tombstones, and does not wait for a suspended
+	// archive. It needs format version 6.
+	OpWaitUntilDeletesArchived
 )
 
 // UncheckedExtentsProperty exists from a restore until its lost parts are dropped. Its value is the first extent ID
 // that the restored set assigns, in decimal. No upload is completed from a part in a lower extent meanwhile.
 const UncheckedExtentsProperty = "restore/v1/unchecked"
+
+// HasLiveReceipt reports whether any of receipts can let a source remove a record that is not deleted.
+func HasLiveReceipt(receipts []Receipt) bool {
+	return slices.ContainsFunc(receipts, func(receipt Receipt) bool { return receipt.status == receiptLive })
+}
 
 // ListReceiptPositions returns the distinct positions of the states from which receipts were read.
 func ListReceiptPositions(receipts []Receipt) (positions []uint64) {

@@ -28,3 +28,7 @@ const (
 
 // OpRemoveUnread is the log entry that a leader derives from a Remove. No request has this opcode.
 const OpRemoveUnread Opcode = 128
+
+// OpPurgeListedTombstones purges the tombstones that have no entry in the tombstone index. Its payload
+// is the input of DecodeKeys. It needs format version 6.
+const OpPurgeListedTombstones Opcode = 129

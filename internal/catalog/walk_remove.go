@@ -78,6 +78,19 @@ func AppendKeys(dst []byte, entries []WalkEntry) []byte {
 	return dst
 }
 
+// DecodeKeys reads valid database keys, each with its length. They alias payload.
+func DecodeKeys(payload []byte) (keys []record.Key, err error) {
+	r := codec.NewReader(payload)
+	for r.Len() > 0 && r.Err() == nil {
+		key := record.Key(r.Bytes())
+		if err := key.Validate(); err != nil {
+			r.Failf("key %d: %v", len(keys), err)
+		}
+		keys = append(keys, key)
+	}
+	return keys, r.Finish()
+}
+
 const (
 	// SeekCost is the time to look a record up and change it, as a multiple of that for one of a sorted run.
 	SeekCost = 4

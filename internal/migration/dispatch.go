@@ -28,6 +28,7 @@ func (w *walk) moveToTarget(t *target) {
 		r.precedingCount, precedingCount = precedingCount, precedingCount+w.set.CountRecords(r.Slots)
 		// The holders return when the walk ends, and every range must then leave w.borders.
 		_ = openSlots.Acquire(context.Background(), 1)
+		r.isOpened.Store(true)
 		var dispatch func() error
 		var copiedCount int64
 		if w.hasLargeBodies(r.Slots) {

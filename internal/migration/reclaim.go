@@ -1,8 +1,12 @@
 package migration
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -13,21 +17,36 @@ import (
 )
 
 // reclaimer removes the sealed records that clients have deleted at their owner, in the slots
-// that no run is walking. It moves only tombstones, whose versions may take space at
+// that no walk is about to empty. It moves only tombstones, whose versions may take space at
 // the owner, as after a reversed decommission, or on another source.
 type reclaimer struct {
 	*Service
 	set *catalogserver.Set
+	// isInterrupted, unless nil, ends the scan of a range.
+	isInterrupted func(catalog.Fence) bool
+}
+
+// ownerPass is the state of the passes over one owner's ranges. Each owner has its own, so that it holds up no other.
+type ownerPass struct {
+	isRunning atomic.Bool
 	// tombstoneCounts holds the owner's count when each range was last reclaimed.
 	tombstoneCounts map[catalog.Fence]int64
 }
 
+var errLeftToWalk = errors.New("the walk has taken over the range")
+
 func (s *Service) runReclaimer(ctx context.Context, set *catalogserver.Set) {
-	r := &reclaimer{s, set, map[catalog.Fence]int64{}}
+	r, passes := &reclaimer{Service: s, set: set}, map[clustermap.SetID]*ownerPass{}
+	r.isInterrupted = r.isLeftToWalk
+	var running sync.WaitGroup
+	defer running.Wait()
 	for ctx.Err() == nil {
 		changed := set.StateChanged()
-		if err := r.reclaimDeleted(ctx); err != nil {
-			s.config.Logger.Debug("reclaiming deleted versions failed", "set", set.ID(), "error", err)
+		for owner, ranges := range r.planRangesByOwner() {
+			pass := cmp.Or(passes[owner], &ownerPass{})
+			if passes[owner] = pass; !pass.isRunning.Swap(true) {
+				running.Go(func() { r.runPass(ctx, pass, ranges) })
+			}
 		}
 		select {
 		case <-changed:
@@ -37,45 +56,80 @@ func (s *Service) runReclaimer(ctx context.Context, set *catalogserver.Set) {
 	}
 }
 
-// listUnwalkedStates returns the states of all slots or, during a run, of those that the set keeps.
-func (r *reclaimer) listUnwalkedStates(run clustermap.RunID) (states []catalog.SlotState) {
-	table := catalog.SlotTable(r.set.GetSlotStates())
-	if run == 0 {
-		return table
+// planRangesByOwner returns the sealed slots. During a run, no range has both slots that move and slots that the set keeps.
+func (r *reclaimer) planRangesByOwner() map[clustermap.SetID][]catalog.Fence {
+	clusterMap, run, table := r.config.View.GetMap(), r.set.GetRun(), catalog.SlotTable(r.set.GetSlotStates())
+	states := table
+	if run != 0 {
+		diverted := clusterMap.ListDivertedSlots(r.set.ID())
+		states = slices.Clone(table.MarkDivertedSlots(diverted))
+		for _, slots := range diverted {
+			states = append(states, table.GetStates(slots)...)
+		}
 	}
-	for _, slots := range r.config.View.GetMap().ListDivertedSlots(r.set.ID()) {
-		states = append(states, table.GetStates(slots)...)
+	ranges, err := planRanges(clusterMap, r.set.ID(), run, states)
+	if err != nil {
+		r.config.Logger.Debug("cannot list the ranges with deleted versions", "set", r.set.ID(), "error", err)
 	}
-	return states
+	byOwner := map[clustermap.SetID][]catalog.Fence{}
+	for _, fence := range ranges {
+		byOwner[fence.Target] = append(byOwner[fence.Target], fence)
+	}
+	return byOwner
 }
 
-func (r *reclaimer) reclaimDeleted(ctx context.Context) error {
-	run := r.set.GetRun()
-	ranges, err := planRanges(r.config.View.GetMap(), r.set.ID(), run, r.listUnwalkedStates(run))
-	if len(ranges) == 0 {
-		clear(r.tombstoneCounts)
-		return err
+// isLeftToWalk reports whether the walk will soon remove the deleted records of a range.
+func (r *reclaimer) isLeftToWalk(fence catalog.Fence) bool {
+	isKept := slices.ContainsFunc(r.config.View.GetMap().ListDivertedSlots(r.set.ID()),
+		func(slots clustermap.SlotRange) bool { return slots.Contains(fence.Slots.First) })
+	if fence.Run == 0 || isKept || r.gate.forSet(r.set).isPaused() {
+		return false
 	}
+	if w, isWalking := r.walks.Load(r.set); isWalking {
+		return w.(*walk).isAboutToMove(fence)
+	}
+	return !r.set.GetWalkReport().Finished
+}
+
+// isAboutToMove reports whether the reclaimer should leave the slots of fence to w. A removal from a range
+// that w has opened makes a batch repeat its copies. In the other ranges it only costs a scan, which is worth
+// it if a fixed rate delays w, or if the set is short of space.
+func (w *walk) isAboutToMove(fence catalog.Fence) bool {
+	if w.tasks.isTargetStalled(fence.Target) {
+		return false
+	}
+	for _, t := range w.targets {
+		for _, r := range t.ranges {
+			if r.Slots.First <= fence.Slots.Last && fence.Slots.First <= r.Slots.Last && r.isOpened.Load() {
+				return !r.isFinished.Load()
+			}
+		}
+	}
+	isSlow := w.needsSpace || w.config.View.GetSettings().GetMigration().Throttle.BytesPerSecond > 0
+	return !isSlow || time.Since(w.startTime) < reclaimInterval
+}
+
+// runPass goes on after a range has failed, unless the owner is unavailable.
+func (r *reclaimer) runPass(ctx context.Context, pass *ownerPass, ranges []catalog.Fence) {
+	defer pass.isRunning.Store(false)
+	counts, isAvailable := map[catalog.Fence]int64{}, true
 	for _, fence := range ranges {
-		if r.set.GetRun() != run {
-			return nil
+		counts[fence] = pass.tombstoneCounts[fence]
+		if !isAvailable || ctx.Err() != nil || r.set.GetRun() != fence.Run || r.isLeftToWalk(fence) {
+			continue
 		}
 		count, err := r.config.Catalog.CountTombstones(ctx, fence.Target, fence.Slots)
-		if err != nil {
-			return err
+		if err == nil && (count != counts[fence] || r.set.CountTombstones(fence.Slots) > 0) {
+			err = r.reclaimRange(ctx, fence)
 		}
-		sealedCount, err := r.config.Catalog.CountTombstones(ctx, fence.Source.Set, fence.Slots)
-		if err != nil {
-			return err
-		}
-		if count != r.tombstoneCounts[fence] || sealedCount > 0 {
-			if err := r.reclaimRange(ctx, fence); err != nil {
-				return err
-			}
-			r.tombstoneCounts[fence] = count
+		if err == nil {
+			counts[fence] = count
+		} else {
+			isAvailable = !errors.Is(err, catalog.ErrUnavailable)
+			r.config.Logger.Debug("reclaiming deleted versions failed", "set", r.set.ID(), "owner", fence.Target, "error", err)
 		}
 	}
-	return nil
+	pass.tombstoneCounts = counts
 }
 
 func (r *reclaimer) reclaimRange(ctx context.Context, fence catalog.Fence) error {
@@ -94,7 +148,8 @@ func (r *reclaimer) reclaimRange(ctx context.Context, fence catalog.Fence) error
 		tombstones := slices.DeleteFunc(slices.Clone(entries),
 			func(e catalog.WalkEntry) bool { return e.Value.IsLive() })
 		if len(tombstones) > 0 {
-			if _, err := r.config.Catalog.Import(ctx, fence, tombstones); err != nil {
+			// A full owner leaves these to a later pass. The records that it has deleted need no import.
+			if _, err := r.config.Catalog.Import(ctx, fence, tombstones); err != nil && !errors.Is(err, catalog.ErrFull) {
 				return err
 			}
 		}
@@ -116,7 +171,9 @@ func (r *reclaimer) reclaimRange(ctx context.Context, fence catalog.Fence) error
 		if err := wait.Sleep(ctx, reclaimEntryDelay); err != nil {
 			return err
 		}
-		after = b.last
+		if after = b.last; r.isInterrupted != nil && r.isInterrupted(fence) {
+			return errLeftToWalk
+		}
 	}
 }
 

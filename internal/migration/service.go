@@ -114,6 +114,7 @@ type Service struct {
 	copySlots  *semaphore.Weighted
 	leaders    clustermap.LeaderCache
 	attempts   sync.Map // of *attempt by ID: the running attempts of the walks that this node leads
+	walks      sync.Map // of *walk by its *catalogserver.Set, while it moves ranges
 	streams    sync.Map // of streamCall by the ID of its attempt
 }
 
@@ -155,7 +156,7 @@ func New(config Config) *Service {
 }
 
 // RunSet walks the set's sealed slots while a run is active, and reclaims the deleted
-// versions of the others. ctx must end when the local replica stops leading.
+// versions that the walk will not reach soon. ctx must end when the local replica stops leading.
 func (s *Service) RunSet(ctx context.Context, set *catalogserver.Set) {
 	var loops sync.WaitGroup
 	defer loops.Wait()

@@ -235,6 +235,17 @@ func (k *taskTracker) isStalledLocked(t *task) bool {
 	return t.failingDuration >= stallDelay
 }
 
+func (k *taskTracker) isTargetStalled(target clustermap.SetID) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	for t := range k.tasks {
+		if t.Target == target && (t.isOverdue() || k.isStalledLocked(t)) {
+			return true
+		}
+	}
+	return false
+}
+
 func (t *task) isOverdue() bool {
 	return t.failureCount >= overdueFailureCount && time.Since(t.blockedTime) >= clustermap.ProgressDeadline
 }

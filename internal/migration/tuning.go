@@ -184,7 +184,7 @@ const (
 	walkRestartDelay = 250 * time.Millisecond
 )
 
-// The reclaiming of deleted versions from slots that no run is walking.
+// The reclaiming of deleted versions from slots that no walk is about to empty.
 const (
 	reclaimInterval = 5 * time.Second
 	// reclaimEntryDelay limits it to about 20,000 records a second.

@@ -65,6 +65,7 @@ type slotRange struct {
 	precedingCount int64
 	copies         *savedCopies // nil unless its bodies are copied ahead
 	failedCount    atomic.Int64
+	isOpened       atomic.Bool // its dispatch has begun
 	isFinished     atomic.Bool // released, or left with only failed records
 }
 
@@ -163,6 +164,8 @@ func (w *walk) moveRanges() {
 	defer stopLimiter()
 	w.limiter = w.config.Throttle.NewLimiter(limiterCtx, w.set.ID(), w.updateDemand)
 	defer w.set.SetWalkObserver(w)()
+	w.walks.Store(w.set, w)
+	defer w.walks.CompareAndDelete(w.set, w)
 	defer w.goroutines.Wait()
 	hasBorder := false
 	for _, t := range w.targets {

@@ -35,8 +35,8 @@ func (d *localDrive) reportCatalogSpace(set clustermap.SetID, level reserve.Leve
 	effect := "new versions; reads and deletes use a reserve"
 	remedy := "delete versions, add a pool and rebalance, or free space on that filesystem"
 	switch level {
-	case reserve.LevelCritical:
-		effect = "new versions and delete markers; reads and deletes by version ID use the last half of a reserve"
+	case reserve.LevelCritical, reserve.LevelDepleted:
+		effect = "new versions, delete markers and other deletes that add records; reads and deletes by version ID use the last half of a reserve"
 	case reserve.LevelExhausted:
 		effect, remedy = "writes and deletes, because its reserve is used up", "free space on that filesystem, or enlarge it"
 	}

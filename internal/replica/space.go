@@ -51,10 +51,14 @@ func (l *raftLoop) isLogAwaitingFlush() bool {
 	return l.truncation.flushing && l.storage.CountSegments() > 2*fullSegmentCount && l.group.isLocallyFull()
 }
 
-// combineVoterSpace returns the value of GetVoterSpace. A leader cannot lag, so its own backlog always slows the writes.
+// combineVoterSpace returns the value of GetVoterSpace. A leader cannot lag, so its own backlog always
+// slows the writes, and its own level counts in a full group.
 func (l *raftLoop) combineVoterSpace() reserve.Space {
 	local := l.group.getLocalSpace()
 	space := l.followers.combineSpace(local, l.now)
+	if space.Level >= reserve.LevelFull {
+		space.Level = max(space.Level, local.Level)
+	}
 	space.HasBacklog = space.HasBacklog || local.HasBacklog && local.Level >= reserve.LevelFull || l.isLogAwaitingFlush()
 	return space
 }

@@ -61,6 +61,8 @@ type Demand struct {
 	InodeCount int64
 	// TransientBytes is in use now and will be freed without any delete.
 	TransientBytes int64
+	// PinnedBytes is the part of TransientBytes that stays for as long as a reader does, such as the transfer of a snapshot.
+	PinnedBytes int64
 	// BacklogBytes is the input that waits for the compactions in progress. Writes and deletes add to it.
 	BacklogBytes int64
 }
@@ -96,6 +98,8 @@ type Reserve struct {
 	// wholeBytes is what was held when the filesystem last had room. The levels above LevelFull are shares of it.
 	wholeBytes int64
 	fileCount  int64 // of a whole reserve
+	// hasHeldCopy is false if the filesystem became full before the reserve held Demand.CopyBytes.
+	hasHeldCopy bool
 }
 
 // Open adopts the files in directory, which holds nothing else. It needs no free space.
@@ -117,7 +121,7 @@ func Open(filesystem drive.FS, directory string) (*Reserve, error) {
 		r.files, r.heldBytes = append(r.files, file), r.heldBytes+file.byteCount
 	}
 	slices.SortFunc(r.files, func(a, b heldFile) int { return cmp.Compare(a.number, b.number) })
-	r.wholeBytes, r.fileCount = r.heldBytes, minFileCount
+	r.fileCount = minFileCount
 	return r, nil
 }
 
@@ -169,6 +173,9 @@ func (r *Reserve) Refill(demand Demand) error {
 			free.byteCount, free.inodeCount = free.byteCount-fileBytes, free.inodeCount-1
 		}
 	}
+	if r.wholeBytes == 0 { // A replica that has stopped for lack of space opens without any held file.
+		r.wholeBytes = r.heldBytes
+	}
 	space := r.classifySpace(free, neededBytes, demand)
 	space.HasBacklog = space.Level > LevelNormal &&
 		demand.BacklogBytes > (free.byteCount+r.heldBytes+demand.TransientBytes)/backlogDivisor
@@ -206,15 +213,23 @@ func (r *Reserve) classifySpace(free freeSpace, neededBytes int64, demand Demand
 	}
 	wholeBytes := max(r.wholeBytes, min(demand.BaseBytes, neededBytes))
 	criticalBytes := max(wholeBytes/2, min(demand.CopyBytes, wholeBytes-wholeBytes/slackDivisor))
+	if r.hasHeldCopy = r.hasHeldCopy || r.heldBytes >= demand.CopyBytes; r.hasHeldCopy {
+		criticalBytes = max(criticalBytes, demand.CopyBytes+(neededBytes-demand.CopyBytes)/2)
+	}
+	reusableBytes := usableBytes + demand.TransientBytes - demand.PinnedBytes
 	switch {
 	case usableBytes < min(finalBytes, wholeBytes/8) || usableInodes < r.fileCount/8:
 		return Space{Level: LevelExhausted}
-	case usableBytes+demand.TransientBytes < criticalBytes || usableInodes < r.fileCount/2:
+	case reusableBytes < criticalBytes/2:
+		return Space{Level: LevelDepleted}
+	case reusableBytes < criticalBytes || usableInodes < r.fileCount/2:
 		return Space{Level: LevelCritical}
 	case spareBytes <= 0 || usableInodes <= r.fileCount+free.marginInodes:
 		return Space{Level: LevelFull}
 	}
-	r.wholeBytes = r.heldBytes
+	if r.wholeBytes = r.heldBytes; r.heldBytes < demand.CopyBytes && spareBytes >= free.lowBytes {
+		r.hasHeldCopy = false
+	}
 	if spareBytes < free.lowBytes || free.inodeCount < 4*free.marginInodes {
 		return Space{Level: LevelLow, AvailableBytes: spareBytes}
 	}

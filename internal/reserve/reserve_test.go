@@ -56,7 +56,7 @@ func TestLevelsFollowTheSpaceThatIsLeft(t *testing.T) {
 		levels = append(levels, r.GetSpace().Level)
 	}
 	require.GreaterOrEqual(t, len(levels), 79, "writes get the whole reserve")
-	require.Equal(t, []Level{LevelFull, LevelCritical, LevelExhausted}, slices.Compact(levels))
+	require.Equal(t, []Level{LevelFull, LevelCritical, LevelDepleted, LevelExhausted}, slices.Compact(levels))
 
 	require.NoError(t, filesystem.Remove("filler"))
 	require.NoError(t, r.Refill(testDemand))
@@ -180,4 +180,44 @@ func TestReserveShrinksWithItsCopy(t *testing.T) {
 		require.NoError(t, r.Refill(Demand{BaseBytes: 16 << 20, CopyBytes: copyBytes}))
 		require.InEpsilon(t, copyBytes*5/4, r.heldBytes, 0.1)
 	}
+}
+
+func TestEncodedLevelsAreThoseOfFormatVersion5(t *testing.T) {
+	for level, expected := range map[Level]uint64{
+		LevelNormal: 0, LevelLow: 1, LevelFull: 2, LevelCritical: 3, LevelDepleted: 3, LevelExhausted: 4,
+	} {
+		space := Space{level, 5 << 20, true}
+		require.Equal(t, space, DecodeSpace(space.Encode()))
+		require.Equal(t, expected, space.Encode()%(1<<levelBits))
+	}
+}
+
+// Once the filesystem is full the reserve cannot grow with the data, so the level must follow the data.
+func TestLevelIsCriticalBeforeTheRoomForACopyIsGone(t *testing.T) {
+	filesystem := newSmallFS()
+	r := openFilled(t, filesystem)
+	fillFromOutside(t, filesystem, 100<<20)
+	require.NoError(t, r.Refill(testDemand))
+	fillFromOutside(t, filesystem, 0)
+	demand := testDemand
+	for index := 0; r.GetSpace().Level < LevelCritical; index++ {
+		require.NoError(t, drive.WriteFile(r.GetFS(), fmt.Sprint(index), 1, make([]byte, 1<<20)))
+		demand.CopyBytes += 1 << 20
+		require.NoError(t, r.Refill(demand))
+	}
+	require.Greater(t, r.heldBytes, demand.CopyBytes)
+}
+
+func TestPinnedTablesAreNoRoomForWrites(t *testing.T) {
+	filesystem := newSmallFS()
+	r := openFilled(t, filesystem)
+	fillFromOutside(t, filesystem, 0)
+	require.NoError(t, drive.WriteFile(r.GetFS(), "compacted", 1, make([]byte, 24<<20)))
+	demand := testDemand
+	demand.TransientBytes = 24 << 20
+	require.NoError(t, r.Refill(demand))
+	require.Equal(t, LevelFull, r.GetSpace().Level)
+	demand.PinnedBytes = demand.TransientBytes
+	require.NoError(t, r.Refill(demand))
+	require.Equal(t, LevelDepleted, r.GetSpace().Level)
 }

@@ -16,8 +16,10 @@ const (
 	LevelLow
 	// LevelFull refuses new data. Only the reserve and its margin are left.
 	LevelFull
-	// LevelCritical admits only what frees space. Half of the reserve is gone, or the room for a copy.
+	// LevelCritical admits only what frees space, now or later. Half of the reserve is gone, or the room for a copy.
 	LevelCritical
+	// LevelDepleted admits only what adds no byte. Half of what LevelCritical left is gone.
+	LevelDepleted
 	// LevelExhausted refuses every client write. The rest is for restarts and elections.
 	LevelExhausted
 )
@@ -36,11 +38,19 @@ const (
 	levelBits = 3
 	// backlogBit is shifted out when AvailableBytes is decoded, so builds without HasBacklog ignore it.
 	backlogBit = 1 << 63
+	// depletedBit is shifted out likewise, so builds without LevelDepleted read LevelCritical.
+	depletedBit = 1 << 62
 )
 
 // Encode packs s into one integer.
 func (s Space) Encode() uint64 {
-	encoded := uint64((s.AvailableBytes+1<<20-1)>>20)<<levelBits | uint64(s.Level)
+	encoded := uint64((s.AvailableBytes+1<<20-1)>>20)<<levelBits | uint64(min(s.Level, LevelCritical))
+	switch s.Level {
+	case LevelDepleted:
+		encoded |= depletedBit
+	case LevelExhausted:
+		encoded++
+	}
 	if s.HasBacklog {
 		encoded |= backlogBit
 	}
@@ -49,7 +59,12 @@ func (s Space) Encode() uint64 {
 
 // DecodeSpace reads what Space.Encode returned.
 func DecodeSpace(encoded uint64) Space {
-	level := min(Level(encoded%(1<<levelBits)), LevelExhausted)
+	level := Level(encoded % (1 << levelBits))
+	if level > LevelCritical {
+		level = LevelExhausted
+	} else if encoded&depletedBit != 0 {
+		level = LevelDepleted
+	}
 	return Space{level, int64(encoded>>levelBits) << 20, encoded&backlogBit != 0}
 }
 

@@ -202,6 +202,8 @@ func listGuardGroups() []guardGroup {
 				{"a.sumSlots(fence.Slots).Records != 0", "false"},
 				{"slotCount != command.FailedSlotCount", "false"},
 				{"!state.IsAtRest() || ", ""},
+				{" || !a.state.Slots.GetState(stored.Slot()).IsAtRest()", ""},
+				{"!stored.IsTombstone() || !a.state", "!stored.Exists() || !a.state"},
 				{"descriptor.Closed && descriptor.LiveBytes == 0", "descriptor.Closed"},
 				{"descriptor.Closed && descriptor.LiveBytes == 0", "descriptor.LiveBytes == 0"},
 			},

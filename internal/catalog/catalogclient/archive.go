@@ -10,10 +10,13 @@ import (
 // WaitUntilArchived returns once a restore of target would keep what receipts attest. It must precede each removal that
 // relies on them. It takes up to a few seconds on hard disks, and fails with catalog.ErrReceiptLost after a restore.
 func (c *WalkClient) WaitUntilArchived(ctx context.Context, target clustermap.SetID, receipts []catalog.Receipt) error {
-	if c.view.GetMap().GetFormatVersion() < clustermap.FormatVersion5 {
+	format, op := c.view.GetMap().GetFormatVersion(), catalog.OpWaitUntilArchived
+	if format < clustermap.FormatVersion5 {
 		return nil
+	} else if format >= clustermap.FormatVersion6 && !catalog.HasLiveReceipt(receipts) {
+		op = catalog.OpWaitUntilDeletesArchived
 	}
-	return c.waitForArchivedPositions(ctx, target, catalog.ListReceiptPositions(receipts))
+	return c.waitForArchivedPositions(ctx, target, op, catalog.ListReceiptPositions(receipts))
 }
 
 // ExpediteArchive sends catalog.OpExpediteArchive, which needs format version 5.
@@ -28,7 +31,7 @@ func (c *ReportClient) WaitUntilStateArchived(ctx context.Context, set clusterma
 	if err != nil {
 		return err
 	}
-	return c.waitForArchivedPositions(ctx, set, []uint64{summary.Position})
+	return c.waitForArchivedPositions(ctx, set, catalog.OpWaitUntilArchived, []uint64{summary.Position})
 }
 
 // WaitUntilPositionArchived returns once a restore of set would keep its entries up to position.
@@ -36,12 +39,12 @@ func (c *ReportClient) WaitUntilPositionArchived(ctx context.Context, set cluste
 	if c.view.GetMap().GetFormatVersion() < clustermap.FormatVersion5 {
 		return nil
 	}
-	return c.waitForArchivedPositions(ctx, set, []uint64{position})
+	return c.waitForArchivedPositions(ctx, set, catalog.OpWaitUntilArchived, []uint64{position})
 }
 
-func (c *router) waitForArchivedPositions(ctx context.Context, set clustermap.SetID, positions []uint64) error {
+func (c *router) waitForArchivedPositions(ctx context.Context, set clustermap.SetID, op catalog.Opcode, positions []uint64) error {
 	for len(positions) > 0 {
-		if isArchived, err := callSetJSON[bool](ctx, c, set, catalog.OpWaitUntilArchived, positions); isArchived || err != nil {
+		if isArchived, err := callSetJSON[bool](ctx, c, set, op, positions); isArchived || err != nil {
 			return err
 		}
 	}

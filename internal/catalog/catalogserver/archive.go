@@ -238,8 +238,18 @@ func (s *Set) waitForArchivedPosition(ctx context.Context, position uint64, isWa
 	}
 }
 
-// serveWaitUntilArchived refuses the receipts of a state that the set has lost. A restore skips their positions.
+// serveWaitUntilArchived waits despite a suspension, because a restore would lose the versions that a source has removed.
 func serveWaitUntilArchived(ctx context.Context, s *Set, positions []uint64) (isArchived bool, err error) {
+	return s.pollArchive(ctx, positions, func() bool { return false })
+}
+
+// serveWaitUntilDeletesArchived lets deletes free the space of a source as they free that of this set.
+func serveWaitUntilDeletesArchived(ctx context.Context, s *Set, positions []uint64) (isArchived bool, err error) {
+	return s.pollArchive(ctx, positions, s.IsArchiveSuspended)
+}
+
+// pollArchive refuses the receipts of a state that the set has lost. A restore skips their positions.
+func (s *Set) pollArchive(ctx context.Context, positions []uint64, isWaived func() bool) (isArchived bool, err error) {
 	if !s.HasArchive() && !s.IsArchiveSuspended() || len(positions) == 0 {
 		return true, nil
 	}
@@ -257,8 +267,7 @@ func serveWaitUntilArchived(ctx context.Context, s *Set, positions []uint64) (is
 	}
 	pollContext, cancel := context.WithTimeout(ctx, archivePollTimeout)
 	defer cancel()
-	// A suspension waives only what frees this set's own space.
-	if err = s.waitForArchivedPosition(pollContext, slices.Max(positions), func() bool { return false }); pollContext.Err() != nil {
+	if err = s.waitForArchivedPosition(pollContext, slices.Max(positions), isWaived); pollContext.Err() != nil {
 		return false, ctx.Err()
 	}
 	return err == nil, err

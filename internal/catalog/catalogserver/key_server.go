@@ -13,7 +13,6 @@ import (
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/replica"
-	"github.com/poolstore/poolstore/internal/reserve"
 	"github.com/poolstore/poolstore/internal/sdkattempt"
 )
 
@@ -141,10 +140,8 @@ func (q *keyRequest) checkSetState() error {
 	if err := q.set.store.CheckAdmission(&q.KeyOperation); err != nil || q.kind == statemachine.KindKeyRead {
 		return err
 	}
-	if q.set.group.GetVoterSpace().Level >= reserve.LevelFull {
-		if err := q.set.checkSpace(q.set.store.GetRefusalLevel(&q.KeyOperation)); err != nil {
-			return err
-		}
+	if err := q.checkSpace(); err != nil {
+		return err
 	}
 	if config.IsSlotUndecided != nil && config.IsSlotUndecided(q.set.ID(), q.Header.Slot) {
 		return fmt.Errorf("%w: the map change that moves slot %d is undecided", catalog.ErrUnavailable, q.Header.Slot)

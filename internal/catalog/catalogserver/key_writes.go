@@ -45,7 +45,7 @@ func (q *keyRequest) writeWithSources(missing *statemachine.SourceQuery) {
 }
 
 func (q *keyRequest) proposeWrite() {
-	if err := cmp.Or(q.set.checkWriteQuorum(), q.set.checkOverrideLogged(), q.set.checkColdStartLogged()); err != nil {
+	if err := cmp.Or(q.set.checkWriteQuorum(), q.set.checkOverrideLogged(), q.set.checkColdStartLogged(), q.checkSpace()); err != nil {
 		q.handleApplied(nil, err)
 		return
 	}

@@ -14,24 +14,6 @@ import (
 // purgeInterval spaces the purge commands, so that they take about a tenth of the applier's time.
 const purgeInterval = 10 * time.Millisecond
 
-// purgeTombstones removes the tombstones of owned slots that have no sources, for at most duration.
-func (s *Set) purgeTombstones(ctx context.Context, duration time.Duration) error {
-	deadline := time.Now().Add(duration)
-	for _, state := range s.GetSlotStates() {
-		hasMore := state.IsAtRest() && s.CountTombstones(state.Slots) > 0
-		for hasMore && time.Now().Before(deadline) {
-			var err error
-			if hasMore, err = proposeJSON[bool](ctx, s, catalog.OpPurgeTombstones, state.Slots); err != nil {
-				return err
-			}
-			if err := wait.Sleep(ctx, purgeInterval); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
 // purgeAbsentSlots removes, for at most duration, the records that an override has brought back and a reset has discarded.
 func (s *Set) purgeAbsentSlots(ctx context.Context, duration time.Duration) error {
 	for deadline := time.Now().Add(duration); time.Now().Before(deadline); {

@@ -71,6 +71,8 @@ type Set struct {
 	movePriority     atomic.Pointer[float64]
 	isStagingBlocked atomic.Bool
 	isStagingFull    atomic.Bool
+	// fullRecordCount is the number of records and tombstones when the catalog last had room, or when it was opened.
+	fullRecordCount atomic.Int64
 	// purgeCursor is where purgeAbsentSlots continues.
 	purgeCursor atomic.Pointer[catalog.PurgeAbsentCommand]
 
@@ -106,6 +108,7 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 	}
 	set.idCheck.lock, set.override = make(chan struct{}, 1), loadOverrideMarker(config)
 	set.LocalReader = set.store.GetLocalReader()
+	set.fullRecordCount.Store(set.CountRecords(catalog.GetAllSlots()))
 	set.node, set.writes.set = config.Node, set
 	set.comparison.Store(&voterComparison{replaced: make(chan struct{})})
 	started := make(chan struct{})
@@ -218,6 +221,9 @@ func (s *Set) propose(ctx context.Context, op catalog.Opcode, payload []byte) ([
 	if err != nil {
 		return nil, err
 	}
+	if err := s.admitCommand(op); err != nil {
+		return nil, err
+	}
 	if op == catalog.OpAcquire {
 		s.inheritRemoteLeases(payload)
 		return statemachine.UnpackResult(s.writes.proposeAcquire(ctx, entry))
@@ -233,6 +239,9 @@ func (s *Set) proposeBackground(
 		return nil, err
 	}
 	if command.Data, err = s.store.EncodeCommand(op, command.Data); err != nil {
+		return nil, err
+	}
+	if err := s.admitCommand(op); err != nil {
 		return nil, err
 	}
 	if priority := s.movePriority.Load(); priority != nil && class == admission.ClassMove {
@@ -263,6 +272,7 @@ func (s *Set) lead(ctx context.Context, runServices func(context.Context, *Set))
 		services.Go(func() { runServices(ctx, s) })
 	}
 	services.Go(func() { s.copyRetries(ctx) })
+	services.Go(func() { s.purgeTombstonesPeriodically(ctx) })
 	services.Go(func() { s.restoreAliasesAfterLosses(ctx) })
 	services.Go(func() { s.purgeRetriesPeriodically(ctx) })
 	s.leases.findExpired(nil, false, false)
@@ -293,6 +303,5 @@ func (s *Set) runMaintenance(ctx context.Context) error {
 	if err := s.catchUpSettings(ctx); err != nil {
 		return err
 	}
-	return errors.Join(s.closeExpiredExtents(ctx), s.purgeTombstones(ctx, maintenanceInterval),
-		s.purgeAbsentSlots(ctx, maintenanceInterval))
+	return errors.Join(s.closeExpiredExtents(ctx), s.purgeAbsentSlots(ctx, maintenanceInterval))
 }

@@ -42,6 +42,8 @@ func getHandler(op catalog.Opcode) (handlerFunc, statemachine.OperationKind) {
 		return newJSONHandler(serveSealInGeneration), statemachine.KindLeaderQuery
 	case catalog.OpWaitUntilArchived:
 		return newJSONHandler(serveWaitUntilArchived), statemachine.KindQuery
+	case catalog.OpWaitUntilDeletesArchived:
+		return newJSONHandler(serveWaitUntilDeletesArchived), statemachine.KindQuery
 	case catalog.OpExpediteArchive:
 		return newJSONHandler(serveExpediteArchive), statemachine.KindLeaderQuery
 	case catalog.OpHasLostEntries:

@@ -49,6 +49,35 @@ func (s *Set) checkSpace(refusalLevel reserve.Level) error {
 	return nil
 }
 
+// checkSpace returns catalog.ErrFull if the set has no space for a write. After a dry run, it goes by what that has written.
+func (q *keyRequest) checkSpace() error {
+	if q.set.group.GetVoterSpace().Level < reserve.LevelFull {
+		return nil
+	}
+	return q.set.checkSpace(q.set.store.GetRefusalLevel(&q.KeyOperation))
+}
+
+// admitCommand refuses or delays a command whose entries can add up to the voters' last space.
+func (s *Set) admitCommand(op catalog.Opcode) error {
+	use := statemachine.GetSpaceUse(op)
+	if use != statemachine.SpaceUseBounded && s.group.GetVoterSpace().HasBacklog {
+		s.waitForCompaction()
+	}
+	if use == statemachine.SpaceUseGrows {
+		return s.checkSpace(reserve.LevelDepleted)
+	}
+	return nil
+}
+
+// checkImportSpace returns catalog.ErrFull if the set has no space for the import in request, which it decodes only when it is full.
+func (s *Set) checkImportSpace(request []byte) error {
+	if s.group.GetVoterSpace().Level < reserve.LevelFull {
+		return nil
+	}
+	level, err := s.store.GetImportRefusalLevel(request, s.fullRecordCount.Load())
+	return cmp.Or(err, s.checkSpace(level))
+}
+
 // mustWaitForCompaction reports whether the request is a write that the set admits while a voter's
 // compactions are behind. Even a delete takes space until it is compacted, and a voter that has none left stops.
 func (q *keyRequest) mustWaitForCompaction() bool {
@@ -82,6 +111,9 @@ func (s *Set) superviseSpace() {
 		} else if err != nil {
 			s.logger.Warn("cannot refill the catalog's reserve", "error", err)
 		}
+		if s.GetLocalSpace().Level < reserve.LevelFull && (!s.group.IsLeader() || s.group.GetVoterSpace().Level < reserve.LevelFull) {
+			s.fullRecordCount.Store(s.CountRecords(catalog.GetAllSlots()))
+		}
 	}
 }
 
@@ -99,7 +131,7 @@ func (s *Set) reclaimSpace() {
 		hasShrunk := peakCount-recordCount > peakCount/reclaimDivisor
 		// Overwrites, and deletes from before the space ran low, leave garbage too.
 		mayHoldGarbage := level >= reserve.LevelFull && position-lastPosition > uint64(recordCount/reclaimDivisor)
-		if !hasShrunk && !mayHoldGarbage {
+		if !hasShrunk && !mayHoldGarbage || s.store.HasOpenSnapshot() {
 			continue
 		}
 		peakCount, lastPosition = recordCount, position

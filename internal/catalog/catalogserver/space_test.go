@@ -1,6 +1,8 @@
 package catalogserver_test
 
 import (
+	"encoding/hex"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -11,25 +13,12 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/reserve"
 )
 
-// fillDrives leaves the nodes' filesystems no free byte, and waits until the leader knows.
-func (f *fixture) fillDrives(nodes ...clustermap.NodeID) {
-	for _, id := range nodes {
-		usage, err := f.Nodes[id].FS.GetUsage()
-		require.NoError(f.t, err)
-		filler, err := f.Nodes[id].FS.Open("filler", drive.Create)
-		require.NoError(f.t, err)
-		require.NoError(f.t, filler.Preallocate(0, usage.AvailableBytes))
-	}
-	time.Sleep(10 * time.Second)
-}
-
 func TestOneVoterThatIsFilledFromOutsideIsWrittenAround(t *testing.T) {
 	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
-		f.fillDrives(1)
+		f.FillFilesystems(1)
 		require.NotEqualValues(t, 1, f.WaitForLeader(1).ID)
 		for range 10_000 { // more than its reserve holds
 			request := newPutRequest(fmt.Sprint(rand.Uint64()), "")
@@ -44,7 +33,7 @@ func TestOneVoterThatIsFilledFromOutsideIsWrittenAround(t *testing.T) {
 func TestFullSetRefusesImportsAndLetsItsRecordsMoveAway(t *testing.T) {
 	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
 		version := f.putVersion("key", "")
-		f.fillDrives(1, 2, 3, 4, 5, 6)
+		f.FillFilesystems(1, 2, 3, 4, 5, 6)
 		_, err := f.client.PutVersion(t.Context(), newPutRequest("key", ""))
 		require.ErrorIs(t, err, catalog.ErrFull)
 		require.True(t, f.deleteVersion("other", catalog.Selector{}).Marker)
@@ -66,5 +55,38 @@ func TestFullSetRefusesImportsAndLetsItsRecordsMoveAway(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, f.client.Remove(t.Context(), fence, entries, receipts))
 		f.requireBody("key", version, "")
+	})
+}
+
+func TestDeletesOfUnmovedVersionsLeaveAFullOwnerItsReserve(t *testing.T) {
+	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
+		random := rand.NewChaCha8([32]byte{})
+		versions := map[string]catalog.Selector{}
+		for range 3000 { // Their tombstones need more than the reserve of these filesystems.
+			name := make([]byte, 512)
+			_, _ = random.Read(name)
+			versions[hex.EncodeToString(name)] = f.putVersion(hex.EncodeToString(name), "")
+		}
+		f.HandOff(catalogtest.GetAllSlots(), 2)
+		ownVersion := f.putVersion("own", "")
+		for id := range clustermap.NodeID(catalogtest.SetSize) {
+			f.Nodes[4+id].FS.SetCapacity(16 << 20)
+		}
+		f.FillFilesystems(4, 5, 6)
+		refusedCount := 0
+		for key, version := range versions {
+			_, err := f.client.DeleteVersion(t.Context(), &catalog.DeleteRequest{Target: newTarget(key), Version: version})
+			if errors.Is(err, catalog.ErrFilesystemFull) {
+				refusedCount++
+			} else {
+				require.NoError(t, err)
+			}
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(time.Minute)
+		require.Positive(t, refusedCount)
+		require.Less(t, refusedCount, len(versions))
+		require.Less(t, f.WaitForLeader(2).Set.Group().GetVoterSpace().Level, reserve.LevelExhausted)
+		require.False(t, f.deleteVersion("own", ownVersion).Sequence.IsZero())
 	})
 }

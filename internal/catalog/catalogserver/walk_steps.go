@@ -11,7 +11,6 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/replica"
-	"github.com/poolstore/poolstore/internal/reserve"
 )
 
 // RecordFailures adds spans to the failure list. The replica must be the leader.
@@ -25,7 +24,7 @@ func serveImport(ctx context.Context, s *Set, payload []byte) ([]byte, error) {
 	r := codec.NewReader(payload)
 	fence := catalog.ReadFence(r)
 	command := replica.BackgroundCommand{Data: payload, Cost: r.Count()}
-	if err := s.proposeImport(ctx, fence, catalog.OpImportRecords, command); err != nil {
+	if err := s.proposeImport(ctx, fence, payload, catalog.OpImportRecords, command); err != nil {
 		return nil, err
 	}
 	return s.store.RunQuery(catalog.OpReadReceipts, payload)
@@ -41,7 +40,7 @@ func serveCompressedImport(ctx context.Context, s *Set, request []byte) ([]byte,
 		return nil, fmt.Errorf("%w: %w", catalog.ErrInvalidRequest, err)
 	}
 	command := replica.BackgroundCommand{Data: payload, Cost: len(entries), Distribution: distribution}
-	if err := s.proposeImport(ctx, fence, catalog.OpImportCompressedRecords, command); err != nil {
+	if err := s.proposeImport(ctx, fence, decompressed, catalog.OpImportCompressedRecords, command); err != nil {
 		return nil, err
 	}
 	var receipts catalog.ReceiptAbbreviator
@@ -49,13 +48,14 @@ func serveCompressedImport(ctx context.Context, s *Set, request []byte) ([]byte,
 	return catalog.AppendReceiptSequence(receipts.Finish(), sequence), err
 }
 
+// proposeImport takes as request the result of catalog.EncodeWalkRequest from which command was made.
 func (s *Set) proposeImport(
-	ctx context.Context, fence catalog.Fence, op catalog.Opcode, command replica.BackgroundCommand,
+	ctx context.Context, fence catalog.Fence, request []byte, op catalog.Opcode, command replica.BackgroundCommand,
 ) error {
 	if err := s.store.CheckImportFence(fence); err != nil {
 		return err
 	}
-	if err := s.checkSpace(reserve.LevelFull); err != nil {
+	if err := s.checkImportSpace(request); err != nil {
 		return err
 	}
 	_, err := s.proposeBackground(ctx, admission.ClassMove, op, command)

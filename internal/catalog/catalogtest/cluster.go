@@ -17,6 +17,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog/catalogclient"
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/extent/drivestore"
@@ -171,6 +172,19 @@ func (c *Cluster) CrashNode(id clustermap.NodeID) *drivetest.FS {
 	}
 	node.ExtentServer.Close()
 	return durable
+}
+
+// FillFilesystems leaves the nodes' filesystems no free byte, by a file named filler, and waits until their leaders know.
+func (c *Cluster) FillFilesystems(nodes ...clustermap.NodeID) {
+	time.Sleep(2 * time.Second) // for a measurement with the present records
+	for _, id := range nodes {
+		usage, err := c.Nodes[id].FS.GetUsage()
+		require.NoError(c.test, err)
+		filler, err := c.Nodes[id].FS.Open("filler", drive.Create)
+		require.NoError(c.test, err)
+		require.NoError(c.test, filler.Preallocate(0, usage.AvailableBytes))
+	}
+	time.Sleep(10 * time.Second)
 }
 
 // WaitForLeader returns the running node that leads a set.

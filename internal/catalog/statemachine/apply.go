@@ -253,7 +253,7 @@ func (a *applyContext) accountRecord(key record.Key, previous, value record.Valu
 		a.delete(encodeUncountedKey(key))
 	}
 	switch {
-	case value.IsTombstone() && !previous.IsTombstone():
+	case value.IsTombstone() && !previous.IsTombstone() && isTombstoneIndexed(key, a.formatVersion):
 		a.set(encodeTombstoneIndexKey(value.Slot(), key), nil)
 	case previous.IsTombstone() && !value.IsTombstone():
 		a.delete(encodeTombstoneIndexKey(previous.Slot(), key))

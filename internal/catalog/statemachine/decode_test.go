@@ -50,6 +50,11 @@ func FuzzDecodeMessages(f *testing.F) {
 		for _, entry := range readSourcePage(codec.NewReader(data), 1).entries {
 			require.NoError(t, entry.key.Validate())
 		}
+		if keys, err := catalog.DecodeKeys(data); err == nil {
+			for _, key := range keys {
+				require.NoError(t, key.Validate())
+			}
+		}
 		// The remaining decoders must not panic.
 		catalog.ReadReceipt(codec.NewReader(data))
 		catalog.ReadTask(codec.NewReader(data))

@@ -22,6 +22,7 @@ type KeyOperation struct {
 
 	sourceRecords         sourceRecords
 	hasPassedDeletedRange bool
+	growth                growth // of the last evaluation of a write
 }
 
 // KeyOutcome is the result of evaluating or applying a key operation.
@@ -100,6 +101,9 @@ func (s *Store) Evaluate(q *KeyOperation, now int64, isCurrent bool) (KeyOutcome
 		}
 		if err = k.bind(view, &q.Header, operation, position+1, &q.sourceRecords); err == nil {
 			reply, err = run(k, q.Header.Payload)
+		}
+		if operation.keyWrite != nil {
+			q.growth = k.measureGrowth(q.Attempt.IsRetry(), err == nil)
 		}
 		return err
 	})

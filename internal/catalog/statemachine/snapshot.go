@@ -47,11 +47,15 @@ func (s *Store) OpenSnapshot() (replica.Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.openSnapshotCount.Add(1)
 	return snapshot{iterator, s}, nil
 }
 
 // Close implements io.Closer.
-func (s snapshot) Close() error { return s.iterator.Close() }
+func (s snapshot) Close() error {
+	defer s.store.openSnapshotCount.Add(-1)
+	return s.iterator.Close()
+}
 
 // WriteTo implements io.WriterTo.
 func (s snapshot) WriteTo(stream io.Writer) (written int64, err error) {

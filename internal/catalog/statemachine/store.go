@@ -69,6 +69,8 @@ type Store struct {
 	scheduler    *compactionScheduler
 	isReclaiming atomic.Bool // ReclaimSpace is running
 
+	openSnapshotCount atomic.Int64
+
 	// applier belongs to the goroutine that calls Apply and Restore.
 	applier applyContext
 }

@@ -8,9 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/poolstore/poolstore/internal/catalog"
-	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/reserve"
 	"github.com/poolstore/poolstore/internal/wait"
 )
@@ -41,6 +38,9 @@ func fitToFilesystem(options *pebble.Options, totalBytes int64) {
 // GetPinnedBytes returns the size of the replaced tables that open iterators keep from being deleted.
 func (s *Store) GetPinnedBytes() int64 { return int64(s.db.Metrics().Table.ZombieSize) }
 
+// HasOpenSnapshot reports whether a compaction would add its output to the tables in use, and free none.
+func (s *Store) HasOpenSnapshot() bool { return s.openSnapshotCount.Load() > 0 }
+
 // GetSpaceDemand returns what the store needs from a reserve to apply deletes, to reclaim their space, and to restore a snapshot.
 func (s *Store) GetSpaceDemand() reserve.Demand {
 	metrics := s.db.Metrics()
@@ -51,6 +51,7 @@ func (s *Store) GetSpaceDemand() reserve.Demand {
 		FlushBytes:     min(tableBytes+int64(metrics.MemTable.Size), reserveFlushBytes),
 		CopyBytes:      tableBytes,
 		TransientBytes: metrics.Compact.InProgressBytes + int64(metrics.Table.ObsoleteSize+metrics.Table.ZombieSize),
+		PinnedBytes:    int64(metrics.Table.ZombieSize),
 		BacklogBytes:   s.computeBacklogBytes(metrics),
 	}
 }
@@ -211,23 +212,4 @@ func (p *compactionPause) waitUntilResumed() error {
 		return pebble.ErrCancelledCompaction
 	}
 	return nil
-}
-
-// GetRefusalLevel returns the level of its voters' space from which a set refuses a key write.
-func (s *Store) GetRefusalLevel(q *KeyOperation) reserve.Level {
-	q = q.removeGuard()
-	switch q.Op {
-	case catalog.OpDeleteVersion:
-		isVersioned := s.state.Load().settings.GetBucketSummary(q.Header.Bucket).Versioning != clustermap.VersioningOff
-		if isVersioned && catalog.ReadSelector(codec.NewReader(q.Header.Payload)).IsLatest() {
-			return reserve.LevelCritical // a marker is a new record, but clients and lifecycle rules delete with it
-		}
-		return reserve.LevelExhausted
-	case catalog.OpAbortUpload, catalog.OpCompleteUpload, catalog.OpCommitTransition, catalog.OpAbandonTransition,
-		catalog.OpFinishTask, catalog.OpMirrorDeletes, catalog.OpDropLostPart:
-		return reserve.LevelExhausted // each removes records
-	case catalog.OpUpdateVersion, catalog.OpBeginTransition, catalog.OpMarkBodyLost:
-		return reserve.LevelCritical // a step towards freeing space, such as the release of a legal hold
-	}
-	return reserve.LevelFull
 }

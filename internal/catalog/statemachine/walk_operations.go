@@ -25,6 +25,8 @@ func getWalkOperation(op catalog.Opcode) operation {
 		}
 	case catalog.OpRemoveUnread:
 		return operation{command: newEntryHandler(decodeUnreadRemoval, applyUnreadRemoval), minFormat: clustermap.FormatVersion5}
+	case catalog.OpPurgeListedTombstones:
+		return operation{command: newEntryHandler(catalog.DecodeKeys, applyPurgeListedTombstones), minFormat: clustermap.FormatVersion6}
 	case catalog.OpDropSource:
 		return operation{command: newJSONCommand(applyDropSource)}
 	case catalog.OpRelease:
