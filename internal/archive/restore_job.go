@@ -281,11 +281,17 @@ func (j *restoreJob) logRestore(ctx context.Context, store *statemachine.Store, 
 	// The skip comes first. An entry before it would take the position of a lost state, whose receipts would then count.
 	writer.applyJSON(catalog.OpSkipPositions, catalog.SkipPositionsCommand{Count: catalogserver.ChooseRestoreSkip()})
 	if current, held := j.config.View.GetSettings(), store.GetSettingsVersion(); held.Revision < current.Revision {
-		op, payload, err := catalog.EncodeSettings(current, held)
+		format := j.config.View.GetMap().GetFormatVersion()
+		err := catalog.LogSettings(current, held, format, func(op catalog.Opcode, payload []byte) error {
+			if op == catalog.OpApplySettingsPage && store.GetFormatVersion() < format {
+				writer.applyCommand(catalog.OpRaiseFormat, []byte{byte(format)})
+			}
+			writer.applyCommand(op, payload)
+			return writer.err
+		})
 		if err != nil {
 			return err
 		}
-		writer.applyCommand(op, payload)
 	}
 	writer.applyJSON(catalog.OpKeepExtents, catalog.KeepExtentsCommand{IsOverride: true})
 	// A writer that has survived must not append behind bytes that were lost with the journals.

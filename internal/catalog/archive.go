@@ -19,7 +19,7 @@ const (
 	OpSuspendArchive
 	// OpExpediteArchive is a query without arguments. For a second, the archive serves its waiters without its usual spacing.
 	OpExpediteArchive
-	// OpWaitUntilDeletesArchived is OpWaitUntilArchived for the receipts of tombstones, and does not wait for a suspended
+	// OpWaitUntilDeletesArchived is OpWaitUntilArchived for receipts that pass RemovesOnlyDeleted, and does not wait for a suspended
 	// archive. It needs format version 6.
 	OpWaitUntilDeletesArchived
 )
@@ -28,9 +28,15 @@ const (
 // that the restored set assigns, in decimal. No upload is completed from a part in a lower extent meanwhile.
 const UncheckedExtentsProperty = "restore/v1/unchecked"
 
-// HasLiveReceipt reports whether any of receipts can let a source remove a record that is not deleted.
-func HasLiveReceipt(receipts []Receipt) bool {
-	return slices.ContainsFunc(receipts, func(receipt Receipt) bool { return receipt.status == receiptLive })
+// RemovesOnlyDeleted reports whether receipts let a source remove nothing but live records that clients have deleted at the owner.
+// A source's own tombstone is no such record: it may be the only archived trace of a delete.
+func RemovesOnlyDeleted(entries []WalkEntry, receipts []Receipt) bool {
+	for index := range receipts {
+		if receipts[index].status == receiptLive || receipts[index].IsTombstone() && !entries[index].Value.IsLive() {
+			return false
+		}
+	}
+	return true
 }
 
 // ListReceiptPositions returns the distinct positions of the states from which receipts were read.

@@ -39,6 +39,9 @@ func (c *mapChanger) gatherInput(ctx context.Context, request controlstate.Reque
 		input.Health = c.monitor.takeSnapshot(c.monitor.pollNodes(ctx))
 	case controlstate.KindRebalanceStart, controlstate.KindDecommissionStart:
 		if input.Measured, input.Err = c.monitor.measureCluster(ctx, m); input.Err == nil {
+			input.Err = c.waitForSetSettings()
+		}
+		if input.Err == nil {
 			input.Err = c.spreadControlVotes(ctx)
 		}
 	}
@@ -59,6 +62,20 @@ func (c *mapChanger) measureHealthWithEvidence(ctx context.Context, request cont
 			return health
 		}
 	}
+}
+
+// waitForSetSettings precedes a start. A set acquires slots only with the settings of their last owner, and
+// nothing serves those slots meanwhile.
+func (c *mapChanger) waitForSetSettings() error {
+	revision := c.getState().Settings.Revision
+	lagging, err := c.monitor.waitForSets(func(_ clustermap.SetID, observation clusterhealth.SetObservation) bool {
+		return observation.Summary.SettingsRevision >= revision
+	})
+	if err == nil && len(lagging) > 0 {
+		err = fmt.Errorf("the current settings have not reached %s; the log of its leader has the cause",
+			c.monitor.describeSets(c.getState().Map, lagging))
+	}
+	return err
 }
 
 func (c *mapChanger) selectPoolServers(ctx context.Context, pool controlstate.PoolRequest) (clustermap.PoolSpec, error) {

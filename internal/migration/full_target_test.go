@@ -133,3 +133,20 @@ func TestSuspendedArchiveOfTheTargetKeepsLiveRecordsOnTheSource(t *testing.T) {
 		require.EqualValues(t, 10, f.getSummary(1).Stored.Versions)
 	})
 }
+
+func TestSourceKeepsItsTombstonesUntilTheOwnerHasArchivedThem(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		old := f.putVersion("key", "")
+		f.HandOff(catalogtest.GetAllSlots(), 2)
+		f.deleteVersion(old)
+		recent := f.putVersion("key", "")
+		f.HandOff(catalogtest.GetAllSlots(), 1)
+		owner := f.WaitForLeader(1).Set
+		require.NoError(t, owner.StartArchive(t.Context()))
+		require.NoError(t, owner.SuspendArchive(t.Context()))
+		f.deleteVersion(recent)
+		f.reclaimSealedRanges(2)
+		require.Zero(t, f.getSummary(1).Stored.Versions+f.getSummary(2).Stored.Versions)
+		require.EqualValues(t, 1, f.WaitForLeader(2).Set.CountTombstones(catalogtest.GetAllSlots()))
+	})
+}

@@ -24,6 +24,8 @@ type reclaimer struct {
 	set *catalogserver.Set
 	// isInterrupted, unless nil, ends the scan of a range.
 	isInterrupted func(catalog.Fence) bool
+	// isArchiveLate is set for the rest of a pass, each of which has its own copy of the reclaimer.
+	isArchiveLate bool
 }
 
 // ownerPass is the state of the passes over one owner's ranges. Each owner has its own, so that it holds up no other.
@@ -45,7 +47,7 @@ func (s *Service) runReclaimer(ctx context.Context, set *catalogserver.Set) {
 		for owner, ranges := range r.planRangesByOwner() {
 			pass := cmp.Or(passes[owner], &ownerPass{})
 			if passes[owner] = pass; !pass.isRunning.Swap(true) {
-				running.Go(func() { r.runPass(ctx, pass, ranges) })
+				running.Go(func() { new(*r).runPass(ctx, pass, ranges) })
 			}
 		}
 		select {
@@ -145,27 +147,10 @@ func (r *reclaimer) reclaimRange(ctx context.Context, fence catalog.Fence) error
 		if err != nil {
 			return err
 		}
-		tombstones := slices.DeleteFunc(slices.Clone(entries),
-			func(e catalog.WalkEntry) bool { return e.Value.IsLive() })
-		if len(tombstones) > 0 {
-			// A full owner leaves these to a later pass. The records that it has deleted need no import.
-			if _, err := r.config.Catalog.Import(ctx, fence, tombstones); err != nil && !errors.Is(err, catalog.ErrFull) {
-				return err
-			}
-		}
-		receipts, err := r.config.Catalog.ReadReceipts(ctx, fence, entries)
-		if err != nil {
+		if err := r.removeDeleted(ctx, fence, entries); err != nil {
 			return err
 		}
-		// The owner's revision of an empty or tiered version covers the source's record, but is counted only once that is imported.
-		for index := range receipts {
-			if !receipts[index].IsTombstone() {
-				receipts[index] = catalog.Receipt{}
-			} else if err := r.dropSegments(ctx, fence, entries[index]); err != nil {
-				return err
-			}
-		}
-		if err := r.config.Catalog.Remove(ctx, fence, entries, receipts); err != nil {
+		if err := r.moveTombstones(ctx, fence, slices.DeleteFunc(entries, func(e catalog.WalkEntry) bool { return e.Value.IsLive() })); err != nil {
 			return err
 		}
 		if err := wait.Sleep(ctx, reclaimEntryDelay); err != nil {
@@ -175,6 +160,42 @@ func (r *reclaimer) reclaimRange(ctx context.Context, fence catalog.Fence) error
 			return errLeftToWalk
 		}
 	}
+}
+
+// removeDeleted removes those of the consecutive entries that are live, and have a tombstone at the owner.
+func (r *reclaimer) removeDeleted(ctx context.Context, fence catalog.Fence, entries []catalog.WalkEntry) error {
+	receipts, err := r.config.Catalog.ReadReceipts(ctx, fence, entries)
+	if err != nil {
+		return err
+	}
+	// The owner's revision of an empty or tiered version covers the source's record, but is counted only once that is imported.
+	for index := range receipts {
+		if !receipts[index].IsTombstone() || !entries[index].Value.IsLive() {
+			receipts[index] = catalog.Receipt{}
+		} else if err := r.dropSegments(ctx, fence, entries[index]); err != nil {
+			return err
+		}
+	}
+	return r.config.Catalog.Remove(ctx, fence, entries, receipts)
+}
+
+// moveTombstones leaves the source's tombstones to a later pass if the owner is full, or does not archive them.
+func (r *reclaimer) moveTombstones(ctx context.Context, fence catalog.Fence, tombstones []catalog.WalkEntry) error {
+	if len(tombstones) == 0 {
+		return nil
+	}
+	receipts, err := r.config.Catalog.Import(ctx, fence, tombstones)
+	if errors.Is(err, catalog.ErrFull) || err == nil && r.isArchiveLate {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	removeCtx, cancel := context.WithTimeout(ctx, reclaimArchiveTimeout)
+	defer cancel()
+	if err = r.config.Catalog.RemoveScattered(removeCtx, fence, tombstones, receipts); err != nil && removeCtx.Err() != nil {
+		r.isArchiveLate, err = true, nil
+	}
+	return err
 }
 
 // dropSegments frees what a stopped run has copied of a deleted version. It precedes the removal

@@ -189,6 +189,8 @@ const (
 	reclaimInterval = 5 * time.Second
 	// reclaimEntryDelay limits it to about 20,000 records a second.
 	reclaimEntryDelay = 50 * time.Millisecond
+	// reclaimArchiveTimeout covers a few log blocks of an archive on hard disks.
+	reclaimArchiveTimeout = 15 * time.Second
 )
 
 // Under a fixed rate, the cluster reads at least fixedRateReadsPerSecond buffers a second, so that the progress that is

@@ -70,7 +70,7 @@ func (l *raftLoop) advanceTruncation() time.Time {
 		isNeededByFollower := count <= laggingSegmentCount && end > l.followers.getReplicatedIndex(l.storage, l.now.Add(-laggingFollowerTimeout)) ||
 			count <= l.group.getRestoringSegmentLimit() &&
 				(l.followers.isNeededAfterSnapshot(end, l.now) || l.group.isRetained(l.state.Membership.Generation, end, count))
-		if end > storage.AppliedIndex || isNeededByFollower && level < reserve.LevelCritical {
+		if end > storage.AppliedIndex || isNeededByFollower && level < reserve.LevelDepleted {
 			break
 		}
 		if end > max(t.flushedIndex, bootstrapIndex) {

@@ -36,11 +36,12 @@ const (
 	// lowMarginFactor puts LevelLow above the usual difference between two replicas of one
 	// catalog, which are in different phases of their compactions.
 	lowMarginFactor = 16
-	// A service whose reserve is exhausted still has finalBytes, for a restart and a few flushes.
-	finalBytes = 4 << 20
+	// A service whose reserve is exhausted still has finalBytes, or an eighth of a smaller reserve. That holds
+	// the log and the flushes of the writes that were admitted before the measurement, and a restart.
+	finalBytes = 64 << 20
 	// Optional writes leave protectedBytes, or a quarter of a smaller reserve, and a third of
 	// the inodes. Both are well above LevelExhausted, so a compaction does not get deletes refused.
-	protectedBytes = 4 * finalBytes
+	protectedBytes = 2 * finalBytes
 	// A backlog above 1/backlogDivisor of the usable space sets Space.HasBacklog. Its compaction
 	// also rewrites the next level, runs beside others, and must leave protectedBytes.
 	backlogDivisor = 5
@@ -220,6 +221,8 @@ func (r *Reserve) classifySpace(free freeSpace, neededBytes int64, demand Demand
 	switch {
 	case usableBytes < min(finalBytes, wholeBytes/8) || usableInodes < r.fileCount/8:
 		return Space{Level: LevelExhausted}
+	case reusableBytes < criticalBytes/2 && demand.PinnedBytes > usableBytes:
+		return Space{Level: LevelExhausted} // No compaction frees the space of a delete until the reader has ended.
 	case reusableBytes < criticalBytes/2:
 		return Space{Level: LevelDepleted}
 	case reusableBytes < criticalBytes || usableInodes < r.fileCount/2:
@@ -227,7 +230,8 @@ func (r *Reserve) classifySpace(free freeSpace, neededBytes int64, demand Demand
 	case spareBytes <= 0 || usableInodes <= r.fileCount+free.marginInodes:
 		return Space{Level: LevelFull}
 	}
-	if r.wholeBytes = r.heldBytes; r.heldBytes < demand.CopyBytes && spareBytes >= free.lowBytes {
+	r.wholeBytes = max(r.heldBytes, min(r.wholeBytes, r.heldBytes+demand.TransientBytes))
+	if r.heldBytes < demand.CopyBytes && spareBytes >= free.lowBytes {
 		r.hasHeldCopy = false
 	}
 	if spareBytes < free.lowBytes || free.inodeCount < 4*free.marginInodes {

@@ -14,6 +14,8 @@ import (
 // MaxBuckets is the largest number of buckets in a cluster, and S3's default quota.
 const MaxBuckets = 10000
 
+const bucketSummaryKind = 2
+
 // The refusals of a bucket's commands.
 var (
 	ErrBucketExists   = rpc.NewError("control.bucket_exists", "bucket already exists")
@@ -26,7 +28,7 @@ var (
 	// Buckets has the buckets by name.
 	Buckets = DefineKind(Definition{Number: 1, Name: "bucket"}, deriveFromBucket).withSecrets(listImportSecrets)
 	// bucketSummaries has an entry for each bucket, with the bucket's revision, by its ID in decimal.
-	bucketSummaries = DefineKind[BucketSummary](Definition{Number: 2, Name: "set's bucket", IsSentToSets: true}, nil)
+	bucketSummaries = DefineKind[BucketSummary](Definition{Number: bucketSummaryKind, Name: "set's bucket", IsSentToSets: true}, nil)
 )
 
 // BucketSummary is the part of a bucket's settings that decides key operations.

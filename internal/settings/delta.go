@@ -8,6 +8,7 @@ import (
 
 	"github.com/RaduBerinde/btreemap"
 
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
@@ -16,11 +17,13 @@ import (
 var pageBytes = 4 << 20
 
 const (
+	// setPageBytes delays the clients' entries behind it by about 25 ms.
+	setPageBytes = 1 << 20
 	// maxDeltaBytes leaves room for base64 and a map in a log entry of 16 MiB.
 	maxDeltaBytes = MaxChangeBytes + 1<<20
-	// MaxSetBytes limits CountSetBytes, so that a set gets all of its entries in one delta. Only buckets may exceed it.
+	// MaxSetBytes limits what a set stores besides the buckets, so that it fits into one delta with buckets that have no rules.
 	MaxSetBytes = maxDeltaBytes - MaxBuckets*maxBucketSummaryBytes
-	// maxBucketSummaryBytes is the size of an entry in which every field has its longest value.
+	// maxBucketSummaryBytes is the size of an entry without notification rules, in which every field has its longest value.
 	maxBucketSummaryBytes = 300
 )
 
@@ -150,11 +153,12 @@ func (s *Settings) ListDeltas(held Position) iter.Seq[*Delta] {
 	}
 }
 
-// BuildSetDelta returns the one delta that takes a set from held to its part of s, which must have a digest.
+// BuildSetDelta returns the delta that takes a set from held to its part of s, which must have a digest.
+// It can be sent only if it fits into a log entry, or as the result of SplitIntoPages.
 func (s *Settings) BuildSetDelta(held Version) *Delta {
 	if keys, isKnown := s.listChangedKeys(held); isKnown {
 		d := s.collectEntries(Position{Version: held}, slices.DeleteFunc(keys, func(key entryKey) bool { return !kinds[key.Kind].IsSentToSets }))
-		if d.countBytes() <= maxDeltaBytes {
+		if d.countBytes() <= max(maxDeltaBytes, s.setByteCount) {
 			return d
 		}
 	}
@@ -165,6 +169,46 @@ func (s *Settings) BuildSetDelta(held Version) *Delta {
 		}
 	}
 	return d
+}
+
+// FitsLogEntry reports whether DecodeDelta accepts the encoding of d.
+func (d *Delta) FitsLogEntry() bool { return d.countBytes() <= maxBodyBytes-maxPositionsBytes }
+
+// SplitIntoPages divides the entries of a set's delta among deltas with its base and target. Only JoinPages may apply them.
+func (d *Delta) SplitIntoPages() (pages []*Delta) {
+	page, byteCount := &Delta{Base: d.Base, Target: d.Target}, 0
+	for _, changed := range d.entries {
+		if byteCount > 0 && byteCount+changed.countBytes() > setPageBytes {
+			pages, page, byteCount = append(pages, page), &Delta{Base: d.Base, Target: d.Target}, 0
+		}
+		page.entries, byteCount = append(page.entries, changed), byteCount+changed.countBytes()
+	}
+	return append(pages, page)
+}
+
+// JoinPages is the inverse of SplitIntoPages. pages must not be empty.
+func JoinPages(pages []*Delta) (*Delta, error) {
+	d := &Delta{Base: pages[0].Base, Target: pages[0].Target}
+	for index, page := range pages {
+		isInOrder := len(d.entries) == 0 || len(page.entries) > 0 && compareKeys(d.entries[len(d.entries)-1].key, page.entries[0].key) < 0
+		if page.Base != d.Base || page.Target != d.Target || !isInOrder {
+			return nil, fmt.Errorf("%w: page %d does not continue the delta from %+v to %+v", ErrOtherBase, index, d.Base, d.Target)
+		}
+		d.entries = append(d.entries, page.entries...)
+	}
+	return d, nil
+}
+
+// CheckSetBytes returns ErrTooLarge if the sets' part of s is larger than that of previous, and than format allows.
+func (s *Settings) CheckSetBytes(previous *Settings, format clustermap.FormatVersion) error {
+	if keyBytes := s.setByteCount - s.summaryByteCount; keyBytes > MaxSetBytes && keyBytes > previous.setByteCount-previous.summaryByteCount {
+		return fmt.Errorf("%w: what each set stores of the keys is limited to %d MiB", ErrTooLarge, MaxSetBytes>>20)
+	}
+	if format < clustermap.FormatVersion6 && s.setByteCount > maxDeltaBytes && s.setByteCount > previous.setByteCount {
+		return fmt.Errorf("%w: what each set stores of the keys, buckets and notification rules is limited to %d MiB until `poolstore cluster upgrade`",
+			ErrTooLarge, maxDeltaBytes>>20)
+	}
+	return nil
 }
 
 // CheckSetDelta returns an error unless BuildSetDelta can return d.

@@ -2,10 +2,14 @@ package settings
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"runtime"
+	"sync"
 	"unicode/utf8"
+	"weak"
 
 	"github.com/klauspost/compress/s2"
 
@@ -21,8 +25,18 @@ import (
 //	key       kind(1) name
 //	value     00, which deletes the key, or 01 revision JSON
 
-// maxBodyBytes adds room for the positions.
-const maxBodyBytes = maxDeltaBytes + 1<<20
+const (
+	// maxBodyBytes adds room for the positions.
+	maxBodyBytes = maxDeltaBytes + 1<<20
+	// maxPositionsBytes exceeds the encoding of two positions without a cursor, and of the number of entries.
+	maxPositionsBytes = 64
+	// A bucket's summary of minSharedBytes has notification rules.
+	minSharedBytes = 512
+)
+
+// sharedEntries has a weak.Pointer to each large summary by its hash. A node's settings and its replicas, of
+// which it has one for each drive, would otherwise each hold a copy of all notification rules.
+var sharedEntries sync.Map
 
 // Encode returns the form of d in logs, files and messages.
 func (d *Delta) Encode() []byte {
@@ -124,12 +138,42 @@ func readValue(r *codec.Reader, key entryKey) *entry {
 	if !r.Bool() || r.Err() != nil {
 		return nil
 	}
-	decoded := &entry{revision: r.Uvarint(), encoded: bytes.Clone(r.Bytes())} // A slice would retain the whole page.
-	var err error
-	if decoded.value, err = kinds[key.Kind].decodeValue(decoded.encoded); err != nil {
+	decode, revision, encoded := decodeEntry, r.Uvarint(), r.Bytes()
+	if key.Kind == bucketSummaryKind && len(encoded) >= minSharedBytes {
+		decode = decodeSharedEntry
+	}
+	decoded, err := decode(key.Kind, revision, encoded)
+	if err != nil {
 		r.Failf("%s %q: %v", kinds[key.Kind].Name, key.Name, err)
 	}
 	return decoded
+}
+
+func decodeEntry(kind uint8, revision uint64, encoded []byte) (decoded *entry, err error) {
+	decoded = &entry{revision: revision, encoded: bytes.Clone(encoded)} // A slice would retain the whole page.
+	decoded.value, err = kinds[kind].decodeValue(decoded.encoded)
+	return decoded, err
+}
+
+// decodeSharedEntry returns the entry with that revision and encoding, if the process already holds one.
+func decodeSharedEntry(kind uint8, revision uint64, encoded []byte) (*entry, error) {
+	type entryID struct {
+		revision uint64
+		hash     [sha256.Size]byte
+	}
+	id := entryID{revision, sha256.Sum256(encoded)}
+	if pointer, exists := sharedEntries.Load(id); exists {
+		if shared := pointer.(weak.Pointer[entry]).Value(); shared != nil {
+			return shared, nil
+		}
+	}
+	decoded, err := decodeEntry(kind, revision, encoded)
+	if err == nil {
+		pointer := weak.Make(decoded)
+		sharedEntries.Store(id, pointer)
+		runtime.AddCleanup(decoded, func(id entryID) { sharedEntries.CompareAndDelete(id, pointer) }, id)
+	}
+	return decoded, err
 }
 
 // ApplyEncoded is DecodeDelta and ApplyDelta.

@@ -125,3 +125,14 @@ func FuzzDecodeDelta(f *testing.F) {
 		}
 	})
 }
+
+func TestReplicasOfOneProcessShareLargeSummaries(t *testing.T) {
+	s := commitChange(t, &Settings{}, clustermap.FormatVersion5, func(c *Change) {
+		c.PutBucket(clustermap.Bucket{ID: 1, Notifications: make([]clustermap.NotificationRule, 100)})
+	})
+	first, err := new(Settings).ApplyEncoded(s.BuildDelta().Encode())
+	require.NoError(t, err)
+	second, err := new(Settings).ApplyEncoded(s.BuildSetDelta(Version{}).Encode())
+	require.NoError(t, err)
+	require.Same(t, first.GetBucketSummary(1).Events, second.GetBucketSummary(1).Events)
+}

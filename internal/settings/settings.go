@@ -39,6 +39,7 @@ type Settings struct {
 	history                 *step
 	entryCounts             [maxKindNumber + 1]int32
 	byteCount, setByteCount int
+	summaryByteCount        int                  // the part of setByteCount that is in bucketSummaries
 	rootKeys                *encryption.RootKeys // may be nil
 	lockedCount             int                  // of the entries that fail CheckRootKey
 }
@@ -124,5 +125,8 @@ func (s *Settings) setEntry(key entryKey, next *entry) {
 	s.byteCount += addedBytes
 	if kinds[key.Kind].IsSentToSets {
 		s.setByteCount += addedBytes
+	}
+	if key.Kind == bucketSummaryKind {
+		s.summaryByteCount += addedBytes
 	}
 }

@@ -212,6 +212,14 @@ func listGuardGroups() []guardGroup {
 			{"record.KindVersion && value.IsTombstone() && value.IsIntact()", "record.KindVersion && value.IsIntact()"},
 			{"return b.Compare(a) }); isDeleted", "return a.Compare(b) }); isDeleted"},
 		}},
+		{"catalog", "migration Archive", [][2]string{
+			{"receipts[index].status == receiptLive || ", ""},
+			{" || receipts[index].IsTombstone() && !entries[index].Value.IsLive()", ""},
+		}},
+		{"catalog/statemachine", "PagesOfOneTransfer", [][2]string{
+			{"page.payload[:transferIDBytes]):", "nil):"},
+			{"case page.Index == 0:\n\t\ta.dropSettingsPages()", "case page.Index == 0:"},
+		}},
 		{"catalog/statemachine", "BulkWrite", [][2]string{
 			{"a.check(a.batch.indexSpan(key, key))", ""},
 			{"a.check(a.batch.indexSpan(lower, upper))", ""},

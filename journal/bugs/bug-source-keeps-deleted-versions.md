@@ -9,6 +9,8 @@
 **Fix.** It leaves a range to the walk only if that is about to move it. Each owner has its own passes. From format version 6, a removal against tombstones alone does not wait for a suspended archive, as the owner's own deletes do not.
 
 **Cost.** Under a fixed rate, or on a source that is over half full, the reclaimer scans the ranges with new tombstones beside the walk. The up to three ranges that the walk has opened for a target still wait for it.
-If an owner with a suspended archive loses all its SSDs, its sources no longer have the versions that clients had deleted.
+If an owner with a suspended archive loses all its SSDs, its sources no longer have the versions that clients had deleted or overwritten, and no list names those.
 
-**Tests.** `TestSourceRemovesDeletedRecordsInEveryStateOfARun` and `TestSuspendedArchiveOfTheTargetKeepsLiveRecordsOnTheSource`.
+**Review.** Another model read the change. It found that the waiver also covered a source's own tombstones, whose loss would undo an old delete. Those now wait.
+
+**Tests.** `TestSourceRemovesDeletedRecordsInEveryStateOfARun`, `TestSourceKeepsItsTombstonesUntilTheOwnerHasArchivedThem` and `TestSuspendedArchiveOfTheTargetKeepsLiveRecordsOnTheSource`.

@@ -10,13 +10,10 @@ import (
 // WaitUntilArchived returns once a restore of target would keep what receipts attest. It must precede each removal that
 // relies on them. It takes up to a few seconds on hard disks, and fails with catalog.ErrReceiptLost after a restore.
 func (c *WalkClient) WaitUntilArchived(ctx context.Context, target clustermap.SetID, receipts []catalog.Receipt) error {
-	format, op := c.view.GetMap().GetFormatVersion(), catalog.OpWaitUntilArchived
-	if format < clustermap.FormatVersion5 {
+	if c.view.GetMap().GetFormatVersion() < clustermap.FormatVersion5 {
 		return nil
-	} else if format >= clustermap.FormatVersion6 && !catalog.HasLiveReceipt(receipts) {
-		op = catalog.OpWaitUntilDeletesArchived
 	}
-	return c.waitForArchivedPositions(ctx, target, op, catalog.ListReceiptPositions(receipts))
+	return c.waitForArchivedPositions(ctx, target, catalog.OpWaitUntilArchived, catalog.ListReceiptPositions(receipts))
 }
 
 // ExpediteArchive sends catalog.OpExpediteArchive, which needs format version 5.

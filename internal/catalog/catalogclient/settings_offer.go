@@ -49,12 +49,18 @@ func (c *router) offerSettings(ctx context.Context, set clustermap.SetID, callEr
 // sendSettings returns nil once set has current, or a revision that is not lower.
 func (c *router) sendSettings(ctx context.Context, set clustermap.SetID, current *settings.Settings) error {
 	held := current.GetPreviousVersion() // A wrong guess costs a small log entry without effect.
-	for isRaised := false; held.Revision < current.Revision; {
+	for isRaised, isGuess := false, true; held.Revision < current.Revision; {
 		op, payload, err := catalog.EncodeSettings(current, held)
 		if err == nil {
 			_, err = c.callSet(ctx, set, rpc.ClassInteractive, op, payload)
+		} else if isGuess { // The set may need a smaller delta, or none.
+			err = settings.ErrOtherBase
 		}
+		isGuess = false
 		switch {
+		case errors.Is(err, catalog.ErrNeedsPages) && c.view.GetMap().GetFormatVersion() >= clustermap.FormatVersion6:
+			_, err := callSetJSON[struct{}](ctx, c, set, catalog.OpCatchUpSettings, current.Revision)
+			return err
 		case errors.Is(err, settings.ErrOtherBase):
 			summary, err := callSetJSON[clustermap.SetSummary](ctx, c, set, catalog.OpGetSummary, struct{}{})
 			if err != nil {

@@ -101,21 +101,26 @@ func (c *WalkClient) Remove(
 	if payload == nil {
 		return nil
 	}
-	err := c.sendRemove(ctx, fence, payload, receipts)
+	err := c.sendRemove(ctx, fence, payload, entries, receipts)
 	if errors.Is(err, catalog.ErrSpanTooSparse) {
-		err = c.sendRemove(ctx, fence, catalog.AppendKeys(payload, entries), receipts)
+		err = c.sendRemove(ctx, fence, catalog.AppendKeys(payload, entries), entries, receipts)
 	}
 	return err
 }
 
 func (c *WalkClient) sendRemove(
-	ctx context.Context, fence catalog.Fence, payload []byte, receipts []catalog.Receipt,
-) error {
-	if err := c.WaitUntilArchived(ctx, fence.Target, receipts); err != nil {
+	ctx context.Context, fence catalog.Fence, payload []byte, entries []catalog.WalkEntry, receipts []catalog.Receipt,
+) (err error) {
+	if c.view.GetMap().GetFormatVersion() >= clustermap.FormatVersion6 && catalog.RemovesOnlyDeleted(entries, receipts) {
+		err = c.waitForArchivedPositions(ctx, fence.Target, catalog.OpWaitUntilDeletesArchived, catalog.ListReceiptPositions(receipts))
+	} else {
+		err = c.WaitUntilArchived(ctx, fence.Target, receipts)
+	}
+	if err != nil {
 		return err
 	}
 	op, payload := catalog.AddReceiptSequence(payload, receipts)
-	_, err := c.callSet(ctx, fence.Source.Set, rpc.ClassInteractive, op, payload)
+	_, err = c.callSet(ctx, fence.Source.Set, rpc.ClassInteractive, op, payload)
 	return err
 }
 
@@ -124,7 +129,7 @@ func (c *WalkClient) RemoveScattered(
 	ctx context.Context, fence catalog.Fence, entries []catalog.WalkEntry, receipts []catalog.Receipt,
 ) (err error) {
 	if payload := catalog.EncodeRemove(fence, entries, receipts); payload != nil {
-		err = c.sendRemove(ctx, fence, catalog.AppendKeys(payload, entries), receipts)
+		err = c.sendRemove(ctx, fence, catalog.AppendKeys(payload, entries), entries, receipts)
 	}
 	return err
 }

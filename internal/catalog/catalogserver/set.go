@@ -63,6 +63,9 @@ type Set struct {
 	override  *overrideMarker
 	archive   archiveState
 
+	settingsLock     chan struct{} // held while this replica logs its node's settings
+	isServingCatchUp atomic.Bool
+
 	caughtUpTime atomic.Pointer[time.Time] // the replica has applied all that was committed before it
 	comparison   atomic.Pointer[voterComparison]
 
@@ -109,7 +112,7 @@ func (s *Server) OpenSet(config SetConfig) (*Set, error) {
 	set.idCheck.lock, set.override = make(chan struct{}, 1), loadOverrideMarker(config)
 	set.LocalReader = set.store.GetLocalReader()
 	set.fullRecordCount.Store(set.CountRecords(catalog.GetAllSlots()))
-	set.node, set.writes.set = config.Node, set
+	set.node, set.writes.set, set.settingsLock = config.Node, set, make(chan struct{}, 1)
 	set.comparison.Store(&voterComparison{replaced: make(chan struct{})})
 	started := make(chan struct{})
 	defer close(started)

@@ -28,6 +28,8 @@ func getHandler(op catalog.Opcode) (handlerFunc, statemachine.OperationKind) {
 		return serveList, statemachine.KindLeaderQuery
 	case catalog.OpGetSummary:
 		return newJSONHandler(serveGetSummary), statemachine.KindQuery
+	case catalog.OpCatchUpSettings:
+		return newJSONHandler(serveCatchUpSettings), statemachine.KindLeaderQuery
 	case catalog.OpRenewExtents:
 		return newJSONHandler(serveRenewExtents), statemachine.KindQuery
 	case catalog.OpPinExtents:

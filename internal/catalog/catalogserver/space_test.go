@@ -73,7 +73,7 @@ func TestDeletesOfUnmovedVersionsLeaveAFullOwnerItsReserve(t *testing.T) {
 			f.Nodes[4+id].FS.SetCapacity(16 << 20)
 		}
 		f.FillFilesystems(4, 5, 6)
-		refusedCount := 0
+		refusedCount, highestLevel := 0, reserve.LevelNormal
 		for key, version := range versions {
 			_, err := f.client.DeleteVersion(t.Context(), &catalog.DeleteRequest{Target: newTarget(key), Version: version})
 			if errors.Is(err, catalog.ErrFilesystemFull) {
@@ -81,12 +81,13 @@ func TestDeletesOfUnmovedVersionsLeaveAFullOwnerItsReserve(t *testing.T) {
 			} else {
 				require.NoError(t, err)
 			}
+			highestLevel = max(highestLevel, f.WaitForLeader(2).Set.Group().GetVoterSpace().Level)
 			time.Sleep(time.Millisecond)
 		}
 		time.Sleep(time.Minute)
 		require.Positive(t, refusedCount)
 		require.Less(t, refusedCount, len(versions))
-		require.Less(t, f.WaitForLeader(2).Set.Group().GetVoterSpace().Level, reserve.LevelExhausted)
+		require.Less(t, highestLevel, reserve.LevelExhausted)
 		require.False(t, f.deleteVersion("own", ownVersion).Sequence.IsZero())
 	})
 }

@@ -42,7 +42,7 @@ func needsWriteQuorum(op catalog.Opcode) bool {
 	switch op {
 	case catalog.OpKeepExtents, catalog.OpSkipPositions, catalog.OpSkipUnconfirmedExtentIDs, catalog.OpRaiseFormat,
 		catalog.OpApplySettings, catalog.OpApplySettingsDelta, catalog.OpApplyEpoch, catalog.OpSeal, catalog.OpAcquire,
-		catalog.OpQuarantineExtents, catalog.OpEndDeferrals, catalog.OpConfirmHold,
+		catalog.OpQuarantineExtents, catalog.OpEndDeferrals, catalog.OpConfirmHold, catalog.OpApplySettingsPage,
 		catalog.OpReleaseRetainedExtentsForKey:
 		return false
 	default:

@@ -66,6 +66,8 @@ func buildOperation(op catalog.Opcode) operation {
 		return getReplicationOperation(op)
 	case op == catalog.OpApplySettingsDelta:
 		return operation{command: newEntryHandler(decodeSettingsDelta, applySettingsDelta), minFormat: clustermap.FormatVersion5}
+	case op == catalog.OpApplySettingsPage:
+		return operation{command: newEntryHandler(decodeSettingsPage, applySettingsPage), minFormat: clustermap.FormatVersion6}
 	case op == catalog.OpListEncryptionKeys:
 		return operation{query: newJSONQuery(serveListEncryptionKeys)}
 	case op == catalog.OpQuarantineExtents || op == catalog.OpEndDeferrals:

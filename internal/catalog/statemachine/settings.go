@@ -41,7 +41,7 @@ func applySettingsDelta(a *applyContext, delta *settings.Delta) ([]byte, error) 
 	if err != nil {
 		return nil, err
 	}
-	if delta.ReplacesAll() {
+	if a.dropSettingsPages(); delta.ReplacesAll() {
 		a.deleteSettings()
 	}
 	for key, value := range delta.ListRecords() {

@@ -2,6 +2,10 @@ package statemachine
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -78,4 +82,60 @@ func TestSetAppliesADeltaOnlyToItsBase(t *testing.T) {
 
 	_, err := s.EncodeCommand(catalog.OpApplySettingsDelta, last.BuildDelta().Encode())
 	require.ErrorIs(t, err, catalog.ErrInvalidRequest, "the delta has a key's secret")
+}
+
+// listPages returns the payloads of one transfer of current to a set that holds nothing.
+func listPages(t testing.TB, current *settings.Settings) (pages [][]byte) {
+	deltas, transfer := current.BuildSetDelta(settings.Version{}).SplitIntoPages(), rand.Uint64()
+	for index, delta := range deltas {
+		pages = append(pages, catalog.SettingsPage{Transfer: transfer, Index: uint64(index), IsLast: index == len(deltas)-1, Delta: delta}.Encode())
+	}
+	require.Len(t, pages, 3)
+	return pages
+}
+
+func addLongKeys(base *settings.Settings) *settings.Settings {
+	return settingstest.Update(base, clustermap.FormatVersion6, func(change *settings.Change) {
+		for index := range 3 {
+			change.PutKey(clustermap.AccessKey{ID: fmt.Sprint(index, strings.Repeat("k", 600<<10))})
+		}
+	})
+}
+
+func TestSetAppliesOnlyAllPagesOfOneTransfer(t *testing.T) {
+	s := openTestStore(t, drivetest.NewFS())
+	require.NoError(t, s.applyPayload(catalog.OpRaiseFormat, []byte{byte(clustermap.FormatVersion6)}).err)
+	first := replaceKey(nil, clustermap.FormatVersion6, "", "revoked")
+	require.NoError(t, s.applySettings(first, settings.Version{}))
+	next := addLongKeys(replaceKey(first, clustermap.FormatVersion6, "revoked", "0"))
+	interrupted, pages := listPages(t, next), listPages(t, next)
+	applyPage := func(page []byte) error { return s.applyCurrent(catalog.OpApplySettingsPage, page).err }
+
+	require.ErrorIs(t, applyPage(pages[2]), settings.ErrOtherBase)
+	require.NoError(t, errors.Join(applyPage(interrupted[0]), applyPage(interrupted[1]), applyPage(pages[0])))
+	require.ErrorIs(t, applyPage(interrupted[1]), settings.ErrOtherBase)
+	require.ErrorIs(t, applyPage(interrupted[2]), settings.ErrOtherBase)
+	require.ErrorIs(t, applyPage(pages[2]), settings.ErrOtherBase)
+	require.NoError(t, errors.Join(applyPage(pages[1]), applyPage(pages[1])))
+	s.requireSettings(first)
+
+	s = s.restart()
+	require.NoError(t, errors.Join(applyPage(pages[2]), applyPage(interrupted[0])))
+	s.requireSettings(next)
+	require.NoError(t, s.readView(func(view *reader) error {
+		require.Nil(t, view.get(encodeNumberedKey(prefixSettingsPage, 0)))
+		return nil
+	}))
+}
+
+func FuzzDecodeSettingsPage(f *testing.F) {
+	delta := replaceKey(nil, clustermap.FormatVersion6, "", "key").BuildSetDelta(settings.Version{})
+	f.Add(catalog.SettingsPage{Transfer: 1, Index: 2, IsLast: true, Delta: delta}.Encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if page, err := catalog.DecodeSettingsPage(data); err == nil {
+			decoded, err := catalog.DecodeSettingsPage(page.Encode())
+			require.NoError(t, err)
+			require.Equal(t, page.Encode(), decoded.Encode())
+		}
+	})
 }

@@ -56,7 +56,7 @@ func (d *SettingsDecider) DecideChange(
 		entry, err = buildEntry(change, &operation)
 	}
 	if err == nil {
-		err = d.checkSettingsSize(s.Settings, entry.Settings, request)
+		err = d.checkSettingsSize(s.Settings, entry.Settings, request, s.GetFormatVersion())
 	}
 	switch {
 	case err == nil:
@@ -139,7 +139,9 @@ func checkActor(current *settings.Settings, request controlstate.LeaderRequest) 
 }
 
 // checkSettingsSize refuses a request that makes next larger than both current and the limit for its kind.
-func (d *SettingsDecider) checkSettingsSize(current, next *settings.Settings, request controlstate.LeaderRequest) error {
+func (d *SettingsDecider) checkSettingsSize(
+	current, next *settings.Settings, request controlstate.LeaderRequest, format clustermap.FormatVersion,
+) error {
 	limitBytes, countBytes := d.maxBytes, (*settings.Settings).CountBytes
 	if !next.HasDigest() {
 		limitBytes, countBytes = MaxDocumentBytes, countDocumentBytes
@@ -156,9 +158,8 @@ func (d *SettingsDecider) checkSettingsSize(current, next *settings.Settings, re
 	if byteCount := countBytes(next); byteCount >= limitBytes && byteCount > countBytes(current.SkipRevisions(1)) {
 		return fmt.Errorf("%w: those of all buckets, keys and tiers together are limited to %d MiB", settings.ErrTooLarge, limitBytes>>20)
 	}
-	if byteCount := next.CountSetBytes(); next.HasDigest() && byteCount > settings.MaxSetBytes && byteCount > current.CountSetBytes() &&
-		!request.Kind.IsBucketChange() { // The number of buckets bounds their part.
-		return fmt.Errorf("%w: what each set stores of the buckets and keys is limited to %d MiB", settings.ErrTooLarge, settings.MaxSetBytes>>20)
+	if next.HasDigest() {
+		return next.CheckSetBytes(current, format)
 	}
 	return nil
 }

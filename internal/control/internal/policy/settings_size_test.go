@@ -99,3 +99,20 @@ func TestKeysLeaveEverySetRoomForAllBuckets(t *testing.T) {
 	require.Contains(t, l.createKey("further"), "what each set stores")
 	require.Empty(t, l.createBucket(clustermap.Bucket{Name: "further"}))
 }
+
+func TestNotificationRulesExceedOneDeltaOnlyFromFormatVersion6(t *testing.T) {
+	l := newSettingsLog(clustermap.FormatVersion5)
+	rules := slices.Repeat([]clustermap.NotificationRule{{Prefix: strings.Repeat("p", 10<<10)}}, 100)
+	createBucket := func() string {
+		return l.createBucket(clustermap.Bucket{Name: fmt.Sprint("bucket-", l.LastBucketID), Notifications: rules})
+	}
+	refusal := ""
+	for index := 0; index < 12 && refusal == ""; index++ {
+		refusal = createBucket()
+	}
+	require.Contains(t, refusal, "until `poolstore cluster upgrade`")
+	require.True(t, l.Settings.BuildSetDelta(settings.Version{}).FitsLogEntry())
+	require.Empty(t, l.createKey("key"), "the rules do not count as keys")
+	l.Map = &clustermap.Map{FormatVersion: clustermap.FormatVersion6}
+	require.Empty(t, createBucket()+l.createKey("further"))
+}
