@@ -266,17 +266,25 @@ func (d *setDrives) readBlock(ctx context.Context, b block, storingMembers exten
 
 // deleteBlocks ignores the drives that fail. The next checkpoint deletes their pieces.
 func (d *setDrives) deleteBlocks(ctx context.Context, stored listing, isObsolete func(block) bool) {
-	var requests [clustermap.MaxSetSize][]byte
+	var requests [clustermap.MaxSetSize][][]byte
 	var members extent.MemberSet
 	for _, b := range slices.DeleteFunc(stored.listBlocks(), func(b block) bool { return !isObsolete(b) }) {
 		members |= stored.storingMembers[b]
 		for _, member := range stored.storingMembers[b].ListMembers() {
-			requests[member] = codec.AppendString(requests[member], b.getPieceName(member))
+			last := len(requests[member]) - 1
+			if last < 0 || len(requests[member][last]) >= maxDeleteRequestBytes {
+				requests[member], last = append(requests[member], nil), last+1
+			}
+			requests[member][last] = codec.AppendString(requests[member][last], b.getPieceName(member))
 		}
 	}
 	if _, err := runOnMembers(members, func(member int) error {
-		_, err := d.callMember(ctx, member, logTimeout, methodDelete, requests[member])
-		return err
+		for _, request := range requests[member] {
+			if _, err := d.callMember(ctx, member, logTimeout, methodDelete, request); err != nil {
+				return err
+			}
+		}
+		return nil
 	}); err != nil {
 		d.service.config.Logger.Info("cannot delete obsolete pieces of the archive", "set", d.set, "error", err)
 	}

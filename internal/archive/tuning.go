@@ -68,3 +68,6 @@ const (
 	// maxLag is the age of the recovery point from which `status` warns. It is a third of the promised 15 minutes.
 	maxLag = 5 * time.Minute
 )
+
+// maxDeleteRequestBytes cuts the names of obsolete pieces, which pile up for as long as checkpoints fail. It holds about 1,000.
+const maxDeleteRequestBytes = 64 << 10

@@ -2,6 +2,7 @@ package migration
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"time"
 
@@ -127,13 +128,19 @@ func readBatch(
 	return b, nil
 }
 
-// readScatteredBatch reads the records of the sorted keys. It returns nil if none exists.
+// readScatteredBatch reads the records of the sorted keys, of which there must be one, or those
+// of an earlier batch. It returns nil if none exists.
 func readScatteredBatch(set *catalogserver.Set, fence catalog.Fence, keys []record.Key) (*batch, error) {
+	return readFirstRecords(set, fence, keys, math.MaxInt64)
+}
+
+// readFirstRecords reads the records of the sorted keys until they have limitBytes. It returns nil if none exists.
+func readFirstRecords(set *catalogserver.Set, fence catalog.Fence, keys []record.Key, limitBytes int64) (*batch, error) {
 	b := &batch{batchHeader: batchHeader{fence, true, record.PartitionSlots}}
 	err := set.VisitRecords(keys, func(key record.Key, value record.Value) bool {
 		b.keys = append(b.keys, bytes.Clone(key))
 		b.addRecord(key, value, measureRecord(key, value))
-		return true
+		return b.encodedBytes < limitBytes
 	})
 	if err != nil || b.first == nil {
 		return nil, err

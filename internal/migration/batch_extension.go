@@ -90,6 +90,18 @@ type batchResult struct {
 
 func (e *batchExtension) isEmpty() bool { return len(e.segments) == 0 && e.copies.byteCount == 0 }
 
+// countFittingSegments returns how many of the first segments one request takes, which is at least one if there is any.
+func countFittingSegments(segments []segmentSource, limitBytes int) int {
+	byteCount := 0
+	for index := range segments {
+		encoded, _ := json.Marshal(&segments[index]) // It has no value that can fail.
+		if byteCount += len(encoded); byteCount > limitBytes && index > 0 {
+			return index
+		}
+	}
+	return len(segments)
+}
+
 // appendPrefix appends what precedes the header of a batch.
 func (e *batchExtension) appendPrefix(dst []byte, attempt uint64) []byte {
 	if e.isEmpty() {

@@ -1,9 +1,11 @@
 package migration
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -162,6 +164,24 @@ func (w *walk) chooseBatchLimit(t *target, isStream bool) batchLimit {
 	return limit
 }
 
+// startScattered returns when the records of the sorted keys, and parts, are in flight. It cuts the records into batches by their bytes.
+func (w *walk) startScattered(r *slotRange, keys []record.Key, groupSlots int, parts []readRangePart) error {
+	for ; ; parts = nil {
+		b, err := readFirstRecords(w.set, r.Fence, keys, maxBatchEncodedBytes)
+		if err != nil || b == nil && len(parts) == 0 {
+			return err
+		}
+		if b == nil {
+			return w.startBatch(r, nil, parts, nil)
+		}
+		lastIndex, _ := slices.BinarySearchFunc(keys, b.last, func(a, b record.Key) int { return bytes.Compare(a, b) })
+		b.groupSlots, keys = groupSlots, keys[lastIndex+1:]
+		if err := w.startBatch(r, b, parts, nil); err != nil {
+			return err
+		}
+	}
+}
+
 // startBatch returns when the records of b, which may be nil, and parts are in flight.
 func (w *walk) startBatch(r *slotRange, b *batch, parts []readRangePart, saved *savedCopies) error {
 	t := &task{slotRange: r, batch: b}
@@ -200,21 +220,32 @@ func (w *walk) startBatch(r *slotRange, b *batch, parts []readRangePart, saved *
 
 // sendBatch has a worker move the records of an attempt, and save the segments of parts.
 func (w *walk) sendBatch(a *attempt, parts []readRangePart, copies copiedBodies) ([]catalog.FailedSpan, error) {
-	r, b := a.task.slotRange, a.batch
-	if b == nil {
-		b = &batch{batchHeader: batchHeader{r.Fence, true, w.groupSlots}}
-	}
+	r := a.task.slotRange
 	segments, bodies, err := w.listMissingSegments(a.ctx, r, parts)
 	if err != nil {
 		return nil, err
 	}
+	// The records go last, because a batch is repeated only while it has some.
+	empty := &batch{batchHeader: batchHeader{r.Fence, true, w.groupSlots}}
+	limitBytes := cmp.Or(w.limits.SegmentListBytes, maxSegmentListBytes)
+	for count := countFittingSegments(segments, limitBytes); count < len(segments); count = countFittingSegments(segments, limitBytes) {
+		if _, err := w.sendRequest(a, empty, batchExtension{segments: segments[:count]}, bodies); err != nil {
+			return nil, err
+		}
+		segments, bodies = segments[count:], bodies[count:]
+	}
+	return w.sendRequest(a, cmp.Or(a.batch, empty), batchExtension{segments, copies}, bodies)
+}
+
+// sendRequest calls methodMoveBatch. bodies has the body of each of the extension's segments.
+func (w *walk) sendRequest(a *attempt, b *batch, extension batchExtension, bodies []*splitBody) ([]catalog.FailedSpan, error) {
+	segments, copies := extension.segments, extension.copies
 	if copies.byteCount > 0 {
 		w.tasks.recordRequest(a, copies.byteCount)()
 	}
-	extension := batchExtension{segments, copies}
 	header := b.appendHeader(extension.appendPrefix(nil, a.id))
 	var result batchResult
-	err = w.callWorker(a, func(node clustermap.NodeID) error {
+	err := w.callWorker(a, func(node clustermap.NodeID) error {
 		reply, err := w.callStream(a, node, listStreamRanges(a, b, segments), methodMoveBatch, header, b.encoded)
 		if err == nil {
 			result, err = extension.decodeResult(reply)

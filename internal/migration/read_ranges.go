@@ -103,11 +103,9 @@ func (w *walk) dispatchBodiless(r *slotRange) error {
 	var keys []record.Key
 	var size batchSize
 	startPending := func() error {
-		b, err := readScatteredBatch(w.set, r.Fence, keys)
-		if keys, size = nil, (batchSize{}); b == nil {
-			return err
-		}
-		return w.startBatch(r, b, nil, nil)
+		err := w.startScattered(r, keys, record.PartitionSlots, nil)
+		keys, size = nil, batchSize{}
+		return err
 	}
 	err := w.scanPartition(r.Slots, nil, func() error {
 		if len(keys) == 0 || size.encodedBytes < maxBatchEncodedBytes/2 && w.chooseBatchLimit(r.target, false).hasSpace(size, recordSize{}) {
@@ -182,11 +180,7 @@ func (c *readRangeSplitter) startReadRange() error {
 	if c.pending, c.size = c.pending[:0], (batchSize{}); err != nil {
 		return err
 	}
-	b, err := c.readBatch(wholeKeys)
-	if err != nil || b == nil && len(parts) == 0 {
-		return err
-	}
-	if err := c.startBatch(c.slotRange, b, parts, nil); err != nil {
+	if err := c.startScattered(c.slotRange, wholeKeys, c.groupSlots, parts); err != nil {
 		return err
 	}
 	for _, part := range parts {

@@ -121,7 +121,7 @@ type Service struct {
 // Limits holds the sizes that tests reduce. tuning.go describes each.
 type Limits struct {
 	BatchShardBytes, PartBytes, LargeBodyBytes int64
-	ScanBytes                                  int
+	ScanBytes, SegmentListBytes                int
 	DenseRecords, StageRecords                 int64
 }
 
@@ -142,7 +142,7 @@ func New(config Config) *Service {
 	s := &Service{
 		config:     config,
 		metrics:    newMetrics(config.Registerer),
-		limits:     cmp.Or(config.Limits, Limits{maxBatchShardBytes, maxPartBytes, largeBodyBytes, maxScanBytes, minDenseRecords, minStageRecords}),
+		limits:     cmp.Or(config.Limits, Limits{maxBatchShardBytes, maxPartBytes, largeBodyBytes, maxScanBytes, maxSegmentListBytes, minDenseRecords, minStageRecords}),
 		gate:       pauseGate{view: config.View, now: config.Now},
 		batchSlots: semaphore.NewWeighted(maxBatchesPerNode),
 		copySlots:  semaphore.NewWeighted(int64(maxCopiesPerNode + config.DriveCount/drivesPerFurtherStream*copySlotsPerStream)),

@@ -16,6 +16,8 @@ const (
 	// maxBatchRecords and maxBatchEncodedBytes keep a batch in one message.
 	maxBatchRecords      = 32 << 10
 	maxBatchEncodedBytes = 6 << 20
+	// maxSegmentListBytes does so for its segments, each of which repeats the key of its body.
+	maxSegmentListBytes = 2 << 20
 	// maxBatchShardBytes applies to each data shard of the target. A hard disk writes and reads
 	// that back in 0.64 s, so the seeks to create and sync the file cost it about 5%.
 	maxBatchShardBytes = 48 << 20

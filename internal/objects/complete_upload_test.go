@@ -179,6 +179,25 @@ func TestCompleteIsRepeatedAfterManyUnmovedVersionsWereDeleted(t *testing.T) {
 	})
 }
 
+func TestCompleteIsRepeatedBehindLargeUnmovedVersions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		request := c.uploadParts("key", []byte("part"))
+		expected, err := c.CompleteUpload(t.Context(), &request)
+		require.NoError(t, err)
+		for range 40 { // Their records have the size of 10,000 parts each, and together exceed a log entry.
+			put := newPutRequest("key", nil)
+			put.Headers = []clustermap.Pair{{Name: "content-disposition", Value: strings.Repeat("v", 500<<10)}}
+			_, err := c.Put(t.Context(), put)
+			require.NoError(t, err)
+		}
+		c.HandOff(catalogtest.GetAllSlots(), 2)
+		actual, err := c.CompleteUpload(t.Context(), &request)
+		require.NoError(t, err)
+		require.Equal(t, expected.Sequence, actual.Sequence)
+	})
+}
+
 func TestCompletionReportsThatTheOwnerHasNoSpaceForItsParts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, body := newTestCluster(t), generateBody(1, catalog.MinPartBytes)

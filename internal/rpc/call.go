@@ -96,9 +96,11 @@ func (t *Transport) SendResponse(node clustermap.NodeID, method Method, parts ..
 	return true
 }
 
-func checkPayloadSize(size int) error {
-	if size > MaxPayloadBytes {
-		return fmt.Errorf("payload of %d bytes exceeds the limit of %d", size, MaxPayloadBytes)
+func checkPayloadSize(size int) error { return checkSize(size, MaxPayloadBytes) }
+
+func checkSize(size, limitBytes int) error {
+	if size > limitBytes {
+		return fmt.Errorf("payload of %d bytes exceeds the limit of %d", size, limitBytes)
 	}
 	return nil
 }

@@ -153,6 +153,8 @@ func (c *clientConn) dialDestination(ctx context.Context) (net.Conn, error) {
 }
 
 func (c *clientConn) readReplies() error {
+	var parts [][]byte // of the reply to partsID. The peer sends those of one reply at a time.
+	var partsID uint64
 	for {
 		header, payload, err := c.readFrame()
 		if err := cmp.Or(err, c.checkProcesses()); err != nil {
@@ -164,7 +166,16 @@ func (c *clientConn) readReplies() error {
 		case frame.Message:
 			c.receiveResponse(Method(header.Method), payload)
 			continue
+		case frame.ReplyPart:
+			if len(parts) > 0 && header.CallID != partsID || len(parts) >= MaxReplyBytes/MaxPayloadBytes {
+				return fmt.Errorf("%w: part of reply %d after %d parts of reply %d", errMalformedFrame, header.CallID, len(parts), partsID)
+			}
+			parts, partsID = append(parts, payload), header.CallID
+			continue
 		case frame.Reply:
+			if len(parts) > 0 && header.CallID == partsID {
+				payload, parts = joinParts(append(parts, payload)...), nil
+			}
 		case frame.Failure:
 			payload, err = nil, decodeError(payload)
 		case frame.Refusal:

@@ -55,8 +55,13 @@ const (
 	classRelayed                  // requests that a relay joins
 )
 
-// MaxPayloadBytes is the size limit of one request, reply or message.
-const MaxPayloadBytes = 32 << 20
+const (
+	// MaxPayloadBytes is the size limit of one request or message, and of one frame of a reply.
+	MaxPayloadBytes = 32 << 20
+	// MaxReplyBytes is the size limit of a reply, which the transport cuts into frames. So a handler may
+	// return a list whose length follows the cluster's state, as long as its node can hold that in memory.
+	MaxReplyBytes = 1 << 30
+)
 
 // Handler serves one request and may block. It owns request. from is zero for a
 // node that has not joined a cluster. The caller receives the text of a

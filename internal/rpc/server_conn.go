@@ -26,10 +26,12 @@ const (
 // serverConn is an accepted connection.
 type serverConn struct {
 	*stream
-	transport    *Transport
-	admittedNode clustermap.NodeID // of the first hello
-	activeCount  atomic.Int64      // requests without a reply
-	hasRelayable atomic.Bool       // such a request has arrived since the last monitor tick
+	transport      *Transport
+	admittedNode   clustermap.NodeID // of the first hello
+	maxReplyBytes  int               // that the build of the first hello takes
+	longReplyMutex sync.Mutex        // keeps the parts of a duplicated request's replies apart
+	activeCount    atomic.Int64      // requests without a reply
+	hasRelayable   atomic.Bool       // such a request has arrived since the last monitor tick
 
 	// The read loop checks the peer again whenever the identity or the map changes.
 	peer            hello
@@ -60,7 +62,10 @@ func (t *Transport) serveConn(conn net.Conn, endHandshake func()) {
 		t.logger.Debug("refused a node-to-node connection", "remote", conn.RemoteAddr().String(), "cause", c.closeWithCause(err))
 		return
 	}
-	c.admittedNode = c.peer.from
+	c.admittedNode, c.maxReplyBytes = c.peer.from, MaxPayloadBytes
+	if c.peer.formats.Newest >= clustermap.FormatVersion6 {
+		c.maxReplyBytes = MaxReplyBytes
+	}
 	t.servers.Store(c, nil)
 	defer t.servers.Delete(c)
 	t.metrics.connections.Inc()
@@ -215,7 +220,7 @@ func (c *serverConn) startRequest(header frame.Header, request []byte) error {
 
 func (c *serverConn) finishRequest(id uint64, cost int64, reply []byte, err error) {
 	if err == nil {
-		err = checkPayloadSize(len(reply))
+		err = checkSize(len(reply), c.maxReplyBytes)
 	}
 	header := frame.Header{Kind: frame.Reply, CallID: id}
 	if err != nil {
@@ -226,6 +231,13 @@ func (c *serverConn) finishRequest(id uint64, cost int64, reply []byte, err erro
 	}
 	if c.transport.link.isSlow.Load() {
 		header.Hint |= frame.HintSlow
+	}
+	if len(reply) > MaxPayloadBytes {
+		c.longReplyMutex.Lock()
+		defer c.longReplyMutex.Unlock()
+	}
+	for ; len(reply) > MaxPayloadBytes; reply = reply[MaxPayloadBytes:] {
+		c.queueFrame(frame.Header{Kind: frame.ReplyPart, CallID: id}, reply[:MaxPayloadBytes])
 	}
 	c.queueFrame(header, reply)
 	c.activeCount.Add(-1)

@@ -82,6 +82,30 @@ func TestOnlySentinelsKeepTheirIdentity(t *testing.T) {
 	})
 }
 
+func TestReplyMayExceedAFrame(t *testing.T) {
+	runWithPair(t, func(t *testing.T, cluster *rpctest.Cluster, _ func() error) {
+		content := make([]byte, 2*rpc.MaxPayloadBytes+1)
+		for index := 0; index < len(content); index += 1021 {
+			content[index] = byte(index / 1021)
+		}
+		replies := [][]byte{content, content[1:], content[:rpc.MaxPayloadBytes], content[:1]}
+		cluster.GetTransport(2).Handle(testMethod, func(_ context.Context, _ clustermap.NodeID, request []byte) ([]byte, error) {
+			return replies[request[0]], nil
+		})
+		var group errgroup.Group
+		for index, expected := range replies {
+			group.Go(func() error {
+				reply, err := cluster.GetTransport(1).Call(t.Context(), 2, rpc.ClassInteractive, testMethod, []byte{byte(index)})
+				if err == nil && !bytes.Equal(expected, reply) {
+					err = fmt.Errorf("reply %d has %d bytes, and differs from the expected %d", index, len(reply), len(expected))
+				}
+				return err
+			})
+		}
+		require.NoError(t, group.Wait())
+	})
+}
+
 func TestSlowHandlerRunsUntilTheCallerCancels(t *testing.T) {
 	runWithPair(t, func(t *testing.T, cluster *rpctest.Cluster, _ func() error) {
 		durations := make(chan time.Duration)

@@ -71,6 +71,9 @@ type keyContext struct {
 	skippedCount          int             // deleted records that scans have stepped over
 	lastDeleted           record.Sequence // the last of them that was a tombstone
 
+	// endedUpload is the upload whose version a repeated complete has searched for.
+	endedUpload record.Sequence
+
 	// attachedBody is a body that the server appends to the reply of a read, if it can.
 	attachedBody catalog.Body
 	// avoidedBodySet is catalog.GetRequest.AvoidedBodySet, and zero in every write.

@@ -23,6 +23,8 @@ type KeyOperation struct {
 	sourceRecords         sourceRecords
 	hasPassedDeletedRange bool
 	growth                growth // of the last evaluation of a write
+	// endedUpload is that of a keyContext after a read barrier, so it has ended for every later log entry too.
+	endedUpload record.Sequence
 }
 
 // KeyOutcome is the result of evaluating or applying a key operation.
@@ -115,6 +117,9 @@ func (s *Store) Evaluate(q *KeyOperation, now int64, isCurrent bool) (KeyOutcome
 		}
 	}
 	q.sourceRecords.hasPassedBarrier = q.sourceRecords.hasPassedBarrier || isCurrent
+	if isCurrent {
+		q.endedUpload = k.endedUpload
+	}
 	q.hasPassedDeletedRange = q.hasPassedDeletedRange || k.hasNewDeletedRange
 	if k.hasNewDeletedRange && isCurrent {
 		s.readerDeletedRanges.put(k.getVersionPrefix(), abandonmentEpoch, k.deletedRanges)

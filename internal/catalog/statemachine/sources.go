@@ -143,12 +143,18 @@ func (s *Store) omitDeletedVersions(records sourceRecords) (sourceRecords, error
 // Such a record conflicts with the owner's revision or import of it, and the version is then live all the same.
 func (e *sourceRecords) abridgeCountedVersions(q *KeyOperation) {
 	selected := q.findVersionWithNewerCount()
-	if selected.IsZero() {
+	isOnlyCounted := func(entry sourceEntry) bool { return entry.key.Sequence().Compare(selected) > 0 }
+	if !q.endedUpload.IsZero() {
+		isOnlyCounted = func(entry sourceEntry) bool {
+			version, err := entry.value.Decode()
+			return err == nil && version.Origin != q.endedUpload
+		}
+	} else if selected.IsZero() {
 		return
 	}
 	for _, page := range e.pages {
 		for index, entry := range page.entries {
-			if value := entry.value; entry.key.Kind() == record.KindVersion && entry.key.Sequence().Compare(selected) > 0 && value.IsLive() && value.IsIntact() {
+			if value := entry.value; entry.key.Kind() == record.KindVersion && value.IsLive() && value.IsIntact() && isOnlyCounted(entry) {
 				abridged := record.Record{Identity: record.Identity{Slot: value.Slot()}, Immutable: record.Immutable{Marker: value.IsMarker(), Null: value.IsNull()}}
 				page.entries[index].value = abridged.Encode()
 			}

@@ -164,6 +164,7 @@ func assembleVersion(version *record.Record, parts []record.Record, request *cat
 func (k *keyContext) findCompletedVersion(request *catalog.CompleteRequest) (reply []byte, err error) {
 	remaining, expectedMD5 := completedSearchDepth, request.ComputeMD5()
 	var partsErr error
+	k.endedUpload = request.Upload
 	err = k.scanRecords(k.getVersionPrefix(), k.encodeKey(record.KindVersion, request.Upload), 1,
 		func(merged *mergedRecord) bool {
 			if version, err := merged.value.Decode(); err == nil && version.Origin == request.Upload &&

@@ -24,6 +24,7 @@ const (
 	Refusal                   // acceptor: the request or Hello was not executed
 	Keepalive                 // acceptor: it is receiving or working
 	Tunnel                    // dialler: before the first Hello, the relay and the target of a connection around a failed link
+	ReplyPart                 // acceptor: the next bytes of a result whose end is a Reply; only to a build that supports format version 6
 )
 
 // The bits of the hint of a Reply or Failure.
