@@ -41,11 +41,19 @@ func TestRunCompletesIfTombstonesHaveFilledItsTarget(t *testing.T) {
 		}
 		f.FillFilesystems(4, 5, 6)
 		require.True(t, f.getSummary(2).CatalogFull)
+		putVersion := func() error {
+			_, err := f.client.PutVersion(t.Context(), &catalog.PutRequest{Target: versions[0].target})
+			return err
+		}
+		require.ErrorIs(t, putVersion(), catalog.ErrFull)
 		f.startRun()
 		report := f.finishWalk(1)
 		require.EqualValues(t, 40, report.Moved.Versions)
+		require.ErrorIs(t, putVersion(), catalog.ErrOverloaded, "a retry may find the space that the purge frees")
 		f.requireStoredIn(2, versions[:40]...)
 		f.waitForRecordCount(2, catalogtest.GetAllSlots(), 40)
+		time.Sleep(10 * time.Second)
+		require.ErrorIs(t, putVersion(), catalog.ErrFull, "the filler is still there")
 	})
 }
 

@@ -76,6 +76,8 @@ type Set struct {
 	isStagingFull    atomic.Bool
 	// fullRecordCount is the number of records and tombstones when the catalog last had room, or when it was opened.
 	fullRecordCount atomic.Int64
+	// manyTombstonesTime is when the tombstones last exceeded 1/tombstoneDivisor of the records, or nil.
+	manyTombstonesTime atomic.Pointer[time.Time]
 	// purgeCursor is where purgeAbsentSlots continues.
 	purgeCursor atomic.Pointer[catalog.PurgeAbsentCommand]
 

@@ -3,6 +3,7 @@ package catalogserver
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -19,6 +20,10 @@ const (
 	// A nearly full replica compacts its database each time that it has lost 1/reclaimDivisor of its
 	// records. That bounds the bytes written at reclaimDivisor times those freed.
 	reclaimDivisor = 32
+	// A set in which more than 1/tombstoneDivisor of the records are tombstones has purgeTimeout to measure the space
+	// that their purge frees.
+	tombstoneDivisor = 8
+	purgeTimeout     = 5 * time.Second
 	// The log takes at most 1/logDivisor of a small filesystem.
 	logDivisor = 32
 	// maxBacklogWait bounds the delay of one write, so that a stalled voter causes no timeout.
@@ -54,7 +59,20 @@ func (q *keyRequest) checkSpace() error {
 	if q.set.group.GetVoterSpace().Level < reserve.LevelFull {
 		return nil
 	}
-	return q.set.checkSpace(q.set.store.GetRefusalLevel(&q.KeyOperation))
+	err := q.set.checkSpace(q.set.store.GetRefusalLevel(&q.KeyOperation))
+	if err != nil && q.set.isFreeingTombstones() {
+		return fmt.Errorf("%w: set %d is freeing the space of deleted versions", catalog.ErrOverloaded, q.set.ID())
+	}
+	return err
+}
+
+// isFreeingTombstones reports whether the set's slots have no sources, and it has or has just had many tombstones, as at the end of a move.
+func (s *Set) isFreeingTombstones() bool {
+	lastTime := s.manyTombstonesTime.Load()
+	return lastTime != nil && time.Since(*lastTime) < purgeTimeout &&
+		!slices.ContainsFunc(s.GetSlotStates(), func(state catalog.SlotState) bool {
+			return state.Status == catalog.SlotSealed || len(state.Sources) > 0
+		})
 }
 
 // admitCommand refuses or delays a command whose entries can add up to the voters' last space.
@@ -111,8 +129,15 @@ func (s *Set) superviseSpace() {
 		} else if err != nil {
 			s.logger.Warn("cannot refill the catalog's reserve", "error", err)
 		}
-		if s.GetLocalSpace().Level < reserve.LevelFull && (!s.group.IsLeader() || s.group.GetVoterSpace().Level < reserve.LevelFull) {
-			s.fullRecordCount.Store(s.CountRecords(catalog.GetAllSlots()))
+		recordCount, level := s.CountRecords(catalog.GetAllSlots()), s.GetLocalSpace().Level
+		if s.group.IsLeader() {
+			level = max(level, s.group.GetVoterSpace().Level)
+		}
+		if level < reserve.LevelFull {
+			s.fullRecordCount.Store(recordCount)
+		}
+		if level > reserve.LevelNormal && s.CountTombstones(catalog.GetAllSlots()) > recordCount/tombstoneDivisor {
+			s.manyTombstonesTime.Store(new(time.Now()))
 		}
 	}
 }
