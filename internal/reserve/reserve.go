@@ -178,7 +178,9 @@ func (r *Reserve) Refill(demand Demand) error {
 		r.wholeBytes = r.heldBytes
 	}
 	space := r.classifySpace(free, neededBytes, demand)
-	space.HasBacklog = space.Level > LevelNormal &&
+	// No compaction frees the space of a delete until the reader that pins its input has ended.
+	isPinned := space.Level >= LevelCritical && demand.PinnedBytes > (free.byteCount+r.heldBytes)/2
+	space.HasBacklog = isPinned || space.Level > LevelNormal &&
 		demand.BacklogBytes > (free.byteCount+r.heldBytes+demand.TransientBytes)/backlogDivisor
 	r.space.Store(space.Encode())
 	return nil
@@ -221,8 +223,6 @@ func (r *Reserve) classifySpace(free freeSpace, neededBytes int64, demand Demand
 	switch {
 	case usableBytes < min(finalBytes, wholeBytes/8) || usableInodes < r.fileCount/8:
 		return Space{Level: LevelExhausted}
-	case reusableBytes < criticalBytes/2 && demand.PinnedBytes > usableBytes:
-		return Space{Level: LevelExhausted} // No compaction frees the space of a delete until the reader has ended.
 	case reusableBytes < criticalBytes/2:
 		return Space{Level: LevelDepleted}
 	case reusableBytes < criticalBytes || usableInodes < r.fileCount/2:

@@ -219,5 +219,5 @@ func TestPinnedTablesAreNoRoomForWrites(t *testing.T) {
 	require.Equal(t, LevelFull, r.GetSpace().Level)
 	demand.PinnedBytes = demand.TransientBytes
 	require.NoError(t, r.Refill(demand))
-	require.Equal(t, LevelExhausted, r.GetSpace().Level)
+	require.Equal(t, Space{Level: LevelDepleted, HasBacklog: true}, r.GetSpace())
 }

@@ -14,7 +14,7 @@ On a target of the documented size the tombstones filled the catalog, the run st
 | A full set refused every import, even one that changes nothing. Tombstones go only when their range has moved. | An import is judged by what it adds. A run may bring the live records up to the count, with tombstones, at which the set became full. |
 | `LevelCritical` was a share of what the reserve last held, and of nothing after a stop. The catalog had 105 MiB and 73 were left, so a follower could not restore a snapshot. | The level follows the catalog's size. |
 | Tables that a snapshot pinned counted as free, the leader compacted meanwhile, and its own level did not count. It stopped with 47 MiB pinned. | They count as used, the forced compaction waits, and the leader's level counts in a full group. |
-| Clients then purged the target's own versions. The leader dropped the log that a follower needed, pinned its tables for the snapshot, and wrote deletes into its last 4 MiB. | It keeps that log until `LevelDepleted`. Deletes stop at an eighth of the reserve, up to 64 MiB, and wait for a snapshot that pins more than is left. |
+| Clients then purged the target's own versions. The leader dropped the log that a follower needed, pinned its tables for the snapshot, and wrote deletes into its last 4 MiB. | It keeps that log until `LevelDepleted`. Deletes stop at an eighth of the reserve, up to 64 MiB, and slow down while a snapshot pins much. Refusing them then failed `TestSlowVoterOfAFullSetHasRoomForMassDeletes` in 5 of 20 runs. |
 | Writes got 507 for a second after the run had completed, until the purge had freed the space. | They get SlowDown, which SDKs retry. |
 
 The first three fixes alone left the replicas stopping. Traces of each replica's levels showed the other causes.
