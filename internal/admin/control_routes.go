@@ -88,7 +88,7 @@ func (h *Handler) listKeys(ctx context.Context, _ struct{}) ([]KeyInfo, error) {
 	return infos, h.checkNoChangePending(ctx, control.KindKeyRevoke)
 }
 
-// checkNoChangePending fails if a list that was just read may show a change that some set lacks.
+// checkNoChangePending fails if a list that was just read may show a change that some set lacks. kind is any command for its items.
 // Without a control leader nobody can tell, and the list is still needed.
 func (h *Handler) checkNoChangePending(ctx context.Context, kind control.OperationKind) error {
 	if ctx.Value(quorumErrorKey{}) != nil {

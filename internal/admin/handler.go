@@ -251,6 +251,11 @@ func (h *Handler) authenticateRequest(request *http.Request, route string) (*clu
 	if h.routes[route].needsSecret {
 		verifier, advice = h.bootstrapVerifier, "this command needs the cluster secret; check that it is the one that the servers use"
 	}
+	if !h.routes[route].needsSecret {
+		if err := h.config.Agent.FetchUnknownKey(request.Context(), auth.ParseClaimedKeyID(request)); err != nil {
+			return nil, nil, err
+		}
+	}
 	key, body, err := verifier.ReadSignedRequest(request, maxRequestBytes)
 	if err == nil {
 		err, advice = auth.AuthorizeKey(verifier.GetSettings(), key, auth.Administer), "use an admin key that is not limited to "+

@@ -75,12 +75,12 @@ func (h *Handler) addReplicationRoutes() {
 	})
 }
 
-func (h *Handler) listSites(context.Context, struct{}) ([]SiteInfo, error) {
+func (h *Handler) listSites(ctx context.Context, _ struct{}) ([]SiteInfo, error) {
 	infos, current := []SiteInfo{}, h.config.Agent.GetSettings()
 	for name, site := range settings.Sites.List(current) {
 		infos = append(infos, SiteInfo{name, site.ClusterID, site.URLs, site.AccessKey, site.MaxBacklog, append([]string{}, current.ListSiteBuckets(site)...)})
 	}
-	return infos, nil
+	return infos, h.checkNoChangePending(ctx, settings.RemoveSiteCommand)
 }
 
 // ListSites returns the sites.

@@ -115,7 +115,7 @@ func (h *Handler) listTargets(ctx context.Context, _ struct{}) (TargetList, erro
 		info.BacklogInfo = newBacklogInfo(total)
 		list.Targets = append(list.Targets, info)
 	}
-	return list, nil
+	return list, h.checkNoChangePending(ctx, settings.RemoveTargetCommand)
 }
 
 // sumBacklogs returns each queue's backlog over all sets that answer.

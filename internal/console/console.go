@@ -36,13 +36,15 @@ var embedded embed.FS
 // joined; the other functions are not called until then.
 type Config struct {
 	GetSettings func() *settings.Settings
-	// Sync and ConfirmKey are those of control.Agent.
-	Sync         func(context.Context) error
-	ConfirmKey   func(ctx context.Context, keyID string, timeout time.Duration) error
-	GetStatus    func(context.Context) (control.ClusterStatus, error)
-	ListRuns     func(context.Context, control.RunQuery) ([]control.RunStatus, error)
-	ListFailures func(context.Context, admin.FailureCursor) (admin.FailurePage, error)
-	GetUsage     func(context.Context, admin.UsageQuery) (admin.Usage, error)
+	// These are those of control.Agent.
+	Sync            func(context.Context) error
+	ConfirmKey      func(ctx context.Context, keyID string, timeout time.Duration) error
+	FetchUnknownKey func(ctx context.Context, keyID string) error
+	ConfirmChanges  func(ctx context.Context, kind control.OperationKind, subject string) error
+	GetStatus       func(context.Context) (control.ClusterStatus, error)
+	ListRuns        func(context.Context, control.RunQuery) ([]control.RunStatus, error)
+	ListFailures    func(context.Context, admin.FailureCursor) (admin.FailurePage, error)
+	GetUsage        func(context.Context, admin.UsageQuery) (admin.Usage, error)
 	// GetScrubStatuses and ListBacklogs are those of admin.Handler.
 	GetScrubStatuses func(context.Context, []clustermap.SetID) []admin.ScrubStatus
 	ListBacklogs     func(context.Context) (backlogs []admin.QueueBacklog, unknownSets []clustermap.SetID)

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
@@ -55,10 +56,23 @@ func (c *console) requireSession(writer http.ResponseWriter, request *http.Reque
 		return s, nil
 	}
 	_, err := fmt.Sscanf(header, "Bearer %x.%x.%d.", &s.keyID, &s.id, &s.expiry)
+	if err == nil && current.GetKey(s.keyID) == nil {
+		if err := c.FetchUnknownKey(request.Context(), s.keyID); err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+			return s, nil
+		}
+		current = c.GetSettings()
+	}
 	key, _ := auth.FindKey(current, s.keyID, c.Now())
-	if err == nil && key != nil && c.Now().Unix() < s.expiry &&
-		hmac.Equal([]byte(header), []byte("Bearer "+signToken(key, s))) && !current.IsSessionEnded(s.id) {
+	isSigned := err == nil && key != nil && c.Now().Unix() < s.expiry && hmac.Equal([]byte(header), []byte("Bearer "+signToken(key, s)))
+	if isSigned && !current.IsSessionEnded(s.id) {
 		return s, key
+	}
+	if isSigned && request.Method == http.MethodDelete { // A repeated sign-out must not report one that some set lacks.
+		if err := c.ConfirmChanges(request.Context(), control.KindSessionEnd, s.id); err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+			return s, nil
+		}
 	}
 	if header != "" {
 		c.auditRequest(request, "console:Session", s.keyID, "AccessDenied")
@@ -106,7 +120,9 @@ func (c *console) serveLogout(writer http.ResponseWriter, request *http.Request)
 			key.ID, maxLogoutsPerKey, settings.SessionLifetime.Hours()), http.StatusTooManyRequests)
 		return
 	}
-	if err == nil && !c.GetSettings().IsSessionEnded(s.id) {
+	if err == nil && c.GetSettings().IsSessionEnded(s.id) {
+		err = c.ConfirmChanges(request.Context(), control.KindSessionEnd, s.id)
+	} else if err == nil {
 		err = c.EndSession(request.Context(), s.keyID, s.id)
 	}
 	if err != nil {
@@ -147,8 +163,9 @@ func (c *console) serveLogin(writer http.ResponseWriter, request *http.Request) 
 		SecretKey string `json:"secret_key"`
 	}
 	err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxLoginBytes)).Decode(&login)
+	fetchErr := c.FetchUnknownKey(request.Context(), login.AccessKey)
 	key, keyErr := auth.VerifySecret(c.GetSettings(), login.AccessKey, login.SecretKey, c.Now())
-	if err == nil && keyErr == nil {
+	if keyErr = cmp.Or(fetchErr, keyErr); err == nil && keyErr == nil {
 		keyErr = c.ConfirmKey(request.Context(), key.ID, control.KeyConfirmationTimeout)
 	}
 	result := "AccessDenied"

@@ -39,10 +39,12 @@ func newTestConsole(t *testing.T) *testConsole {
 		clustermap.AccessKey{ID: "scoped", Secret: "secret", Permission: clustermap.PermissionAdmin, Buckets: []string{"videos"}},
 	)}
 	c.Handler = NewHandler(Config{
-		GetSettings: func() *settings.Settings { return c.settings },
-		Sync:        func(context.Context) error { c.onSync(); return nil },
-		ConfirmKey:  func(context.Context, string, time.Duration) error { c.onSync(); return nil },
-		GetUsage:    func(context.Context, admin.UsageQuery) (admin.Usage, error) { return admin.Usage{}, nil },
+		GetSettings:     func() *settings.Settings { return c.settings },
+		Sync:            func(context.Context) error { c.onSync(); return nil },
+		FetchUnknownKey: func(context.Context, string) error { return nil },
+		ConfirmChanges:  func(context.Context, control.OperationKind, string) error { return nil },
+		ConfirmKey:      func(context.Context, string, time.Duration) error { c.onSync(); return nil },
+		GetUsage:        func(context.Context, admin.UsageQuery) (admin.Usage, error) { return admin.Usage{}, nil },
 		EndSession: func(_ context.Context, _, id string) error {
 			c.updateSettings(settingstest.ApplyCommand(settings.EndSession{ID: id}))
 			return nil

@@ -35,15 +35,17 @@ type Agent struct {
 	store          viewStore
 	undecidedTimer *time.Timer
 
-	nodeID        atomic.Uint32
-	view          atomic.Pointer[viewState]
-	undecided     atomic.Pointer[undecidedSlots]
-	leaderAddress atomic.Pointer[string]
-	isClusterFull atomic.Bool // as the leader last reported
-	isStopping    atomic.Bool
-	changed       broadcaster
-	services      Services      // set before joined is closed
-	joined        chan struct{} // closed once OnJoin has succeeded
+	nodeID         atomic.Uint32
+	view           atomic.Pointer[viewState]
+	undecided      atomic.Pointer[undecidedSlots]
+	undecidedTime  atomic.Pointer[time.Time] // at which undecidedTimer is due
+	lastActivation atomic.Pointer[activationSighting]
+	leaderAddress  atomic.Pointer[string]
+	isClusterFull  atomic.Bool // as the leader last reported
+	isStopping     atomic.Bool
+	changed        broadcaster
+	services       Services      // set before joined is closed
+	joined         chan struct{} // closed once OnJoin has succeeded
 
 	diversionCalls singleflight.Group
 	driveCalls     singleflight.Group
@@ -189,9 +191,17 @@ func (a *Agent) Changed() <-chan struct{} { return a.changed.getChannel() }
 // IsSlotUndecided reports whether set would lose slot under a pending map whose
 // outcome is overdue. That map may be active elsewhere, so the set must not take the write.
 func (a *Agent) IsSlotUndecided(set clustermap.SetID, slot clustermap.Slot) bool {
-	undecided := a.undecided.Load()
-	if undecided == nil || undecided.epoch != a.view.Load().stateVersion.PendingEpoch {
+	view := a.view.Load()
+	if view.stateVersion.PendingEpoch == 0 {
 		return false
+	}
+	undecided := a.undecided.Load()
+	if undecided == nil || undecided.epoch != view.stateVersion.PendingEpoch {
+		// After a pause of the process, a request can come before the timer.
+		if dueTime := a.undecidedTime.Load(); dueTime == nil || time.Now().Before(*dueTime) {
+			return false
+		}
+		undecided = &undecidedSlots{lost: view.active.value.ListLostSlots(view.pending.value)}
 	}
 	return slices.ContainsFunc(undecided.lost[set], func(lost clustermap.Assignment) bool {
 		return lost.Slots.Contains(slot)
@@ -279,7 +289,8 @@ func (a *Agent) installView(next *viewState) {
 			a.undecidedTimer.Stop()
 		}
 		a.undecided.Store(nil)
-		if next.stateVersion.PendingEpoch != 0 {
+		if a.undecidedTime.Store(nil); next.stateVersion.PendingEpoch != 0 {
+			a.undecidedTime.Store(new(time.Now().Add(undecidedTimeout)))
 			a.undecidedTimer = time.AfterFunc(undecidedTimeout, func() {
 				a.markUndecided(next)
 				a.RequestRefresh()
@@ -288,6 +299,9 @@ func (a *Agent) installView(next *viewState) {
 	}
 	if next.settings.value != previous.settings.value {
 		a.receiver.incoming.Store(nil)
+		if next.settings.value != nil && next.settings.value.HasActivatingKey() {
+			a.RequestRefresh() // for MayUsePreviousKey
+		}
 	}
 	if next.active.value != previous.active.value || next.settings.value != previous.settings.value {
 		a.changed.notifyAll()

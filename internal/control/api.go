@@ -65,6 +65,7 @@ const (
 	KindNodeReplace       = controlstate.KindNodeReplace
 	KindDriveReplace      = controlstate.KindDriveReplace
 	KindKeyCreate         = controlstate.KindKeyCreate
+	KindSessionEnd        = controlstate.KindSessionEnd
 	KindKeyRevoke         = controlstate.KindKeyRevoke
 	KindTierAdd           = controlstate.KindTierAdd
 	KindTierRemove        = controlstate.KindTierRemove

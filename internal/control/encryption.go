@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/control/internal/phrase"
 	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/settings"
 )
 
@@ -38,6 +40,31 @@ func (a *Agent) unwrapSecrets(view *viewState) {
 	}
 }
 
+// minActivationDuration lets each node that runs ask the leader once while a key is activating.
+const minActivationDuration = time.Second
+
+// activationSighting is the result of a fetch from the control leader in which a key was activating.
+type activationSighting struct {
+	startTime time.Time
+	settings  *settings.Settings
+}
+
+// MayUsePreviousKey reports whether a request that arrived at arrivalTime precedes the end of the activation that has replaced
+// the generation id of choice. If not, the node had missed that activation, and an operator may have been told that it was complete.
+func (a *Agent) MayUsePreviousKey(ctx context.Context, arrivalTime time.Time, choice clustermap.EncryptionChoice, id record.KeyID) bool {
+	isSighted := func() bool {
+		sighting := a.lastActivation.Load()
+		return sighting != nil && !sighting.startTime.Before(arrivalTime) && sighting.settings.AllowsPreviousKey(choice, id)
+	}
+	if !a.hasJoined() || a.GetMap().GetFormatVersion() < clustermap.FormatVersion6 || isSighted() {
+		return true
+	}
+	if a.GetSettings().AllowsPreviousKey(choice, id) {
+		_ = a.Sync(ctx) // The sighting shows the result.
+	}
+	return isSighted()
+}
+
 // maintainEncryption takes each step of the protocol when it is due, until the term ends.
 func (c *settingsChanger) maintainEncryption() {
 	for c.ctx.Err() == nil {
@@ -52,6 +79,9 @@ func (c *settingsChanger) maintainEncryption() {
 		case s.Settings.NeedsRewrap():
 			err = c.commitOwnChange(c.ctx, settings.RewrapSecrets{})
 		case s.Settings.GetPendingRevision() != 0 && c.waitUntilSetsArchive(s):
+			if s.Settings.HasActivatingKey() {
+				waitForSignal(c.ctx, nil, minActivationDuration)
+			}
 			err = c.commitOwnChange(c.ctx, settings.ActivateKeys{Revision: s.Settings.Revision})
 		case c.isRewrapStored(s):
 			err = c.commitOwnChange(c.ctx, settings.ReleasePreviousRootKey{Revision: s.Settings.GetReleaseRevision()})

@@ -12,7 +12,7 @@ import (
 
 // EncryptionStatus describes the root key and the named keys.
 type EncryptionStatus struct {
-	// IsEncrypting reports whether new bodies are encrypted.
+	// IsEncrypting reports whether all new bodies are encrypted.
 	IsEncrypting bool                 `json:"encrypting"`
 	RootKeyID    encryption.RootKeyID `json:"root_key_id,omitempty"`
 	// NeededRootKeyIDs are the earlier root keys that a node or a restore may still need.
@@ -72,6 +72,9 @@ func describeEncryption(current *settings.Settings) EncryptionStatus {
 	for name, named := range settings.NamedKeys.List(current) {
 		key := NamedKeyStatus{Name: name, ARN: settings.KeyARNPrefix + name, IsPending: named.PendingID != 0,
 			GenerationCount: len(generationTimes[name]), RotationTime: slices.MaxFunc(generationTimes[name], time.Time.Compare)}
+		if name == settings.DefaultKeyName && named.IsActivating() && named.PreviousID == 0 {
+			status.IsEncrypting = false // A node that has missed the activation can still store plain bodies.
+		}
 		if named.ActiveID != 0 {
 			key.ActiveID = named.ActiveID.String()
 		}

@@ -10,7 +10,6 @@ import (
 	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/rpc"
-	"github.com/poolstore/poolstore/internal/settings"
 )
 
 // A change that the sets enforce is logged with its operation unconfirmed, which is recorded again once every set has it.
@@ -26,14 +25,14 @@ const (
 // ErrChangePending means that a set has yet to apply a change of what was asked for.
 var ErrChangePending = rpc.NewError("control.change_pending", "a change is logged, but not every set has applied it")
 
-// changeQuery selects the changes of one kind, and of one subject unless that is empty.
+// changeQuery has the arguments of controlstate.State.FindPendingChanges.
 type changeQuery struct {
 	Kind    controlstate.OperationKind `json:"Kind"`
 	Subject string                     `json:"Subject"`
 }
 
-// ConfirmChanges returns nil if every set has applied the changes of kind that the node's settings had before the call.
-// An empty subject selects those of every key or tier.
+// ConfirmChanges returns nil if every set has applied the changes of subject that the node's settings had before the call.
+// kind is any command for subjects of that type. An empty subject selects all of them.
 func (a *Agent) ConfirmChanges(ctx context.Context, kind controlstate.OperationKind, subject string) error {
 	_, err := queryLeader[struct{}](ctx, a, methodConfirmChanges, changeQuery{kind, subject})
 	return err
@@ -50,11 +49,7 @@ func (c *coordinator) handleConfirmChanges(ctx context.Context, query changeQuer
 
 // confirmChanges waits for the changes that are pending now, and not for later ones.
 func (c *settingsChanger) confirmChanges(ctx context.Context, query changeQuery) error {
-	for _, operation := range c.getState().ListPendingChanges() {
-		isSameKind := operation.Kind == query.Kind || operation.Kind == settings.PublicAccessCommand && query.Kind == controlstate.KindBucketUpdate
-		if !isSameKind || query.Subject != "" && operation.Subject != query.Subject {
-			continue
-		}
+	for _, operation := range c.getState().FindPendingChanges(query.Kind, query.Subject) {
 		if !c.waitUntilApplied(ctx, operation.ID, pendingChangeTimeout) {
 			s := c.getState()
 			lagging := slices.DeleteFunc(s.Map.ListLiveSets(), func(set clustermap.SetID) bool {

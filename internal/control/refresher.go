@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
@@ -123,7 +124,12 @@ func (r *refresher) runRefreshLoop() {
 		}
 		if scheduled := r.takeScheduled(); scheduled != nil {
 			// A refused process fetches too: with the current map, its next start fails at once.
-			scheduled.err = r.fetchView()
+			startTime := time.Now()
+			if scheduled.err = r.fetchView(); scheduled.err == nil {
+				if current := r.agent.GetSettings(); current != nil && current.HasActivatingKey() {
+					r.agent.lastActivation.Store(&activationSighting{startTime, current})
+				}
+			}
 			scheduled.err = cmp.Or(r.config.Transport.GetDuplicateError(), scheduled.err)
 			r.hasFailed.Store(scheduled.err != nil)
 			close(scheduled.done)

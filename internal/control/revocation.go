@@ -63,6 +63,22 @@ func (a *Agent) ConfirmKey(ctx context.Context, keyID string, timeout time.Durat
 	return cmp.Or(a.checkNotRevoked(keyID), err)
 }
 
+// FetchUnknownKey must precede the denial of a key that the node's settings lack. It returns nil once they have the key or its
+// revocation, or the control leader has confirmed them. No set can do that, because `key create` does not wait for every set.
+func (a *Agent) FetchUnknownKey(ctx context.Context, keyID string) error {
+	isKnown := func() bool { return a.GetSettings().GetKey(keyID) != nil || a.checkNotRevoked(keyID) != nil }
+	if !a.hasJoined() || keyID == "" || isKnown() {
+		return nil
+	}
+	syncContext, cancel := context.WithTimeout(ctx, KeyConfirmationTimeout/2)
+	defer cancel()
+	err := a.Sync(syncContext)
+	if err == nil || a.syncWithAnyQuorum(ctx, KeyConfirmationTimeout/2) == nil && isKnown() {
+		return nil
+	}
+	return fmt.Errorf("%w: node %s does not know the access key, and cannot ask the control leader whether it is new", ErrUnavailable, a.config.Name)
+}
+
 // checkNotRevoked decides by the node's own settings.
 func (a *Agent) checkNotRevoked(keyID string) error {
 	if a.GetSettings().CheckNotRevoked(keyID) != nil {

@@ -32,8 +32,17 @@ type settingsChanger struct {
 func (c *settingsChanger) executeSettingsChange(
 	ctx context.Context, request controlstate.LeaderRequest, operation controlstate.Operation,
 ) (controlstate.Operation, error) {
-	if err := c.logSettingsChange(ctx, request, operation); err != nil {
-		return controlstate.Operation{}, err
+	for {
+		err := c.logSettingsChange(ctx, request, operation)
+		if pending, isPending := errors.AsType[*policy.PendingChangeError](err); isPending {
+			if err = c.confirmChanges(ctx, changeQuery{request.Kind, pending.Subject}); err == nil {
+				continue
+			}
+		}
+		if err != nil {
+			return controlstate.Operation{}, err
+		}
+		break
 	}
 	operation, _ = c.getState().FindOperation(request.ID)
 	if operation.State == controlstate.OperationRefused {
@@ -84,8 +93,6 @@ func (c *settingsChanger) logSettingsChange(ctx context.Context, request control
 		scan.Refusal = cmp.Or(c.checkSameRootKey(ctx), c.checkRootKeyLost())
 	case controlstate.KindBucketDelete:
 		checkErr = c.checkBucketUnused(request.Name)
-	case controlstate.KindKeyRevoke: // a refusal would report the key as absent
-		checkErr = c.confirmChanges(ctx, changeQuery{request.Kind, request.Name})
 	case controlstate.KindTierAdd:
 		if needsUnusedTier(c.getState(), &request) { // spares a tier that is in use from the suspension
 			scan.Refusal = c.checkTierUnused(ctx, clustermap.NormalizeTierName(request.Tier.Name), relocationAdvice)

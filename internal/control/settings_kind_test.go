@@ -31,7 +31,7 @@ func (command putLabel) Apply(c *settings.Change) error {
 	if command.Label.Text == "" {
 		return errors.New("the label is empty")
 	}
-	c.Subject, c.NeedsEverySet = command.Name, true
+	c.Subject = command.Name
 	labels.Put(c, command.Name, command.Label)
 	return nil
 }

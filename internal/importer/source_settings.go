@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/encryption"
 	"github.com/poolstore/poolstore/internal/importer/source"
 	"github.com/poolstore/poolstore/internal/settings"
@@ -49,6 +50,10 @@ func (s *Service) allowsEncryptedVersions(options *clustermap.ImportOptions) boo
 
 // selectKey returns the key for the next versions of a bucket, which is that of its default encryption.
 func (s *Service) selectKey(ctx context.Context, bucketName string) (encryption.Key, error) {
+	// No set fences the cluster's own writes.
+	if err := s.config.Agent.ConfirmKey(ctx, "", control.KeyConfirmationTimeout); err != nil {
+		return encryption.Key{}, err
+	}
 	current := s.config.Agent.GetSettings()
 	reference, err := current.SelectKey(settings.Buckets.GetOrZero(current, bucketName).Access.Encryption.EncryptionChoice)
 	if err != nil {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -97,8 +98,9 @@ func (n *Node) newManagementHandler() http.Handler {
 	mux.Handle(admin.PathPrefix, adminHandler)
 	mux.HandleFunc(replication.PathPrefix, n.serveSite)
 	mux.Handle(console.PathPrefix, console.NewHandler(console.Config{
-		Sync: n.agent.Sync, ConfirmKey: n.agent.ConfirmKey,
-		GetSettings: n.agent.GetSettings, GetStatus: n.agent.GetStatus, ListRuns: n.agent.ListRuns,
+		Sync: n.agent.Sync, ConfirmKey: n.agent.ConfirmKey, FetchUnknownKey: n.agent.FetchUnknownKey,
+		ConfirmChanges: n.agent.ConfirmChanges,
+		GetSettings:    n.agent.GetSettings, GetStatus: n.agent.GetStatus, ListRuns: n.agent.ListRuns,
 		ListFailures: adminHandler.ListFailures, GetUsage: adminHandler.GetUsage, EndSession: n.agent.EndSession,
 		GetScrubStatuses: adminHandler.GetScrubStatuses, ListBacklogs: adminHandler.ListBacklogs,
 		SampleLatency: sampler.TakeSample, AuditLog: n.auditLog, Now: n.config.Now,
@@ -158,9 +160,10 @@ func serveLiveness(writer http.ResponseWriter, _ *http.Request) {
 func (n *Node) requirePermission(action auth.Action, handler http.Handler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		id, secret, hasCredential := request.BasicAuth()
+		fetchErr := n.agent.FetchUnknownKey(request.Context(), id)
 		settings := n.agent.GetSettings()
 		key, err := auth.VerifySecret(settings, id, secret, n.config.Now())
-		if err == nil {
+		if err = cmp.Or(fetchErr, err); err == nil {
 			err = n.agent.ConfirmKey(request.Context(), id, control.KeyConfirmationTimeout)
 		}
 		switch {

@@ -30,7 +30,7 @@ type authorization struct {
 
 	action                        *action
 	bucketName, object, versionID string              // object is the prefix of a listing
-	bucketID                      clustermap.BucketID // zero until bindBucket
+	bucket                        *clustermap.Bucket  // by which the request is parsed; nil until bindBucket
 	furtherActions                []auth.Action       // that an argument needs
 	attributes                    *record.Mutable     // that the request stores; nil until authorizeAttributes
 	entryConditions               *catalog.Conditions // of an entry of a batch delete, which replace the request's
@@ -38,6 +38,8 @@ type authorization struct {
 	uploadEncryption *clustermap.EncryptionChoice
 	// defaultEncryption is the bucket's, if the request has taken its key from that.
 	defaultEncryption *clustermap.EncryptionChoice
+	// selectedKey is that of a new version or upload.
+	selectedKey selectedKey
 
 	// version is the selected one, or nil if there is none. It is valid if isVersionKnown is set.
 	version        *catalog.Version
@@ -106,10 +108,12 @@ func (a *authorization) evaluate(current *settings.Settings) (err error) {
 		}
 		a.decision.IsUndetermined = a.decision.IsUndetermined || decision.IsUndetermined
 	}
-	if a.bucketID != 0 {
+	if a.bucket != nil {
 		// The policy of a later bucket with the same name does not decide about this one.
-		if bucket := current.GetBucket(a.bucketName); bucket == nil || bucket.ID != a.bucketID {
+		if bucket := current.GetBucket(a.bucketName); bucket == nil || bucket.ID != a.bucket.ID {
 			return catalog.ErrNoSuchBucket
+		} else if bucket != a.bucket && !a.request.isParsedAlike(a.bucket, bucket) {
+			return errSettingsChanged
 		} else if a.defaultEncryption != nil && *a.defaultEncryption != bucket.Access.Encryption.EncryptionChoice {
 			return errDefaultEncryptionChanged
 		}
@@ -148,7 +152,7 @@ func (a *authorization) evaluatePrimary(current *settings.Settings) (auth.Decisi
 
 // bindBucket ties the decision to the bucket whose ID the request sends.
 func (a *authorization) bindBucket(ctx context.Context, bucket *clustermap.Bucket) error {
-	if a.bucketID = bucket.ID; a.settings != nil && a.settings.GetBucket(a.bucketName) == bucket {
+	if a.bucket = bucket; a.settings != nil && a.settings.GetBucket(a.bucketName) == bucket {
 		return nil
 	}
 	return a.decide(ctx)
@@ -209,6 +213,9 @@ func (a *authorization) Authorize(ctx context.Context, isOutdated bool) (grant c
 	if err == nil && a.settings != a.handler.cluster.GetSettings() {
 		err = a.decide(ctx)
 	}
+	if err == nil {
+		err = a.checkSelectedKey(ctx)
+	}
 	if err != nil {
 		return grant, 0, err
 	}
@@ -223,7 +230,11 @@ func (a *authorization) Authorize(ctx context.Context, isOutdated bool) (grant c
 }
 
 func (a *authorization) getTarget() catalog.Target {
-	return catalog.Target{Bucket: a.bucketID, Key: a.object, AccessKey: a.request.identity.GetName(), Authorizer: a}
+	target := catalog.Target{Key: a.object, AccessKey: a.request.identity.GetName(), Authorizer: a}
+	if a.bucket != nil {
+		target.Bucket = a.bucket.ID
+	}
+	return target
 }
 
 // lookUpVersion reads the selected version or marker, and finishes the decision with what it finds.

@@ -65,13 +65,16 @@ func (h *Handler) selectEncryptionKey(r *request) (record.KeyReference, error) {
 		r.access.defaultEncryption = &r.bucket.Access.Encryption.EncryptionChoice
 		choice = *r.access.defaultEncryption
 	}
-	key, err := h.cluster.GetSettings().SelectKey(choice)
+	current := h.cluster.GetSettings()
+	key, err := current.SelectKey(choice)
 	if err != nil && !r.areSettingsConfirmed.Load() { // The key may be new.
 		if err := r.access.confirmSettings(r.Context()); err != nil {
 			return key, err
 		}
-		return h.cluster.GetSettings().SelectKey(choice)
+		current = h.cluster.GetSettings()
+		key, err = current.SelectKey(choice)
 	}
+	r.access.selectedKey = selectedKey{current, choice, key.ID}
 	return key, err
 }
 

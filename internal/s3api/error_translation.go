@@ -70,6 +70,7 @@ var translations = []struct {
 	{iam.ErrMalformed, errMalformedPolicy},
 	{sdkattempt.ErrSuperseded, errServiceUnavailable.withMessage("")},
 	{sdkattempt.ErrOvertaken, errServiceUnavailable.withMessage("")},
+	{errSettingsChanged, errServiceUnavailable.withMessage("")},
 	{sdkattempt.ErrTooOld, errServiceUnavailable.withMessage("")},
 
 	{auth.ErrMissingCredentials, errAccessDenied},

@@ -25,6 +25,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/objects"
+	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/sdkattempt"
 	"github.com/poolstore/poolstore/internal/settings"
 	"github.com/poolstore/poolstore/internal/sts"
@@ -71,6 +72,8 @@ type Config struct {
 	Logger         *slog.Logger
 	Registerer     prometheus.Registerer
 	Now            func() time.Time
+	// MayUsePreviousKey is that of control.Agent.
+	MayUsePreviousKey func(ctx context.Context, arrivalTime time.Time, choice clustermap.EncryptionChoice, id record.KeyID) bool
 	// GetRecentPause is that of rpc.Transport.
 	GetRecentPause func() (waitDuration, drainDuration time.Duration)
 }
@@ -78,32 +81,33 @@ type Config struct {
 // Handler is the S3 endpoint of one node. It must not be placed behind an
 // http.ServeMux, which redirects paths that are legal object keys.
 type Handler struct {
-	replicator      Replicator
-	faults          *fault.Registry
-	cluster         Cluster
-	objects         *objects.Service
-	quotas          *usage.Quotas
-	meter           *usage.Meter
-	region          string
-	hostSuffixes    []string
-	trustedProxies  []netip.Prefix
-	logger          *slog.Logger
-	auditLog        *audit.Log
-	warningLimiter  *rate.Limiter // an outage fails thousands of requests a second
-	now             func() time.Time
-	getRecentPause  func() (waitDuration, drainDuration time.Duration)
-	verifier        *auth.Verifier
-	routes          routeTable
-	stsRoutes       map[string]*stsRoute
-	providers       sts.Providers
-	resumeKeyCipher cipher.AEAD
-	admission       *admission
-	metrics         *metrics
-	observeLatency  func(time.Duration)
-	clockOffsets    sdkattempt.ClockOffsets
-	lastRequestID   atomic.Uint64
-	settingsFetch   settingsFetch
-	confirmation    wait.SharedCall[struct{}]
+	replicator        Replicator
+	faults            *fault.Registry
+	cluster           Cluster
+	objects           *objects.Service
+	quotas            *usage.Quotas
+	meter             *usage.Meter
+	region            string
+	hostSuffixes      []string
+	trustedProxies    []netip.Prefix
+	logger            *slog.Logger
+	auditLog          *audit.Log
+	warningLimiter    *rate.Limiter // an outage fails thousands of requests a second
+	now               func() time.Time
+	mayUsePreviousKey func(context.Context, time.Time, clustermap.EncryptionChoice, record.KeyID) bool
+	getRecentPause    func() (waitDuration, drainDuration time.Duration)
+	verifier          *auth.Verifier
+	routes            routeTable
+	stsRoutes         map[string]*stsRoute
+	providers         sts.Providers
+	resumeKeyCipher   cipher.AEAD
+	admission         *admission
+	metrics           *metrics
+	observeLatency    func(time.Duration)
+	clockOffsets      sdkattempt.ClockOffsets
+	lastRequestID     atomic.Uint64
+	settingsFetch     settingsFetch
+	confirmation      wait.SharedCall[struct{}]
 }
 
 // NewHandler returns a Handler.
@@ -111,30 +115,34 @@ func NewHandler(config Config) *Handler {
 	if config.Now == nil {
 		config.Now = time.Now
 	}
+	if config.MayUsePreviousKey == nil {
+		config.MayUsePreviousKey = func(context.Context, time.Time, clustermap.EncryptionChoice, record.KeyID) bool { return false }
+	}
 	if config.GetRecentPause == nil {
 		config.GetRecentPause = func() (time.Duration, time.Duration) { return 0, 0 }
 	}
 	handler := &Handler{
-		faults:          config.Faults,
-		cluster:         config.Cluster,
-		objects:         config.Objects,
-		quotas:          config.Quotas,
-		meter:           config.Meter,
-		replicator:      config.Replicator,
-		region:          cmp.Or(config.Region, defaultRegion),
-		hostSuffixes:    buildHostSuffixes(config.Domains),
-		trustedProxies:  config.TrustedProxies,
-		logger:          cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		auditLog:        config.AuditLog,
-		warningLimiter:  rate.NewLimiter(10, 100),
-		now:             config.Now,
-		getRecentPause:  config.GetRecentPause,
-		verifier:        auth.NewVerifier(auth.Config{GetSettings: config.Cluster.GetSettings, Now: config.Now}),
-		observeLatency:  config.ObserveLatency,
-		routes:          newRouteTable(),
-		stsRoutes:       newSTSRoutes(),
-		admission:       newAdmission(config.Limits),
-		resumeKeyCipher: newResumeKeyCipher(config.TokenSecret),
+		faults:            config.Faults,
+		cluster:           config.Cluster,
+		objects:           config.Objects,
+		quotas:            config.Quotas,
+		meter:             config.Meter,
+		replicator:        config.Replicator,
+		region:            cmp.Or(config.Region, defaultRegion),
+		hostSuffixes:      buildHostSuffixes(config.Domains),
+		trustedProxies:    config.TrustedProxies,
+		logger:            cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		auditLog:          config.AuditLog,
+		warningLimiter:    rate.NewLimiter(10, 100),
+		now:               config.Now,
+		mayUsePreviousKey: config.MayUsePreviousKey,
+		getRecentPause:    config.GetRecentPause,
+		verifier:          auth.NewVerifier(auth.Config{GetSettings: config.Cluster.GetSettings, Now: config.Now}),
+		observeLatency:    config.ObserveLatency,
+		routes:            newRouteTable(),
+		stsRoutes:         newSTSRoutes(),
+		admission:         newAdmission(config.Limits),
+		resumeKeyCipher:   newResumeKeyCipher(config.TokenSecret),
 	}
 	handler.metrics = newMetrics(config.Registerer, handler.admission)
 	// A random start keeps the IDs of different nodes apart; the top bit fixes their width.
@@ -212,7 +220,7 @@ func (h *Handler) serveRequest(r *request) error {
 	h.attachWrite(r)
 	h.attachOrigin(r)
 	h.admission.attachWaiter(r)
-	err := r.route.serve(h, r)
+	err := h.serveRoute(r)
 	h.delayRefusal(r, err)
 	if errors.Is(err, catalog.ErrNoSuchBucket) && !r.settingsAreCurrent {
 		return h.retryRecreatedBucket(r)
@@ -259,7 +267,7 @@ func (h *Handler) retryRecreatedBucket(r *request) (err error) {
 	if r.receivedBytes > 0 || r.status != 0 {
 		return errServiceUnavailable.withMessage("The bucket was recreated during the request; retry it.")
 	}
-	return r.route.serve(h, r)
+	return h.serveRoute(r)
 }
 
 func (h *Handler) authenticateRequest(r *request) error {
@@ -288,10 +296,15 @@ func (h *Handler) retryUnknownKey(r *request, authenticate func() error) error {
 	if err := authenticate(); !errors.Is(err, auth.ErrUnknownAccessKey) {
 		return err
 	}
-	if err := h.syncSettings(r, syncTimeout); err != nil {
-		return err
+	syncErr := h.syncSettings(r, syncTimeout)
+	if syncErr != nil && h.syncWithAnyQuorum(r.Context()) != nil {
+		return syncErr
 	}
-	return authenticate()
+	err := authenticate()
+	if errors.Is(err, auth.ErrUnknownAccessKey) { // A set can lack a new key, so only the control leader can confirm that.
+		return cmp.Or(syncErr, err)
+	}
+	return err
 }
 
 // authorizeRequest checks the route's action and resolves the bucket.

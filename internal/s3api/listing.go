@@ -124,6 +124,8 @@ func (h *Handler) startSequenceListing(r *request, mode catalog.ListMode, rootNa
 		var ok bool
 		if mode == catalog.ListUploads && idMarker != "" { // an upload is never null or imported
 			list.AfterVersion.Sequence, ok = record.ParseID(idMarker)
+		} else if err := r.access.confirmVersionID(r.Context(), idMarker); err != nil {
+			return nil, err
 		} else {
 			list.AfterVersion, ok = catalog.ParseBucketSelector(r.bucket, idMarker)
 		}

@@ -65,6 +65,9 @@ func (h *Handler) findCopySource(r *request, source copySource, copiesTags bool)
 	if err != nil {
 		return nil, err
 	}
+	if err := access.confirmVersionID(r.Context(), source.versionID); err != nil {
+		return nil, err
+	}
 	selector, err := parseVersionID(bucket, source.versionID)
 	if err != nil {
 		return nil, err

@@ -147,6 +147,11 @@ func (h *Handler) deleteObjects(r *request) error {
 	if slices.ContainsFunc(document.Object, func(entry deleteEntryXML) bool { return entry.Key == "" }) {
 		return errMalformedXML.withMessage("Every Object needs a Key.")
 	}
+	for _, entry := range document.Object {
+		if err := r.access.confirmVersionID(r.Context(), *cmp.Or(entry.VersionID, new(""))); err != nil {
+			return err
+		}
+	}
 	var response deleteResultXML
 	deletes := make([]catalog.DeleteRequest, 0, len(document.Object))
 	names := make([]versionNameXML, 0, len(document.Object))
@@ -155,7 +160,9 @@ func (h *Handler) deleteObjects(r *request) error {
 		if err == nil {
 			err = h.authorizeDeleteEntry(r, name, bypass, &converted)
 		}
-		if err != nil {
+		if errors.Is(err, errSettingsChanged) {
+			return err
+		} else if err != nil {
 			h.addDeleteResult(r, &response, name, catalog.WriteResult{}, err)
 			continue
 		}
@@ -166,7 +173,7 @@ func (h *Handler) deleteObjects(r *request) error {
 		h.addDeleteResult(r, &response, names[index], result.WriteResult, result.Err)
 		if errors.Is(result.Err, catalog.ErrNoSuchBucket) {
 			bucketErr = result.Err
-		} else if errors.Is(result.Err, sdkattempt.ErrOvertaken) {
+		} else if errors.Is(result.Err, sdkattempt.ErrOvertaken) || errors.Is(result.Err, errSettingsChanged) {
 			refusal = result.Err
 		}
 	}

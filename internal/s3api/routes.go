@@ -82,7 +82,7 @@ func newRouteTable() routeTable {
 		{"GetBucketTagging", get, "tagging", readBucket(iam.GetBucketTagging), current, (*Handler).getBucketTagging},
 		{"PutBucketTagging", put, "tagging", manageBucket(iam.PutBucketTagging), current, (*Handler).putBucketTagging},
 		{"DeleteBucketTagging", del, "tagging", manageBucket(iam.PutBucketTagging), current, (*Handler).deleteBucketTagging},
-		{"GetBucketCors", get, "cors", readBucket(iam.GetBucketCORS), current, (*Handler).getBucketCORS},
+		{"GetBucketCors", get, "cors", readBucket(iam.GetBucketCORS), applied, (*Handler).getBucketCORS},
 		{"PutBucketCors", put, "cors", manageBucket(iam.PutBucketCORS), current, (*Handler).putBucketCORS},
 		{"DeleteBucketCors", del, "cors", manageBucket(iam.PutBucketCORS), current, (*Handler).deleteBucketCORS},
 		{"GetBucketLifecycleConfiguration", get, "lifecycle", readBucket(iam.GetLifecycleConfiguration), applied, (*Handler).getBucketLifecycle},

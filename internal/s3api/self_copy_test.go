@@ -72,6 +72,7 @@ func (f *selfCopyFixture) getObject() *httptest.ResponseRecorder {
 
 // copyDuring calls write after a copy of the key onto itself has read its source, and before it commits.
 func (f *selfCopyFixture) copyDuring(sourceQuery string, write func(), headers ...string) *httptest.ResponseRecorder {
+	f.copier.committed.Store(f.committed.Load()) // for when the set tells it of a change of the versioning
 	if f.isMoving {
 		f.cluster.HandOff(catalogtest.GetAllSlots(), 2)
 	}

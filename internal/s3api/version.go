@@ -33,6 +33,9 @@ func (r *request) parseVersionParameter() (catalog.Selector, error) {
 	if versionID == "" && r.query.Has("versionId") {
 		return catalog.Selector{}, errInvalidArgument.withMessage("The version ID is empty.")
 	}
+	if err := r.access.confirmVersionID(r.Context(), versionID); err != nil {
+		return catalog.Selector{}, err
+	}
 	return parseVersionID(r.bucket, versionID)
 }
 

@@ -164,7 +164,6 @@ func (command SetKeyPolicy) Apply(c *Change) error {
 		return err
 	}
 	c.PutKey(key)
-	c.NeedsEverySet = true
 	return nil
 }
 
@@ -174,11 +173,11 @@ type RevokeKey struct{ ID string }
 // Apply implements Command.
 func (command RevokeKey) Apply(c *Change) error {
 	revoked := c.GetKey(command.ID)
-	if revoked == nil {
+	if c.Subject = command.ID; revoked == nil {
 		return fmt.Errorf("access key %q does not exist; `poolstore key list` shows the keys", command.ID)
 	}
 	c.RevokeKeyUnchecked(command.ID)
-	if c.NeedsEverySet = true; !isPermanentAdministrator(revoked) {
+	if !isPermanentAdministrator(revoked) {
 		return nil
 	}
 	for _, key := range c.ListKeys() {

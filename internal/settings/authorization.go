@@ -12,7 +12,8 @@ import (
 //
 //   - the entry of the principal in keySummaries, which is stored again with each change of a key or a role;
 //   - that of a session's issuer;
-//   - BucketSummary.AccessRevision.
+//   - BucketSummary.AccessRevision;
+//   - from format version 6, the entry of requestFences.
 //
 // A change of those returns after every set has applied it. So no later request is decided by the old values.
 
@@ -41,7 +42,7 @@ func (s *Settings) CheckAuthorization(principal, issuer string, bucket *BucketSu
 			return ErrAuthorizationOutdated
 		}
 	}
-	if bucket.AccessRevision > revision {
+	if bucket.AccessRevision > revision || s.fenceRevision > revision {
 		return ErrAuthorizationOutdated
 	}
 	return nil
@@ -85,12 +86,15 @@ type SetQuota struct {
 	Bytes  int64  `json:"bytes"`
 }
 
-// PublicAccessCommand is the name of SetPublicAccess. A name that starts with "bucket " would denote an S3 request.
-const PublicAccessCommand = "public-access"
+// The names of SetPublicAccess and SetQuota. A name that starts with "bucket " would denote an S3 request.
+const (
+	PublicAccessCommand = "public-access"
+	QuotaCommand        = "quota"
+)
 
 func init() {
 	DefineCommand[AccessDefaults]("cluster public-access")
-	DefineCommand[SetQuota]("quota")
+	DefineCommand[SetQuota](QuotaCommand)
 	DefineCommand[SetPublicAccess](PublicAccessCommand)
 }
 
@@ -130,6 +134,5 @@ func (c *Change) editBucket(name, feature string, edit func(*clustermap.Bucket))
 	edited := *current
 	edit(&edited)
 	c.PutBucket(edited)
-	c.NeedsEverySet = true
 	return nil
 }

@@ -44,7 +44,7 @@ type BucketSummary struct {
 	Events      *EventRules         `json:"Events,omitempty"`      // from format version 5
 	Replication *ReplicationSummary `json:"Replication,omitempty"` // likewise
 	IsMirror    bool                `json:"IsMirror,omitempty"`    // likewise; the bucket has a clustermap.Mirror
-	// AccessRevision is the revision that last changed which requests the bucket's policy and quota allow, or zero.
+	// AccessRevision is the revision that last changed how gateways decide the bucket's requests, or zero.
 	AccessRevision uint64 `json:"AccessRevision,omitempty"`
 }
 
@@ -81,7 +81,7 @@ func (c *Change) deriveAccessRevision(previous, next *clustermap.Bucket) uint64 
 	switch {
 	case previous == nil || next == nil:
 		return 0 // No gateway knows the ID of a new bucket from an earlier revision.
-	case previous.Access.DecidesLike(&next.Access):
+	case isDecidedAlike(*previous, *next, c.format):
 		return c.GetBucketSummary(previous.ID).AccessRevision
 	}
 	return c.Revision
@@ -177,6 +177,5 @@ func (command UpdateBucket) Apply(c *Change) error {
 		return err
 	}
 	c.PutBucket(updated)
-	c.NeedsEverySet = true
 	return nil
 }

@@ -23,9 +23,6 @@ type Change struct {
 	Epoch clustermap.Epoch
 	// Subject is set by a Command, for the history of operations.
 	Subject string
-	// NeedsEverySet is set by a Command if a set that lacks the change would contradict a report of it.
-	// The command then stays pending until every set has applied it.
-	NeedsEverySet bool
 
 	base        *Settings
 	format      clustermap.FormatVersion
@@ -56,6 +53,7 @@ func (c *Change) IsEmpty() bool { return len(c.changedKeys) == 0 && c.err == nil
 
 // Commit returns the new revision, and ends the use of c.
 func (c *Change) Commit() (*Settings, error) {
+	c.raiseFence()
 	next := c.Settings
 	if c.Settings = nil; c.err != nil {
 		return nil, c.err

@@ -3,7 +3,9 @@ package settings
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"reflect"
+	"slices"
 
 	"github.com/poolstore/poolstore/internal/codec"
 )
@@ -32,6 +34,9 @@ func DefineInternalCommand[T Command](name string) {
 	DefineCommand[T](name)
 	internalCommands[name] = true
 }
+
+// ListCommands returns the names of DefineCommand in order.
+func ListCommands() []string { return slices.Sorted(maps.Keys(commandTypes)) }
 
 // IsInternalCommand reports whether the admin API must not pass the named command on.
 func IsInternalCommand(name string) bool { return internalCommands[name] }

@@ -22,6 +22,7 @@ import (
 //
 //   - No command deletes an entry of EncryptionKeys, or changes its material.
 //   - A new key is pending. The control leader activates it once every set has stored and archived it.
+//     It stays pending until every set has the activation too, and so refuses the writes of a node that has missed it.
 //   - A set refuses settings that lack one of its keys, as those of a control group that has lost a part of its log may.
 //     The sender then adds the set's keys with RecoverKeys, so a recovery yields the union.
 //
@@ -93,10 +94,31 @@ type EncryptionKey struct {
 	Material     string    `json:"material"`
 }
 
-// NamedKey has the IDs of two generations. Either may be zero.
+// NamedKey has the IDs of a key's current generations. Each may be zero.
 type NamedKey struct {
 	ActiveID  record.KeyID `json:"active_id,omitempty"`  // encrypts new bodies
 	PendingID record.KeyID `json:"pending_id,omitempty"` // replaces ActiveID once every set has archived it
+	// PreviousID is the ActiveID that an activation has replaced, while IsActivating. It needs format version 6.
+	PreviousID record.KeyID `json:"previous_id,omitempty"`
+}
+
+// IsActivating reports whether some set may still accept new bodies under PreviousID.
+func (k NamedKey) IsActivating() bool { return k.PendingID != 0 && k.PendingID == k.ActiveID }
+
+// HasActivatingKey reports whether NamedKey.IsActivating holds for any key.
+func (s *Settings) HasActivatingKey() bool {
+	for _, named := range NamedKeys.List(s) {
+		if named.IsActivating() {
+			return true
+		}
+	}
+	return false
+}
+
+// AllowsPreviousKey reports whether id, which is zero for none, is the generation for requested whose replacement is not complete.
+func (s *Settings) AllowsPreviousKey(requested clustermap.EncryptionChoice, id record.KeyID) bool {
+	named := NamedKeys.GetOrZero(s, cmp.Or(ParseKeyName(requested.KMSKeyID), DefaultKeyName))
+	return named.IsActivating() && named.PreviousID == id
 }
 
 // GetEncryption returns the state of the root key.
@@ -194,7 +216,8 @@ func (c *Change) StartWithEncryption() error {
 	if c.rootKeys == nil || c.format < clustermap.FormatVersion5 {
 		return nil
 	}
-	return cmp.Or(RotateKeys{}.Apply(c), ActivateKeys{Revision: c.Revision}.Apply(c))
+	activate := ActivateKeys{Revision: c.Revision}
+	return cmp.Or(RotateKeys{}.Apply(c), activate.Apply(c), activate.Apply(c))
 }
 
 // The commands of encryption that operators send.
@@ -272,6 +295,7 @@ type (
 	// ReleasePreviousRootKey ends a change of the root key. Every node has stored Revision of the settings, and every set has archived it.
 	ReleasePreviousRootKey struct{ Revision uint64 }
 	// ActivateKeys activates the pending keys that Revision of the settings has, which every set has stored and archived.
+	// From format version 6 that takes two of them, and the keys stay pending until the second.
 	ActivateKeys struct{ Revision uint64 }
 	// RecoverKeys adds those of Keys that the settings lack. The newest one with a lost name becomes pending.
 	RecoverKeys struct {
@@ -339,20 +363,32 @@ func (s *Settings) CheckEveryKey() error {
 
 // GetPendingRevision returns the lowest revision that has a pending key, or zero if no key is pending.
 func (s *Settings) GetPendingRevision() (revision uint64) {
-	for _, named := range NamedKeys.List(s) {
+	for name, named := range NamedKeys.List(s) {
 		if named.PendingID != 0 {
-			stored := EncryptionKeys.GetRevision(s, named.PendingID.String())
+			stored := s.getPendingRevision(name, named)
 			revision = min(cmp.Or(revision, stored), stored)
 		}
 	}
 	return revision
 }
 
+// getPendingRevision returns the revision that every set needs before the next step of a pending key.
+func (s *Settings) getPendingRevision(name string, named *NamedKey) uint64 {
+	if named.IsActivating() {
+		return NamedKeys.GetRevision(s, name)
+	}
+	return EncryptionKeys.GetRevision(s, named.PendingID.String())
+}
+
 // Apply implements Command.
 func (command ActivateKeys) Apply(c *Change) error {
 	for name, named := range NamedKeys.List(c.clone()) {
-		if named.PendingID != 0 && EncryptionKeys.GetRevision(c.Settings, named.PendingID.String()) <= command.Revision {
+		switch {
+		case named.PendingID == 0 || c.getPendingRevision(name, named) > command.Revision:
+		case named.IsActivating() || c.format < clustermap.FormatVersion6:
 			NamedKeys.Put(c, name, NamedKey{ActiveID: named.PendingID})
+		default:
+			NamedKeys.Put(c, name, NamedKey{ActiveID: named.PendingID, PendingID: named.PendingID, PreviousID: named.ActiveID})
 		}
 	}
 	return nil

@@ -57,7 +57,7 @@ func deriveFromRole(c *Change, previous, next *Role) {
 
 // derivePrincipal makes every set refuse the requests that were authorized before this change of a role or a provider.
 func (c *Change) derivePrincipal(name string, exists bool) {
-	if c.NeedsEverySet = true; exists {
+	if exists {
 		keySummaries.Put(c, name, KeySummary{})
 	} else {
 		keySummaries.Delete(c, name)
@@ -137,7 +137,6 @@ func (command CreateRole) Apply(c *Change) error {
 	case !existing.isEquivalent(&command.RoleSpec):
 		return fmt.Errorf("role %s already exists with other settings; `poolstore role update` replaces them", command.Name)
 	}
-	c.NeedsEverySet = true // also for a repetition, whose first run may still be pending
 	return nil
 }
 

@@ -41,6 +41,7 @@ type Settings struct {
 	byteCount, setByteCount int
 	summaryByteCount        int                  // the part of setByteCount that is in bucketSummaries
 	rootKeys                *encryption.RootKeys // may be nil
+	fenceRevision           uint64               // that of the entry of requestFences, which every request reads
 	lockedCount             int                  // of the entries that fail CheckRootKey
 }
 
@@ -109,6 +110,9 @@ func (s *Settings) clone() *Settings {
 
 // setEntry deletes key if next is nil.
 func (s *Settings) setEntry(key entryKey, next *entry) {
+	if key.Kind == requestFenceKind {
+		s.fenceRevision = cmp.Or(next, &entry{}).revision
+	}
 	var previous *entry
 	if next == nil {
 		_, previous, _ = s.entries.Delete(key)

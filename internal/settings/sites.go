@@ -25,9 +25,12 @@ var ErrReplicated = rpc.NewError("control.replicated", "bucket is replicated")
 var Sites = DefineKind(Definition{Number: 38, Name: "site", MinFormat: clustermap.FormatVersion5}, deriveFromSite).
 	withSecrets(func(site *Site) []*string { return []*string{&site.SecretKey} })
 
+// RemoveSiteCommand is the name of RemoveSite.
+const RemoveSiteCommand = "site remove"
+
 func init() {
 	DefineCommand[AddSite]("site add")
-	DefineCommand[RemoveSite]("site remove")
+	DefineCommand[RemoveSite](RemoveSiteCommand)
 }
 
 // Site is another poolstore cluster, with which buckets are replicated.
@@ -135,7 +138,7 @@ func (command AddSite) Apply(c *Change) error {
 			return fmt.Errorf("the URL leads to another cluster, and %w", err)
 		}
 	}
-	c.Subject, c.NeedsEverySet = site.Name, previous != nil
+	c.Subject = site.Name
 	Sites.Put(c, site.Name, site)
 	return nil
 }

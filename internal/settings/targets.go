@@ -41,9 +41,12 @@ var (
 	backlogDrops = DefineKind[uint64](Definition{Number: 37, Name: "dropped backlog", MinFormat: clustermap.FormatVersion5}, nil)
 )
 
+// RemoveTargetCommand is the name of RemoveTarget.
+const RemoveTargetCommand = "target remove"
+
 func init() {
 	DefineCommand[AddTarget]("target add")
-	DefineCommand[RemoveTarget]("target remove")
+	DefineCommand[RemoveTarget](RemoveTargetCommand)
 	DefineCommand[DropBacklog]("target drop-backlog")
 }
 
@@ -139,8 +142,7 @@ func (command AddTarget) Apply(c *Change) error {
 	if err := target.Validate(); err != nil {
 		return err
 	}
-	c.Subject, c.NeedsEverySet = target.Name, Targets.Get(c.Settings, target.Name) != nil
-	if !c.NeedsEverySet && Targets.Count(c.Settings) >= MaxTargets {
+	if c.Subject = target.Name; Targets.Get(c.Settings, target.Name) == nil && Targets.Count(c.Settings) >= MaxTargets {
 		return fmt.Errorf("the cluster has the maximum of %d targets", MaxTargets)
 	}
 	Targets.Put(c, target.Name, target)
@@ -185,7 +187,7 @@ func (command DropBacklog) Apply(c *Change) error {
 	if !targetNamePattern.MatchString(name) {
 		return newTargetNameError(name)
 	}
-	c.Subject, c.NeedsEverySet = name, true
+	c.Subject = name
 	if command.Bucket != "" {
 		bucket := c.GetBucket(command.Bucket)
 		if bucket == nil {

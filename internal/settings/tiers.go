@@ -65,7 +65,6 @@ func (command AddTier) Apply(c *Change) error {
 		return fmt.Errorf("tier %s already exists with another bucket or prefix; choose another name", tier.Name)
 	}
 	c.PutTier(tier)
-	c.NeedsEverySet = old != nil
 	return nil
 }
 

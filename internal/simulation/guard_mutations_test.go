@@ -118,6 +118,15 @@ func listGuardGroups() []guardGroup {
 			{"term := s.set.group.GetLeaderTerm()", "term := s.set.group.GetLeaderTerm()\nif s.current != nil && term != 0 { s.current.term = term }"},
 			{"statemachine.SetKeyWriteTime(w.entry, s.set.server.config.Now().UnixNano())", "_ = statemachine.SetKeyWriteTime"},
 		}},
+		{"settings", "node StaleGateway|RotationRefuses", [][2]string{
+			{" || s.fenceRevision > revision", ""},
+		}},
+		{"control", "node RotationRefuses", [][2]string{
+			{"a.RequestRefresh() // for MayUsePreviousKey", ""},
+		}},
+		{"catalog/catalogserver", "GivenAway", [][2]string{
+			{"assignment.Owner != s.ID() && assignment.Epoch > s.store", "false && assignment.Epoch > s.store"},
+		}},
 		{"catalog/catalogserver", "s3api ItsClientsLaterWrite", [][2]string{
 			{"t.history.MarkIncomplete(s.set.server.config.Now())", ""},
 			{"q.storedChange.Time = changeTime", "q.storedChange.Time, _ = time.Time{}, changeTime"},

@@ -1,26 +1,24 @@
-# Open: a stale gateway stores a plain body after encryption has begun
+# A stale gateway stored a plain body after encryption had begun
 
-**Found by** a model's [review](../reviews/routes-and-encryption.md), and then reproduced in memory.
+**Found by** a model's [review](../reviews/routes-and-encryption.md). Another model showed the same for a rotation, with a paused node on real processes.
 
-**How it shows.** A node's link to the control leader fails, with no tunnel, before an existing cluster begins to encrypt. `encryption status` says that new bodies are encrypted, and names no waiting node.
-A PUT through that node without an encryption header then gets 200, and its body is plain on the drives. That breaks a [guarantee](../../docs/guarantees.md). Nothing is lost.
+**How it showed.** A node missed the start of encryption or a rotation. The command had returned, and the node's next PUTs stored plain bodies, or used the previous generation.
 
-| Question | Observed |
+**Cause.** A set refused a request only if its bucket's policy or its principal had changed. The activation of a key changed neither, and was reported before any set had it.
+
+**Fix.** An activation raises [the fence](bug-fencing-was-opt-in.md), and its key stays pending until every set has that. A gateway whose key has been replaced starts the request again, or answers 503 if it has read the body.
+
+An upload that began on a current node before the rotation must not fail, but it reaches the set with the same old key.
+
+| Option | Why not |
 |---|---|
-| Does a response claim encryption? | No. Neither the PUT nor a HEAD has `x-amz-server-side-encryption`. |
-| How many bodies? | One of 12 sequential PUTs. The set's reply has its settings revision, so the node fetches the settings. |
-| For how long? | An idle node was still stale after 10 simulated minutes, in 3 of 3 runs. |
-| A PUT that asks for `AES256`? | It is encrypted, because the node confirms its settings before it would refuse. |
+| Refuse both | Every rotation would fail the uploads in progress. |
+| Confirm the settings before each PUT | A round trip for each write. |
+| Compare the arrival with the time of the activation | It needs two nodes' clocks. |
+| **A node that sees an activation asks the control leader once. If the key is still pending then, the requests that arrived earlier precede the end of the rotation.** | Chosen. |
 
-By reading, concurrent first writes are all plain, and so is every part of an upload that such a write creates.
+An import's worker confirms its settings before each batch, because no set fences the cluster's own writes. That has no test.
 
-**Cause.** `SelectKey` returns no key and no error while the node's settings do not encrypt. A set refuses a request whose bucket or access key has changed since its authorization, and the start of encryption changes neither.
+**Cost.** `encryption rotate` and `create-key` take a second and one wait for the archives more. A stale node's first PUTs get 503. It needs format version 6.
 
-**Not fixed,** because it was reproduced after the release's code was frozen.
-
-| Fix | Verdict |
-|---|---|
-| A node that has a root key, and whose settings do not encrypt, confirms them in `selectEncryptionKey` before it selects no key. | Preferred. It changes no format, and costs a round trip for each write only between that node's restart and the start of encryption. It does not cover a node without a root key that `encryption rotate` could not reach. |
-| `encryption status` names the nodes that lack the activating revision, and says that new bodies are encrypted only once there is none. | Needed too, for that node. |
-
-**Tests.** `TestKnownIssueStaleGatewayStoresAPlainBodyAfterEncryptionBegins`, an expected failure, and `TestStaleGatewayEncryptsOnRequestAfterEncryptionBegins`.
+**Tests.** `TestStaleGatewayStoresNoPlainBodyAfterEncryptionBegins`, `TestStaleGatewayCreatesNoPlainUploadAfterEncryptionBegins`, `TestRotationRefusesOnlyTheUploadsThatBeginAfterItOnAStaleNode`.

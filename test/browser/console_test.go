@@ -189,9 +189,11 @@ func openLargeConsole(t *testing.T, isLeaderLost *atomic.Bool, buckets ...admin.
 	b := startBrowser(t)
 	keys := settingstest.BuildWithKeys(clustermap.AccessKey{ID: "admin", Secret: "secret", Permission: clustermap.PermissionAdmin})
 	server := httptest.NewTLSServer(console.NewHandler(console.Config{
-		Sync:        func(context.Context) error { return nil },
-		ConfirmKey:  func(context.Context, string, time.Duration) error { return nil },
-		GetSettings: func() *settings.Settings { return keys },
+		Sync:            func(context.Context) error { return nil },
+		FetchUnknownKey: func(context.Context, string) error { return nil },
+		ConfirmChanges:  func(context.Context, control.OperationKind, string) error { return nil },
+		ConfirmKey:      func(context.Context, string, time.Duration) error { return nil },
+		GetSettings:     func() *settings.Settings { return keys },
 		GetStatus: func(context.Context) (control.ClusterStatus, error) {
 			if isLeaderLost.Load() {
 				return control.ClusterStatus{}, control.ErrUnavailable

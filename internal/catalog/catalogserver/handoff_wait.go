@@ -2,6 +2,7 @@ package catalogserver
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -52,4 +53,20 @@ func (s *Set) waitForHandoff(ctx context.Context, isPending func() bool) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// checkSlotKept refuses a write of a slot that the node's map has taken from the set, or may have, although no seal is logged.
+// The command that changed the map can have returned, and a partition can keep the seal away for any time.
+func (s *Set) checkSlotKept(slot clustermap.Slot) error {
+	config := &s.server.config
+	// A pending map becomes the active one, so it is checked first.
+	if config.IsSlotUndecided != nil && config.IsSlotUndecided(s.ID(), slot) {
+		return fmt.Errorf("%w: the map change that moves slot %d is undecided", catalog.ErrUnavailable, slot)
+	}
+	if clusterMap := config.View.GetMap(); clusterMap != nil {
+		if assignment := clusterMap.GetAssignment(slot); assignment.Owner != s.ID() && assignment.Epoch > s.store.GetSlotState(slot).Epoch {
+			return fmt.Errorf("%w: the map of epoch %d gives slot %d to set %d", catalog.ErrNotOwner, clusterMap.Epoch, slot, assignment.Owner)
+		}
+	}
+	return nil
 }

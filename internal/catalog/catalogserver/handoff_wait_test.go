@@ -8,6 +8,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogclient"
+	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
@@ -53,4 +55,22 @@ func TestRequestsWaitAtTheNewOwnerDuringAHandoff(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSetTakesNoWriteOfASlotThatItsMapHasGivenAwayWithoutASeal(t *testing.T) {
+	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
+		view := &catalogtest.View{}
+		view.Publish(f.View.GetMap(), f.View.GetSettings())
+		stale := catalogclient.NewClient(catalogclient.ClientConfig{Transport: f.Gateway.Transport, View: view})
+		f.putVersion("key", "first")
+		next := *f.View.GetMap()
+		next.Epoch++
+		next.Assignments = []clustermap.Assignment{{Slots: catalogtest.GetAllSlots(), Owner: 2, Epoch: next.Epoch}}
+		f.View.Publish(&next, f.View.GetSettings())
+		_, err := stale.PutVersion(t.Context(), newPutRequest("key", "second"))
+		require.ErrorIs(t, err, catalog.ErrUnavailable)
+		version, err := stale.GetVersion(t.Context(), &catalog.GetRequest{Target: newTarget("key"), WithBody: true})
+		require.NoError(t, err)
+		require.Equal(t, "first", string(version.Body))
+	})
 }

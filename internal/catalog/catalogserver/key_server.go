@@ -133,7 +133,6 @@ func (q *keyRequest) admitRequest(requestBytes int) error {
 
 // checkSetState refuses a request that is certain or very likely to fail.
 func (q *keyRequest) checkSetState() error {
-	config := &q.set.server.config
 	if err := cmp.Or(q.set.checkSlotCurrent(q.Header.Slot), q.set.checkOverrideLogged()); err != nil {
 		return err
 	}
@@ -143,8 +142,8 @@ func (q *keyRequest) checkSetState() error {
 	if err := q.checkSpace(); err != nil {
 		return err
 	}
-	if config.IsSlotUndecided != nil && config.IsSlotUndecided(q.set.ID(), q.Header.Slot) {
-		return fmt.Errorf("%w: the map change that moves slot %d is undecided", catalog.ErrUnavailable, q.Header.Slot)
+	if err := q.set.checkSlotKept(q.Header.Slot); err != nil {
+		return err
 	}
 	return q.set.store.CheckBacklogs(&q.KeyOperation, q.set.getAvailableBytes)
 }

@@ -71,7 +71,7 @@ func TestSetSettingsDecideAuthorization(t *testing.T) {
 		}
 		require.NoError(t, putAfterChange(func(*settings.Change) {}))
 		require.ErrorContains(t, putAfterChange(func(change *settings.Change) {
-			change.PutBucket(clustermap.Bucket{ID: testBucket, Name: "bucket", Frozen: true})
+			change.PutBucket(clustermap.Bucket{ID: testBucket, Name: "bucket", Versioning: clustermap.VersioningEnabled, Frozen: true})
 		}), catalog.ErrBucketFrozen.Error())
 		require.ErrorIs(t, putAfterChange(settingstest.DeleteBuckets), catalog.ErrNoSuchBucket)
 		require.ErrorIs(t, putAfterChange(func(change *settings.Change) { settings.Keys.Delete(change, "user") }), catalog.ErrAccessKeyRevoked)

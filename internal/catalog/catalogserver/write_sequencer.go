@@ -122,6 +122,9 @@ func (s *writeSequencer) submitWrite(q *keyRequest, entry []byte, done func(resu
 // proposeWrite is proposeEntry for q, unless that has come too late. The caller holds the mutex.
 func (s *writeSequencer) proposeWrite(q *keyRequest, keyHash uint64, entry []byte, done func(result any, err error)) error {
 	t, now := s.current, s.set.server.config.Now()
+	if err := s.set.checkSlotKept(q.Header.Slot); err != nil { // again, because the body or the queue can take long
+		return err
+	}
 	if err := t.clock.ObserveAttempt(q.Attempt.Attempt, &q.write, now); err != nil {
 		return err
 	}

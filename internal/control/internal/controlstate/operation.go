@@ -8,6 +8,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/sdkattempt"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 // OperationKind names a command as an operator types it.
@@ -74,6 +75,15 @@ func (k OperationKind) IsImportCommand() bool { return strings.HasPrefix(string(
 
 // IsBucketChange reports whether k comes from an S3 request, and not from an operator.
 func (k OperationKind) IsBucketChange() bool { return strings.HasPrefix(string(k), "bucket ") }
+
+// getSubjectType returns what commands of kind k change, such as "key" or "role".
+func (k OperationKind) getSubjectType() string {
+	if k == settings.PublicAccessCommand || k == settings.QuotaCommand {
+		k = KindBucketUpdate
+	}
+	subjectType, _, _ := strings.Cut(string(k), " ")
+	return subjectType
+}
 
 // ClusterActor is the Actor of automatic changes.
 const ClusterActor = "(cluster)"

@@ -267,6 +267,13 @@ func (s *State) ListPendingChanges() (pending []Operation) {
 	return pending
 }
 
+// FindPendingChanges returns those of ListPendingChanges whose subject has the type of kind's, and is subject unless that is empty.
+func (s *State) FindPendingChanges(kind OperationKind, subject string) []Operation {
+	return slices.DeleteFunc(s.ListPendingChanges(), func(operation Operation) bool {
+		return operation.Kind.getSubjectType() != kind.getSubjectType() || subject != "" && operation.Subject != subject
+	})
+}
+
 // CanRecordBucketChange reports whether another bucket change would displace no pending one.
 func (s *State) CanRecordBucketChange() bool {
 	return len(s.BucketOperations) < maxOperations || !s.BucketOperations[0].IsUnconfirmed()

@@ -48,8 +48,16 @@ func (d *SettingsDecider) DecideChange(
 ) (entry controlstate.Command, err error) {
 	change := beginChange(s)
 	change.Time, change.Epoch, change.Subject = operation.Time, s.LastEpoch, operation.Subject
-	err = d.applyRequest(s, change, request, scan)
-	if operation.Subject = change.Subject; change.NeedsEverySet {
+	command, err := decodeCommand(s, request)
+	if err = cmp.Or(checkActor(s.Settings, request), err); err == nil {
+		err = d.applyCommand(command, change, request, scan)
+	}
+	operation.Subject = change.Subject
+	// A set that lacks an earlier change of the subject would contradict even a refusal, or a command that adds it anew.
+	isPending := !request.Kind.IsBucketChange() && operation.Subject != "" && len(s.FindPendingChanges(request.Kind, operation.Subject)) > 0
+	if err != nil && isPending {
+		return controlstate.Command{}, &PendingChangeError{operation.Subject}
+	} else if err == nil && (isPending || settings.NeedsEverySet(command, s.Settings)) {
 		operation.MarkUnconfirmed()
 	}
 	if err == nil {
@@ -67,11 +75,14 @@ func (d *SettingsDecider) DecideChange(
 	return controlstate.Command{Operation: operation.Refuse(err)}, nil
 }
 
-func (d *SettingsDecider) applyRequest(s *controlstate.State, change *settings.Change, request controlstate.LeaderRequest, scan TierScan) error {
-	command, err := decodeCommand(s, request)
-	if err := cmp.Or(checkActor(s.Settings, request), err); err != nil {
-		return err
-	}
+// PendingChangeError means that a request would be refused, perhaps for a change of Subject that some set lacks.
+type PendingChangeError struct{ Subject string }
+
+func (e *PendingChangeError) Error() string {
+	return fmt.Sprintf("a change of %s is pending", e.Subject)
+}
+
+func (d *SettingsDecider) applyCommand(command settings.Command, change *settings.Change, request controlstate.LeaderRequest, scan TierScan) error {
 	if err := command.Apply(change); err != nil {
 		return err
 	}

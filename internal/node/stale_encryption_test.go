@@ -2,15 +2,17 @@ package node_test
 
 import (
 	"errors"
+	"io"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/control"
-	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/settings"
 )
@@ -50,19 +52,50 @@ func runWithMissedEncryptionStart(t *testing.T, test func(t *testing.T, c *nodet
 	})
 }
 
-func TestKnownIssueStaleGatewayStoresAPlainBodyAfterEncryptionBegins(t *testing.T) {
+func TestStaleGatewayStoresNoPlainBodyAfterEncryptionBegins(t *testing.T) {
 	runWithMissedEncryptionStart(t, func(t *testing.T, c *nodetest.Cluster, gateway *nodetest.Server) {
-		var violation error
 		response := gateway.SendS3Request(http.MethodPut, archivePath+"/first", generateMaster(1000))
-		if len(c.FindStoredTexts(plaintextProbe)) > 0 {
-			violation = errors.New("a drive holds the plain body of a PUT that began after the status said that new bodies are encrypted")
-			require.Equal(t, http.StatusOK, response.Code)
-			requireEncryption(t, response.Header(), "", "")
-			requireEncryption(t, requireS3Success(t, gateway, http.MethodHead, archivePath+"/first", ""), "", "")
-		}
-		// The set's reply has made the gateway fetch the settings.
-		requireEncryption(t, requireS3Success(t, gateway, http.MethodPut, archivePath+"/second", "body"), "AES256", "")
-		knownissue.ExpectFailure(t, "bug-stale-gateway-misses-the-start-of-encryption.md", violation)
+		require.Equal(t, http.StatusServiceUnavailable, response.Code)
+		require.Equal(t, http.StatusNotFound, gateway.SendS3Request(http.MethodHead, archivePath+"/first", nil).Code)
+		requireEncryption(t, requireS3Success(t, gateway, http.MethodPut, archivePath+"/first", string(generateMaster(1000))), "AES256", "")
+		require.Empty(t, c.FindStoredTexts(plaintextProbe))
+	})
+}
+
+func TestStaleGatewayCreatesNoPlainUploadAfterEncryptionBegins(t *testing.T) {
+	runWithMissedEncryptionStart(t, func(t *testing.T, _ *nodetest.Cluster, gateway *nodetest.Server) {
+		requireEncryption(t, requireS3Success(t, gateway, http.MethodPost, archivePath+"/key?uploads", ""), "AES256", "")
+	})
+}
+
+func TestRotationRefusesOnlyTheUploadsThatBeginAfterItOnAStaleNode(t *testing.T) {
+	nodetest.RunWithEncryption(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		time.Sleep(10 * time.Second) // the preferred leader takes over
+		others := slices.DeleteFunc(slices.Clone(c.Servers[3:]), func(s *nodetest.Server) bool { return s == c.GetLeader() })
+		current, stale := others[0], others[1]
+		bodyReader, bodyWriter := io.Pipe()
+		request, status := httptest.NewRequest(http.MethodPut, archivePath+"/slow", bodyReader), make(chan int)
+		request.ContentLength = 4
+		auth.NewSigner(nodetest.AccessKey, nodetest.SecretKey, "us-east-1").Sign(request, auth.UnsignedPayload, time.Now())
+		go func() {
+			recorder := httptest.NewRecorder()
+			current.ServeHTTP(recorder, request)
+			status <- recorder.Code
+		}()
+		c.RefuseTunnels()
+		leader := c.GetLeader()
+		cutLink(c, stale, leader)
+		rotation := c.NewSettingsRequest(settings.RotateKeys{})
+		rotation.ID = control.NewOperationID()
+		_, err := leader.GetAgent().Execute(t.Context(), rotation)
+		require.NoError(t, err)
+		c.WaitUntil("the rotation has ended", func() bool { return leader.GetAgent().GetSettings().GetPendingRevision() == 0 })
+
+		require.Equal(t, http.StatusServiceUnavailable, stale.SendS3Request(http.MethodPut, archivePath+"/new", []byte("body")).Code)
+		requireS3Success(t, stale, http.MethodPut, archivePath+"/new", "body")
+		_, err = bodyWriter.Write([]byte("body"))
+		require.NoError(t, errors.Join(err, bodyWriter.Close()))
+		require.Equal(t, http.StatusOK, <-status)
 	})
 }
 
