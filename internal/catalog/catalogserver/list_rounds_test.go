@@ -201,17 +201,20 @@ func TestListingDoesNotMissAVersionThatMovesBetweenItsReads(t *testing.T) {
 		"and the source is released": func(f *fixture) { f.releaseSlots(f.moveKey("key")) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			runWithFixture(t, 4, func(t *testing.T, f *fixture) {
-				f.putVersion("key", "")
-				f.startDecommission()
-				for range 20 {
-					f.putVersion("other", "")
-				}
-				require.NoError(t, f.readAroundMove(func() { move(f) }, func(client *catalogclient.Client) error {
-					keys, err := f.listKeys(client, catalog.ListRequest{Prefix: "key", MaxEntries: 9})
-					return checkKeys(keys, err, "key")
-				}))
-			})
+			// From format version 6, the offset of set 3 puts its position above that of set 2, however short its log is.
+			for _, format := range []clustermap.FormatVersion{clustermap.FormatVersion5, clustermap.NewestFormatVersion} {
+				runAtFormat(t, 4, format, func(t *testing.T, f *fixture) {
+					f.putVersion("key", "")
+					f.startDecommission()
+					for range 20 {
+						f.putVersion("other", "")
+					}
+					require.NoError(t, f.readAroundMove(func() { move(f) }, func(client *catalogclient.Client) error {
+						keys, err := f.listKeys(client, catalog.ListRequest{Prefix: "key", MaxEntries: 9})
+						return checkKeys(keys, err, "key")
+					}))
+				})
+			}
 		})
 	}
 }
