@@ -147,8 +147,11 @@ func (s lastResortSession) printRecovery(plan control.RecoveryPlan) error {
 	survivors, revokedKeys := strings.Join(plan.Survivors, ", "), strings.Join(plan.RevokedKeys, ", ")
 	if s.options.IsDryRun {
 		return s.printResult(plan, func() {
-			s.printLine("%d of %d nodes answer. Group %s would continue from the best log on: %s.",
-				plan.AnsweringNodeCount, plan.NodeCount, group, survivors)
+			source := "the best log on: " + survivors
+			if survivors == "" {
+				source = "the nodes' map and settings, because no log is left; its history and run reports would be lost"
+			}
+			s.printLine("%d of %d nodes answer. Group %s would continue from %s.", plan.AnsweringNodeCount, plan.NodeCount, group, source)
 			if plan.NewerArchive.IsForked {
 				s.printLine("%s", describeForkedArchive(plan.NewerArchive))
 			}

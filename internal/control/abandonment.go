@@ -85,7 +85,7 @@ func (a *Agent) AbandonSets(ctx context.Context, request Request) (Operation, er
 	_, group, err := a.planWithoutControlQuorum(ctx, request.Abandon)
 	if group != nil {
 		if err = a.recoverer.scheduleKeyRevocation(ctx, *group, false); err == nil {
-			err = a.recoverer.overrideGroup(*group)
+			err = a.recoverer.overrideGroup(*group, nil)
 		}
 	}
 	if err != nil {

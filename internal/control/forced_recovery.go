@@ -28,6 +28,8 @@ type recoveryGroup struct {
 	chosen  clustermap.NodeID   // the node of --keep, or zero
 	// answers has the members that have answered, with nil for one that has no replica.
 	answers map[clustermap.NodeID]*replica.Status
+	// seed is set if the control group has no log left.
+	seed *replica.Seed
 }
 
 func findRecoveryGroup(m *clustermap.Map, request RecoveryRequest) (recoveryGroup, error) {
@@ -72,6 +74,7 @@ type RecoveryRequest struct {
 // RecoveryPlan describes an override that has passed its checks.
 type RecoveryPlan struct {
 	// Survivors are the nodes whose replicas run and have a log. The group continues from the best one.
+	// Without any, the control group continues from the nodes' map and settings.
 	Survivors []string `json:"survivors"`
 	// RevokedKeys are the admin keys that the override revokes.
 	RevokedKeys  []string     `json:"revoked_keys,omitempty"`
@@ -118,12 +121,12 @@ func (a *Agent) ForceRecovery(ctx context.Context, request RecoveryRequest) (Rec
 			"`poolstore set restore %d` continues from the archive, and --discard-archive gives it up",
 			group.name, plan.NewerArchive.RecoveryPoint.Format(time.RFC3339), phrase.FormatList(plan.Survivors), group.id)
 	}
-	if group.id == 0 {
+	if group.id == 0 && group.seed == nil {
 		if err := a.recoverer.scheduleKeyRevocation(ctx, group, request.IsPoweredOff); err != nil {
 			return plan, err
 		}
 	}
-	err = a.recoverer.overrideGroup(group)
+	err = a.recoverer.overrideGroup(group, plan.RevokedKeys)
 	// A group that has recovered by itself meanwhile has lost nothing, and revokes nothing.
 	plan.RevokedKeys = slices.DeleteFunc(plan.RevokedKeys, func(id string) bool { return a.GetSettings().GetKey(id) != nil })
 	return plan, err
@@ -138,13 +141,16 @@ func (r *groupRecoverer) planRecovery(ctx context.Context, group *recoveryGroup,
 	}
 	group.answers = r.pollReplicas(ctx, *group)
 	survivors, err := group.listSurvivors(m)
+	if errors.Is(err, errNoControlLog) {
+		group.seed, err = r.planSeed(ctx, *group)
+	}
 	if err != nil {
 		return plan, err
 	}
 	host, id, nodes := r.agent.services.Replicas, replica.GroupID(group.id), clusterhealth.ListMemberNodes(group.members)
 	if group.chosen != 0 {
 		survivors, err = []clustermap.NodeID{group.chosen}, host.CheckChoice(ctx, id, nodes, group.chosen, group.listLostNodes(m))
-	} else {
+	} else if group.seed == nil {
 		err = host.CheckRecovery(ctx, id, nodes, group.listLostNodes(m)...)
 	}
 	if errors.Is(err, replica.ErrHasLeader) && group.id != 0 { // although it has answered no request
@@ -170,16 +176,19 @@ func (r *groupRecoverer) planRecovery(ctx context.Context, group *recoveryGroup,
 
 // overrideGroup may take effect at each step, so none of its errors is a refusal, and the
 // caller's disconnection ends no step. Each has a timeout of its own.
-func (r *groupRecoverer) overrideGroup(group recoveryGroup) error {
+func (r *groupRecoverer) overrideGroup(group recoveryGroup, revokedKeyIDs []string) error {
 	m := r.agent.GetMap()
 	if group.id == 0 {
 		r.prepareControlRecovery(r.ctx)
 	}
 	host, id, nodes := r.agent.services.Replicas, replica.GroupID(group.id), clusterhealth.ListMemberNodes(group.members)
 	var err error
-	if group.chosen != 0 {
+	switch {
+	case group.seed != nil:
+		err = r.seedControlGroup(*group.seed, revokedKeyIDs)
+	case group.chosen != 0:
 		err = host.ForceChoice(r.ctx, id, nodes, group.chosen, group.listLostNodes(m))
-	} else {
+	default:
 		err = host.ForceRecovery(r.ctx, id, nodes, group.listLostNodes(m)...)
 	}
 	if err != nil {
@@ -269,6 +278,8 @@ func (g recoveryGroup) listSurvivors(m *clustermap.Map) ([]clustermap.NodeID, er
 	})
 	fenced := slices.DeleteFunc(slices.Clone(survivors), func(node clustermap.NodeID) bool { return !slices.Contains(g.fenced, node) })
 	switch {
+	case g.id == 0 && len(survivors) == 0:
+		return nil, errNoControlLog
 	case len(running) == 0:
 		return nil, fmt.Errorf("no replica of %s runs; start at least one of its nodes", g.name)
 	case len(fenced) > 0:
@@ -276,8 +287,6 @@ func (g recoveryGroup) listSurvivors(m *clustermap.Map) ([]clustermap.NodeID, er
 			g.name, phrase.FormatList(getNodeNames(m, fenced)))
 	case len(survivors) > 0:
 		return survivors, nil
-	case g.id == 0:
-		return nil, errors.New("every running replica of the control group is empty; start a voter whose drive is intact")
 	}
 	return nil, fmt.Errorf("the catalogs of %s are gone: all %d running replicas are empty, and nothing was changed. "+
 		"Start its other nodes, if any; otherwise %s", g.name, len(running), clusterhealth.RestoreCatalogsRemedy)

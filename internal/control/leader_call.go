@@ -102,7 +102,9 @@ func (a *Agent) findLeader(ctx context.Context) (string, error) {
 	}
 	err := fmt.Errorf("node %s finds no leader: %s", a.config.Name, advice)
 	if 2*len(unreachable) >= len(m.ControlVoters) {
-		err = noQuorumError{err}
+		err = noQuorumError{err, 0}
+	} else if len(unreachable) > 0 && 2*(len(unreachable)+recoveringCount) >= len(m.ControlVoters) {
+		err = noQuorumError{err, voterRecoveryTimeout}
 	}
 	return "", err
 }
@@ -117,17 +119,23 @@ func (a *Agent) IsEvicted(ctx context.Context) bool {
 	return errors.Is(err, rpc.ErrEvicted)
 }
 
-// noQuorumError means that too few voters answer for an election to succeed.
-type noQuorumError struct{ error }
+// voterRecoveryTimeout covers the recovery of a restarted voter whose peers answer, and an election.
+const voterRecoveryTimeout = 1500 * time.Millisecond
+
+// noQuorumError means that too few voters answer, or can vote, for an election to succeed.
+type noQuorumError struct {
+	error
+	minDuration time.Duration // for which that must last before a request is refused
+}
 
 // WaitForQuorumLoss returns ErrUnavailable once consecutive probes have reached no
 // majority of the voters, or nil when ctx ends. It sends nothing at first.
 func (a *Agent) WaitForQuorumLoss(ctx context.Context) error {
-	for failureCount := 0; waitForSignal(ctx, nil, quorumProbeInterval) && a.hasJoined(); {
+	for failureCount, quorumTime := 0, time.Now(); waitForSignal(ctx, nil, quorumProbeInterval) && a.hasJoined(); {
 		_, err := a.findLeader(ctx)
-		if _, hasNoQuorum := errors.AsType[noQuorumError](err); !hasNoQuorum || ctx.Err() != nil {
-			failureCount = 0
-		} else if failureCount++; failureCount == 2 {
+		if loss, hasNoQuorum := errors.AsType[noQuorumError](err); !hasNoQuorum || ctx.Err() != nil {
+			failureCount, quorumTime = 0, time.Now()
+		} else if failureCount++; failureCount >= 2 && time.Since(quorumTime) >= loss.minDuration {
 			return fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
 	}

@@ -26,3 +26,15 @@ func TestAdminRequestsFailQuicklyWithoutAControlQuorum(t *testing.T) {
 		}
 	})
 }
+
+func TestAdminRequestsFailQuicklyWhileARestartedControlVoterWaits(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{5}, func(t *testing.T, c *nodetest.Cluster) {
+		c.CrashServers(c.Servers[:3]...)
+		c.StartServers(c.Servers[2])
+		time.Sleep(8 * time.Second)
+		startTime := time.Now() // simulated
+		response := c.GetGateway().SendS3Request(http.MethodPost, admin.PathPrefix+"v1/status", nil)
+		require.Less(t, time.Since(startTime), 5*time.Second)
+		require.Contains(t, response.Body.String(), "2 of its 5 voters do not answer")
+	})
+}

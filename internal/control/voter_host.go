@@ -23,6 +23,7 @@ type voterHost struct {
 	voter        atomic.Pointer[voter]
 	coordinator  atomic.Pointer[coordinator]
 	voterWakeup  broadcaster
+	pendingSeed  atomic.Pointer[seedRequest]
 	settledEpoch atomic.Uint32 // the last epoch at which the leader reported VotersSettled
 	// A replicated state below minTrustedVersion may have lost changes in a forced recovery.
 	minTrustedVersion atomic.Uint64
@@ -71,6 +72,9 @@ func (h *voterHost) runVoterLoop() {
 	defer h.closeVoter()
 	for scrubTime := time.Now(); ; {
 		wakeup := h.voterWakeup.getChannel()
+		if request := h.pendingSeed.Swap(nil); request != nil {
+			request.result <- h.writeSeed(request)
+		}
 		if err := h.reconcileVoter(); err != nil {
 			h.config.Logger.Error("cannot run the control replica", "error", err)
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
 
 func (c *testCluster) getMembership(node nodeID) membership {
@@ -103,4 +104,30 @@ func TestBareMajorityOfAnOddGroupWaitsAfterOneOfItRestarts(t *testing.T) {
 		c.start(3)
 		c.waitUntilSettled()
 	})
+}
+
+// The absent voter's successor is added and promoted in two entries. A crash leaves either one logged and not applied.
+func TestEvenGroupStartsWithAnAbsentVoterDuringItsReplacement(t *testing.T) {
+	for name, isLogged := range map[string]func(membership) bool{
+		"learner":   func(logged membership) bool { return len(logged.Learners) == 1 },
+		"promotion": func(logged membership) bool { return len(logged.Voters) == 5 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 5, 4, func(t *testing.T, c *testCluster) {
+				c.waitUntilMembershipIsRepeated()
+				c.crash(4)
+				c.network.Network.SetConditions(rpctest.Conditions{Delay: 10 * time.Millisecond})
+				c.setVoters(1, 2, 3, 5)
+				for hasLogged := false; !hasLogged; time.Sleep(time.Millisecond) {
+					hasLogged, _ = queryLoop(t.Context(), c.getReplica(2).Group, func(l *raftLoop, reply func(bool)) {
+						reply(slices.ContainsFunc(l.storage.ListMemberships(l.storage.AppliedIndex), isLogged))
+					})
+				}
+				time.Sleep(2 * time.Millisecond)
+				c.crash(1, 2, 3, 5)
+				c.start(1, 2, 3, 5)
+				require.NoError(t, c.checkCommitAfterMinute())
+			})
+		})
+	}
 }

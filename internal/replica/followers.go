@@ -128,7 +128,7 @@ func (t *followerTracker) listResponsiveMembers(minimumIndex uint64, now time.Ti
 func (t *followerTracker) getTransferCandidate(id uint64, now time.Time) *follower {
 	f := t.byID[id]
 	if f == nil || !t.state.Membership.IsVoter(id) || !f.isFitToLead || now.Sub(f.contactTime) > responsiveAge ||
-		!t.hasCaughtUp(f) {
+		!t.hasCaughtUp(f) || t.tickCount-f.dialledTick > maxUnansweredHeartbeats {
 		return nil
 	}
 	return f

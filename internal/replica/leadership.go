@@ -97,6 +97,9 @@ func (l *raftLoop) advanceLeadership() time.Time {
 		s.references.dropExpired(l.now)
 		l.group.voterSpace.Store(l.combineVoterSpace().Encode())
 		l.group.laggingVoters.Store(new(l.followers.updateLaggingVoters()))
+		if l.followers.tickCount == provenLeaderTicks {
+			l.failedTransfers.recordSuccess()
+		}
 		l.checkQuorum()
 		l.raft.Tick()
 	}
@@ -148,7 +151,7 @@ func (l *raftLoop) detectStall() bool {
 }
 
 func (l *raftLoop) isFitToLead() bool {
-	return l.mayCampaign() && !l.resigned && !l.stalls.isCoolingDown(l.now) && !l.group.callbacks.detectStall(l.now) &&
+	return l.mayCampaign() && !l.resigned && !l.failedTransfers.isBackingOff(l.now) && !l.stalls.isCoolingDown(l.now) && !l.group.callbacks.detectStall(l.now) &&
 		l.state.Commit < l.storage.AppliedIndex+maxApplyLag/4
 }
 
@@ -171,6 +174,7 @@ func (l *raftLoop) startTransfer(id uint64) bool {
 	if l.followers.getTransferCandidate(id, l.now) == nil {
 		return false
 	}
+	l.failedTransfers.recordSuccess() // A leader that hands over has reached a quorum.
 	if s := l.leadership; s.transferTarget == 0 {
 		l.group.logger.Info("transferring leadership", "to", getNode(id), "stalled", l.detectStall(), "impaired",
 			l.wasImpairedWithin(2*heartbeatInterval), "steal_percent", l.group.host.getRecentSteal())

@@ -49,6 +49,8 @@ type raftLoop struct {
 	stalls  stallDetector
 	slowLog slowLogDetector
 
+	failedTransfers transferBackoff
+
 	stealTransferTime   time.Time // see stealReport.hasLeft
 	dialledResponseTime time.Time // see isDialledResponse
 	publishedMembership membership

@@ -36,6 +36,7 @@ func (l *raftLoop) sendMessage(m *raftpb.Message) {
 		}
 	case raftpb.MsgHeartbeatResp:
 		m.RejectHint = new(l.group.getLocalSpace().Encode())
+		l.failedTransfers.recordOtherLeader(l.state.Term, l.now)
 		if l.isFitToLead() {
 			m.Index = new(uint64(1))
 		}
@@ -123,6 +124,7 @@ func (l *raftLoop) receiveTransfer(m *raftpb.Message) {
 	if !l.mayCampaign() {
 		return
 	}
+	l.failedTransfers.recordTransfer(m.GetTerm(), l.now)
 	l.step(m)
 	if deadline := l.now.Add(transferTimeout); l.raft.BasicStatus().GetTerm() == m.GetTerm() && l.dispatchedIndex > l.storage.AppliedIndex {
 		l.group.applier.tasks.push(applyTask{exclusive: func() error {

@@ -153,10 +153,11 @@ func (l *raftLoop) getReport() report {
 	if witness := l.group.config.Witness; witness != nil {
 		marks = witness.GetDriveMarks()
 	}
+	loggedVersion, loggedPromotion := l.storage.FindLoggedChange()
 	return report{
 		ID: l.state.ID, Term: l.state.Term, Last: l.storage.GetLast(),
 		Commit:     max(l.state.Commit, l.group.appliedIndex.Load()),
-		Membership: l.state.Membership, LoggedVersion: l.storage.GetLoggedVersion(),
+		Membership: l.state.Membership, LoggedVersion: loggedVersion, LoggedPromotion: loggedPromotion,
 		IsRecovered: l.isRecovered(), IsLeader: l.getRole() == RoleLeader,
 		IsOverridden: l.now.Before(l.recovery.overrideDeadline), Fenced: l.recovery.fenced,
 		Fork:        l.group.host.getFork(l.group.config.ID),

@@ -68,6 +68,14 @@ type Seed struct {
 	Last             Position
 }
 
+// NewEmptySeed returns the Seed of a group that starts again from an empty state machine, above every generation of s.
+func (s Survey) NewEmptySeed(node clustermap.NodeID, now time.Time) Seed {
+	return Seed{
+		Node: node, Generation: GetGenerationAfter(s.HighestGeneration, now), Term: s.HighestTerm + 1,
+		Last: Position{Term: bootstrapIndex, Index: bootstrapIndex},
+	}
+}
+
 // WriteLog replaces the log in the directory of a replica that does not run. The other nodes join it as after an override.
 func (s Seed) WriteLog(filesystem drive.FS, replicaDirectory string) error {
 	id := newReplicaID(s.Node)

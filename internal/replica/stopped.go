@@ -31,9 +31,10 @@ func (h *Host) MarkStopped(group GroupID, filesystem drive.FS, directory string)
 	reply := stoppedReply{err: errNotRunning}
 	if storage, err := raftlog.OpenReadOnly(filesystem, directory); err == nil && storage.GetLast().Index > 0 {
 		state := storage.State
+		loggedVersion, loggedPromotion := storage.FindLoggedChange()
 		reply = stoppedReply{log: &stoppedLog{storage: storage}, report: report{
 			ID: state.ID, Term: state.Term, Last: storage.GetLast(), Commit: state.Commit,
-			Membership: state.Membership, LoggedVersion: storage.GetLoggedVersion(), IsStopped: true,
+			Membership: state.Membership, LoggedVersion: loggedVersion, LoggedPromotion: loggedPromotion, IsStopped: true,
 		}}
 	}
 	h.stoppedReplies.Store(group, reply)

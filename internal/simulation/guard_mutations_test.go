@@ -41,6 +41,8 @@ func listGuardGroups() []guardGroup {
 			{"highestLineage, err := l.set.GetArchiveLineage()", "highestLineage, err := uint64(0), error(nil)"},
 			{"stored.getHighestLineage() > before.lineage", "false"},
 		}},
+		{"replica", "DoesNotKeepDeposing", [][2]string{{"!l.failedTransfers.isBackingOff(l.now)", "true"}}},
+		{"drive", "ACopyHasReplacedIt", [][2]string{{"!bytes.Equal(stored, m.value)", "bytes.Equal(stored, nil)"}}},
 		{"archive", "ItsSSDFills", [][2]string{{"cancel(errCatalogFull)", "_ = cancel"}}},
 		{"archive", "WithFullSSDs", [][2]string{{"set == nil || !set.HasSpaceForSnapshot()", "set == nil"}}},
 		{"catalog/catalogserver", "archive FilledLogSegment", [][2]string{{"<-s.group.SegmentStarted()", "<-ctx.Done()"}}},

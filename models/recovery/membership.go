@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/replica/recovery"
@@ -12,6 +13,7 @@ const (
 	AwaitSettledMembership Rule = "an even number of voters polls one more until an entry has repeated them"
 	ReportLoggedMembership Rule = "it polls one more while a respondent has logged a later membership"
 	PollLearnersOfTwo      Rule = "two voters poll their learners in place of that one"
+	ComparePromotedLog     Rule = "a learner that is being promoted gives that answer only if its log is not ahead"
 )
 
 const maxLogLength = 6
@@ -112,8 +114,42 @@ func (m MembershipModel) countReplicas() (count int) {
 	return count
 }
 
+// sortReplicas orders the replicas that vote in the same versions, so that the search visits few of their permutations.
+func (m MembershipModel) sortReplicas(s MembershipState) MembershipState {
+	if m.countReplicas() < maxVoterCount { // A smaller search gains less than the sort costs.
+		return s
+	}
+	getRank := func(i int) (rank uint64) {
+		v := &s.members[i]
+		values := []uint8{v.term, v.commit, v.log.last, v.log.entries[v.log.last].term, v.log.entries[v.log.last].version, v.floorIndex, v.matches[i]}
+		for _, leader := range &s.members {
+			values = append(values, leader.matches[i])
+		}
+		for _, value := range values {
+			rank = rank<<4 | uint64(value)
+		}
+		if v.isPolling {
+			rank = ^rank
+		}
+		return rank
+	}
+	for i := range m.countReplicas() {
+		for j := i + 1; j < m.countReplicas(); j++ {
+			if !slices.ContainsFunc(m.Voters, func(mask uint8) bool { return mask>>i&1 != mask>>j&1 }) && getRank(i) < getRank(j) {
+				s.members[i], s.members[j] = s.members[j], s.members[i]
+				for k := range s.members {
+					matches := &s.members[k].matches
+					matches[i], matches[j] = matches[j], matches[i]
+				}
+			}
+		}
+	}
+	return s
+}
+
 // VisitSuccessors implements explorer.Model.
-func (m MembershipModel) VisitSuccessors(s MembershipState, visit func(string, MembershipState)) {
+func (m MembershipModel) VisitSuccessors(s MembershipState, visitSorted func(string, MembershipState)) {
+	visit := func(action string, next MembershipState) { visitSorted(action, m.sortReplicas(next)) }
 	for i, v := range s.members[:m.countReplicas()] {
 		switch {
 		case v.isPolling:
@@ -252,8 +288,16 @@ func (m MembershipModel) collectPoll(s MembershipState, self int, mask uint8) re
 				report.Membership.Learners = append(report.Membership.Learners, getReplicaID(k))
 			}
 		}
-		if logged := v.log.entries[v.log.last].version; logged > version && m.Disabled != ReportLoggedMembership {
-			report.LoggedVersion = uint64(logged)
+		for logged := version + 1; logged <= v.log.entries[v.log.last].version && m.Disabled != ReportLoggedMembership; logged++ {
+			if m.Voters[logged] != m.Voters[logged-1] {
+				report.LoggedVersion, report.LoggedPromotion = uint64(logged), 0
+			}
+			if added := m.Voters[logged] &^ m.Voters[logged-1]; added != 0 {
+				report.LoggedPromotion = getReplicaID(bits.TrailingZeros8(added))
+			}
+		}
+		if m.Disabled == ComparePromotedLog && m.Voters[0]&(1<<j) == 0 && version == 0 {
+			report.Last = recovery.Position{}
 		}
 		p.Reports[recovery.GetNode(report.ID)] = report
 	}

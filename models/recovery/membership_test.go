@@ -9,6 +9,8 @@ import (
 
 var (
 	growToFour      = []uint8{0b111, 0b1111, 0b1111}
+	growToFive      = []uint8{0b1111, 0b11111}
+	shrinkToFour    = []uint8{0b11111, 0b1111, 0b1111}
 	shrinkToTwo     = []uint8{0b111, 0b11, 0b11}
 	replaceOneOfTwo = []uint8{0b11, 0b111, 0b101, 0b101}
 )
@@ -16,7 +18,7 @@ var (
 func TestRestartIsSafeWhileTheVotersChange(t *testing.T) {
 	changes := [][]uint8{shrinkToTwo, replaceOneOfTwo}
 	if *fullFlag {
-		changes = append(changes, growToFour) // 3 million states
+		changes = append(changes, growToFour, growToFive, shrinkToFour)
 	}
 	for _, voters := range changes {
 		t.Run(fmt.Sprintf("%b", voters), func(t *testing.T) {
@@ -28,12 +30,16 @@ func TestRestartIsSafeWhileTheVotersChange(t *testing.T) {
 }
 
 func TestEachRuleOfAChangeIsNecessary(t *testing.T) {
-	for _, model := range []MembershipModel{
+	models := []MembershipModel{
 		{Voters: growToFour, Disabled: AwaitSettledMembership},
 		{Voters: shrinkToTwo, Disabled: AwaitSettledMembership},
 		{Voters: replaceOneOfTwo, Disabled: ReportLoggedMembership},
 		{Voters: replaceOneOfTwo, Disabled: PollLearnersOfTwo},
-	} {
+	}
+	if *fullFlag {
+		models = append(models, MembershipModel{Voters: growToFive, Disabled: ComparePromotedLog})
+	}
+	for _, model := range models {
 		t.Run(fmt.Sprintf("%b %s", model.Voters, model.Disabled), func(t *testing.T) {
 			t.Parallel()
 			model.MaxElections = 1

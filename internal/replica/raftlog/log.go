@@ -170,12 +170,24 @@ func (l *Log) ListMemberships(index uint64) (logged []recovery.Membership) {
 	return logged
 }
 
-// GetLoggedVersion returns recovery.Report.LoggedVersion.
-func (l *Log) GetLoggedVersion() uint64 {
-	if count := len(l.memberships); count > 0 && l.memberships[count-1].members.IsNewerThan(l.State.Membership) {
-		return l.memberships[count-1].members.Version
+// FindLoggedChange returns recovery.Report.LoggedVersion and recovery.Report.LoggedPromotion.
+func (l *Log) FindLoggedChange() (version, promotedID uint64) {
+	previous := l.State.Membership
+	for _, entry := range l.memberships {
+		next := entry.members
+		if !next.IsNewerThan(l.State.Membership) {
+			continue
+		}
+		if next.Generation != previous.Generation || !slices.Equal(next.Voters, previous.Voters) {
+			version, promotedID = next.Version, 0
+			index := slices.IndexFunc(next.Voters, func(id uint64) bool { return !previous.IsVoter(id) })
+			if index >= 0 && next.Generation == previous.Generation && len(next.Voters) == len(previous.Voters)+1 {
+				promotedID = next.Voters[index]
+			}
+		}
+		previous = next
 	}
-	return 0
+	return version, promotedID
 }
 
 // Append has the effect of a frame with the same previous and entries.

@@ -152,7 +152,7 @@ func (e Evidence) decideCold() Decision {
 	}
 	summary.AddMarks(e.Marks, assumedGeneration, p.Self.History)
 	summary.compareEntry(e.MissingEntry, p.Reports[GetNode(summary.BestID)])
-	otherCount := summary.RunningCount + len(summary.Stopped) - 1
+	otherCount := summary.RunningCount + len(summary.Stopped) - 1 + p.countPromotedLearners(summary.Floor.Last)
 	lacksVoters := len(summary.Absent) > 0 && (!e.IsGracePeriodOver || otherCount < p.getRequiredCount())
 	if summary.IsRolledBack() || summary.RunningCount < summary.Quorum || lacksVoters {
 		return summary.newRefusal()

@@ -16,6 +16,7 @@
 // against that limit, and are not waited for. A replica that only lacks a resource answers from its log, or is absent.
 //
 // While an even number of voters is changing, both rules need one more answer, as Poll.getRequiredCount explains.
+// In a cold start, a learner that is being promoted can give it.
 //
 // # Detection outside the fault model
 //

@@ -17,8 +17,10 @@ type Report struct {
 	IsRecovered  bool       `json:"IsRecovered"`
 	IsLeader     bool       `json:"IsLeader"`
 	IsOverridden bool       `json:"IsOverridden"`
-	// LoggedVersion is the version of the log's last membership entry if that is newer than Membership, or else zero.
+	// LoggedVersion is the version of the log's last entry that changes the voters, if that is newer than Membership, or else zero.
 	LoggedVersion uint64 `json:"LoggedVersion,omitempty"`
+	// LoggedPromotion is the learner that this entry makes a voter, or zero.
+	LoggedPromotion uint64 `json:"LoggedPromotion,omitempty"`
 	// IsRestoring means that Membership comes from a snapshot which the replica has not stored yet.
 	IsRestoring bool `json:"IsRestoring,omitempty"`
 	// IsStopped means that the replica does not run. The report is from its log, and its term was not raised.
@@ -127,10 +129,31 @@ func (p Poll) getRequiredCount() int {
 	return members.GetQuorum()
 }
 
-// isChanging reports whether a log has a later membership than any replica has applied.
+// isChanging reports whether a log has later voters than any replica has applied.
 func (p Poll) isChanging() bool {
 	version := p.GetMembership().Version
 	return slices.ContainsFunc(p.listAllReports(), func(r Report) bool { return r.LoggedVersion > version })
+}
+
+// countPromotedLearners returns 1 if the only logged change promotes a learner that can be the further answer of
+// getRequiredCount, and otherwise 0. With that learner, the respondents include one of every quorum of both memberships.
+// Its log must not be ahead of best, the voters' best one, because it could not be elected to supply the rest.
+func (p Poll) countPromotedLearners(best Position) int {
+	members, promotedID := p.GetMembership(), uint64(0)
+	for _, r := range p.listAllReports() {
+		if r.LoggedVersion <= members.Version {
+			continue
+		}
+		if r.LoggedVersion != members.Version+1 || r.LoggedPromotion == 0 || promotedID != 0 && promotedID != r.LoggedPromotion {
+			return 0
+		}
+		promotedID = r.LoggedPromotion
+	}
+	if r := p.Reports[GetNode(promotedID)]; promotedID == 0 || !members.IsSettled || len(members.Voters)%2 != 0 ||
+		r.ID != promotedID || best.IsBehind(r.Last) {
+		return 0
+	}
+	return 1
 }
 
 // FindConfirmedLeader applies the warm rule.
