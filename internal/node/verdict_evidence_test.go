@@ -6,12 +6,14 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/admin"
+	"github.com/poolstore/poolstore/internal/archive"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/extent/format"
@@ -165,6 +167,44 @@ func TestStagedBodiesAreReadFromAReplacedNode(t *testing.T) {
 		}
 		time.Sleep(2 * time.Minute)
 		c.RequireObjectsReadable()
+	})
+}
+
+func TestNodeCheckWaitsForTheRebuildOfTheArchive(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		time.Sleep(time.Minute)
+		faulty, stopped := c.Servers[1], c.Servers[2]
+		c.CrashServers(faulty)
+		require.NoError(t, faulty.Drives[0].RemoveAll(archive.Directory))
+		faulty.Drives[0].SetFaultHook(func(operation drivetest.Operation, name string) error {
+			if operation == drivetest.OperationWrite && strings.HasPrefix(name, archive.Directory+"/") {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		c.StartServers(faulty)
+		time.Sleep(30 * time.Second)
+		require.False(t, checkNode(c, stopped).Safe)
+		faulty.Drives[0].SetFaultHook(nil)
+		c.WaitUntil("the archive is rebuilt", func() bool { return checkNode(c, stopped).Safe })
+	})
+}
+
+func TestNodeCheckDoesNotCountAFollowerThatLags(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		time.Sleep(10 * time.Second)
+		leader := c.ListCatalogVoters()[0]
+		followers := listServersExcept(c, leader)
+		slow, stopped := followers[0], listServersExcept(c, leader, followers[0])[0]
+		slow.Drives[0].SetFaultHook(func(operation drivetest.Operation, name string) error {
+			if operation == drivetest.OperationSync && strings.HasPrefix(name, "catalog/log") {
+				time.Sleep(6 * time.Second) // It has received the entries, so it sees no lag of its own.
+			}
+			return nil
+		})
+		require.Equal(t, http.StatusNoContent, leader.SendS3Request(http.MethodDelete, "/archive/key-0", nil).Code)
+		time.Sleep(3 * time.Second)
+		require.False(t, checkNode(c, stopped).Safe)
 	})
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -8,6 +9,17 @@ import (
 
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
+
+// readDuring causes extra heartbeats, which a follower answers on the leader's connection.
+func (c *testCluster) readDuring(duration time.Duration) {
+	for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(40 * time.Millisecond) {
+		if leader := c.findLeader(); leader != 0 {
+			ctx, cancel := context.WithTimeout(c.test.Context(), time.Second)
+			_, _ = c.getReplica(leader).ReadBarrier(ctx), c.proposeAt(leader) // They fail during an election.
+			cancel()
+		}
+	}
+}
 
 func TestPreferredLeaderWithoutAQuorumDoesNotKeepDeposingTheLeader(t *testing.T) {
 	for name, cutLinks := range map[string]func(*testCluster){
@@ -21,9 +33,9 @@ func TestPreferredLeaderWithoutAQuorumDoesNotKeepDeposingTheLeader(t *testing.T)
 			runCluster(t, 6, 6, func(t *testing.T, c *testCluster) {
 				c.waitUntilSettled()
 				cutLinks(c)
-				time.Sleep(20 * time.Second)
+				c.readDuring(20 * time.Second)
 				term := c.getReplica(2).GetStatus().Term
-				time.Sleep(90 * time.Second)
+				c.readDuring(40 * time.Second)
 				require.Equal(t, term, c.getReplica(2).GetStatus().Term)
 				c.commitCommands(1)
 				c.network.Network.Heal()
