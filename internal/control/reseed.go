@@ -53,6 +53,7 @@ func (r *groupRecoverer) seedControlGroup(seed replica.Seed, revokedKeyIDs []str
 	if !host.pendingSeed.CompareAndSwap(nil, request) {
 		return errors.New("another override is in progress")
 	}
+	defer host.pendingSeed.CompareAndSwap(request, nil) // The survey does not hold for a later start.
 	host.voterWakeup.notifyAll()
 	select {
 	case err := <-request.result:

@@ -12,3 +12,5 @@ No placement of the votes can avoid the case, because any drive may be among a s
 **Cost.** It needs the operator's command. The history, the run reports, the traffic counts and the progress of imports are lost.
 
 **Test.** `TestControlGroupRecoversFromTheLossOfAllItsDrives`, which ends by retiring a pool.
+
+Another model read the change, and found that a request which had timed out could still be carried out later. It is now withdrawn.
