@@ -34,7 +34,7 @@ My first counterexample was the model's own fault: its reports lacked the commit
 | 2, 3, 2, 2 | 314,949 |
 | 3, 4, 4 (`-full`) | over 3 million |
 
-Changes between four and five voters were searched later; see [the cold start during a replacement](bugs/bug-cold-start-during-a-voter-replacement.md).
+The change from four to five voters was searched later; see [the cold start during a replacement](bugs/bug-cold-start-during-a-voter-replacement.md).
 
 ## Costs
 

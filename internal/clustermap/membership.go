@@ -168,6 +168,23 @@ func (m *Map) ReplaceDrive(id DriveID, node NodeID, replacement DriveSpec) error
 	return nil
 }
 
+// ListReadableFormerDrives returns the drives that have left a set and may still run: the replaced ones, and those of evicted nodes.
+func (m *Map) ListReadableFormerDrives(id SetID) []FormerDrive {
+	set := m.GetSet(id)
+	if set == nil || m.GetFormatVersion() < FormatVersion6 {
+		return nil
+	}
+	formers := slices.DeleteFunc(slices.Clone(m.FormerDrives), func(former FormerDrive) bool {
+		return former.Set != id || m.GetNode(former.Node) == nil || m.GetDriveByUUID(former.UUID) != nil
+	})
+	for index, member := range set.Members {
+		if node, drive := m.GetNode(member.Node), m.GetDrive(member.Drive); node != nil && node.Evicted && drive != nil {
+			formers = append(formers, FormerDrive{UUID: drive.UUID, Set: id, MemberIndex: index, Node: node.ID})
+		}
+	}
+	return formers
+}
+
 // RemovePool deletes a retired pool with its nodes, sets and drives.
 func (m *Map) RemovePool(name string) error {
 	pool, err := m.FindPool(name)

@@ -147,6 +147,18 @@ func TestReplacedDriveIsReadUntilItsRebuildHasEnded(t *testing.T) {
 	}
 }
 
+func TestEvictedNodeIsReadAsALastResort(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.PutObjects(3, 1<<20)
+		time.Sleep(2 * time.Minute)
+		c.RequireApplied(control.Request{Kind: control.KindNodeEvict, Nodes: []string{c.Servers[1].Name}, Force: true})
+		for _, name := range c.Servers[2].Drives[0].ListFiles(format.ShardsDirectory) {
+			require.True(t, c.Servers[2].Drives[0].FlipBit(name, 0))
+		}
+		c.RequireObjectsReadable()
+	})
+}
+
 func TestStagedBodiesAreReadFromAReplacedNode(t *testing.T) {
 	nodetest.RunWithSSDs(t, []int{3, 3}, func(_ *testing.T, c *nodetest.Cluster) {
 		c.WaitUntilHealthy()

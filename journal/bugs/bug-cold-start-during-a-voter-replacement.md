@@ -10,7 +10,8 @@
 
 **Limit.** If that learner's log is ahead, or no running voter has applied its addition, the set still waits for an absent voter. The first needs the old leader to be absent, or to have lost an unsynced write.
 
-**Model.** `MembershipModel` now has promotions, and sorts interchangeable replicas, so that `-full` searches the changes between four and five voters. It loses a write if the learner's log is not compared.
-MODELRESULT
+**Model.** `MembershipModel` now has promotions, and sorts interchangeable replicas, so that `-full` searches the change from four to five voters: 1,897,388 states, all safe. It loses a write if the learner's log is not compared.
+The change from five to four, whose rule is unchanged, was stopped at 10 GB without a counterexample.
+Another model read the change, and confirmed the argument about the quorums.
 
 **Test.** `TestEvenGroupStartsWithAnAbsentVoterDuringItsReplacement`.

@@ -15,7 +15,7 @@ the drives' recorded prefixes, which are not synced and had vanished everywhere.
 - A running node keeps a changing random value on each drive and in `catalog-dir`, and reads it back by its path. A drive that lacks it is opened again as after a restart, and its control replica stops at once.
 - `node check`, evictions and replacements collect `Evidence` first: each node verifies its drives, and each affected set compares all pages and its archive's pieces. A member without it is no survivor.
 - The prefixes of an open upload prove something only if m+1 members have not restarted since it began. Syncing each prefix was rejected: it costs every large upload two seeks for each sync.
-- A window that the members cannot decode is also read from the set's replaced drives, by address, so that an evicted node answers. This needs no state for the rebuild, and covers what no comparison can: damaged frames, and a failure during the rebuild.
+- A window that the members cannot decode is also read from the set's replaced and evicted drives, by address, so that an evicted node answers. This needs no state for the rebuild, and covers what no comparison can: damaged frames, and a failure during the rebuild.
 
 **Cost.** One unsynced write of 26 bytes every 3 s on a busy drive and on the SSD. The commands list every shard directory of their sets, and wait up to 1.5 s for a silent node.
 After restarts of all but m drives during one large upload, `node check` waits for its end. The comparison and the reads of replaced drives need format version 6.
@@ -23,7 +23,7 @@ After restarts of all but m drives during one large upload, `node check` waits f
 **Limit.** A copy that is under 3 s old and is restored into the same files is found only by the comparison, which does not see staged pieces. A file that is truncated outside the newest 16,384 IDs is found only by the periodic listing.
 
 **Tests.** `TestDriveThatLosesFilesUnderItsNodeDoesNotCount`, `TestDriveNoticesThatACopyHasReplacedIt`, `TestReplacementNeedsAFreshComparison`, `TestDriveRolledBackDuringAnUploadIsIncompleteAfterAPowerLoss`,
-`TestReplacedDriveIsReadUntilItsRebuildHasEnded`, `TestStagedBodiesAreReadFromAReplacedNode`.
+`TestReplacedDriveIsReadUntilItsRebuildHasEnded`, `TestStagedBodiesAreReadFromAReplacedNode`, `TestEvictedNodeIsReadAsALastResort`, `TestNodeCheckWaitsForTheRebuildOfTheArchive`.
 
 Another model read the change. It found that a drive's name was resolved twice, so that `./n1:/d` was replaced without evidence, and that a read waited for every replaced drive.
 A command now fails unless the evidence covers each set that it changes, and a read ends at the first sufficient reply.

@@ -10,7 +10,6 @@ import (
 var (
 	growToFour      = []uint8{0b111, 0b1111, 0b1111}
 	growToFive      = []uint8{0b1111, 0b11111}
-	shrinkToFour    = []uint8{0b11111, 0b1111, 0b1111}
 	shrinkToTwo     = []uint8{0b111, 0b11, 0b11}
 	replaceOneOfTwo = []uint8{0b11, 0b111, 0b101, 0b101}
 )
@@ -18,7 +17,7 @@ var (
 func TestRestartIsSafeWhileTheVotersChange(t *testing.T) {
 	changes := [][]uint8{shrinkToTwo, replaceOneOfTwo}
 	if *fullFlag {
-		changes = append(changes, growToFour, growToFive, shrinkToFour)
+		changes = append(changes, growToFour, growToFive) // over 3 million and 2 million states
 	}
 	for _, voters := range changes {
 		t.Run(fmt.Sprintf("%b", voters), func(t *testing.T) {

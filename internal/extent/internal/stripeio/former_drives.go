@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/extent/internal/members"
 	"github.com/poolstore/poolstore/internal/extent/protocol"
@@ -57,9 +56,7 @@ func (w *Window) LoadFormerDrives(ctx context.Context, isComplete func() bool) b
 func (w *Window) askFormerDrives(ctx context.Context) {
 	set, config := w.Extent.Set, w.Extent.Set.Client.Config
 	clusterMap := config.View.GetMap()
-	formers := slices.DeleteFunc(slices.Clone(clusterMap.FormerDrives), func(former clustermap.FormerDrive) bool {
-		return former.Set != set.ID || clusterMap.GetNode(former.Node) == nil || clusterMap.GetDriveByUUID(former.UUID) != nil
-	})
+	formers := clusterMap.ListReadableFormerDrives(set.ID)
 	ctx, cancel := context.WithTimeout(ctx, members.GetOperationTimeout(ctx))
 	replies, class := make(chan windowReply, len(formers)), members.ApplyWorkClass(ctx, w.GetClass())
 	w.former = formerReads{replies: replies, pendingCount: len(formers), cancel: cancel}
