@@ -17,7 +17,7 @@ the drives' recorded prefixes, which are not synced and had vanished everywhere.
 - The prefixes of an open upload prove something only if m+1 members have not restarted since it began. Syncing each prefix was rejected: it costs every large upload two seeks for each sync.
 - A window that the members cannot decode is also read from the set's replaced and evicted drives, by address, so that an evicted node answers. This needs no state for the rebuild, and covers what no comparison can: damaged frames, and a failure during the rebuild.
 
-**Cost.** One unsynced write of 26 bytes every 3 s on a busy drive and on the SSD. The commands list every shard directory of their sets, and wait up to 1.5 s for a silent node.
+**Cost.** One unsynced write of 26 bytes every 3 s on a busy drive and on the SSD. The commands list every shard directory of their sets, which takes `node check` from 0.04 s to 6 s at 520,000 extents with warm caches, and wait up to 1.5 s for a silent node.
 After restarts of all but m drives during one large upload, `node check` waits for its end. The comparison and the reads of replaced drives need format version 6.
 
 **Limit.** A copy that is under 3 s old and is restored into the same files is found only by the comparison, which does not see staged pieces. A file that is truncated outside the newest 16,384 IDs is found only by the periodic listing.
