@@ -116,7 +116,7 @@ func TestEvenGroupStartsWithAnAbsentVoterDuringItsReplacement(t *testing.T) {
 			runCluster(t, 5, 4, func(t *testing.T, c *testCluster) {
 				c.waitUntilMembershipIsRepeated()
 				c.crash(4)
-				c.network.Network.SetConditions(rpctest.Conditions{Delay: 10 * time.Millisecond})
+				c.network.SetConditions(rpctest.Conditions{Delay: 10 * time.Millisecond})
 				c.setVoters(1, 2, 3, 5)
 				for hasLogged := false; !hasLogged; time.Sleep(time.Millisecond) {
 					hasLogged, _ = queryLoop(t.Context(), c.getReplica(2).Group, func(l *raftLoop, reply func(bool)) {

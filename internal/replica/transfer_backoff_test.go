@@ -23,10 +23,10 @@ func (c *testCluster) readDuring(duration time.Duration) {
 
 func TestPreferredLeaderWithoutAQuorumDoesNotKeepDeposingTheLeader(t *testing.T) {
 	for name, cutLinks := range map[string]func(*testCluster){
-		"cannot dial": func(c *testCluster) { c.network.Network.BlockDials(rpctest.GetAddress(1)) },
+		"cannot dial": func(c *testCluster) { c.network.BlockDials(rpctest.GetAddress(1)) },
 		"one link is cut": func(c *testCluster) {
 			c.crash(5, 6)
-			c.network.Network.Partition([]string{rpctest.GetAddress(1)}, []string{rpctest.GetAddress(4)})
+			c.network.Partition([]string{rpctest.GetAddress(1)}, []string{rpctest.GetAddress(4)})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -38,7 +38,7 @@ func TestPreferredLeaderWithoutAQuorumDoesNotKeepDeposingTheLeader(t *testing.T)
 				c.readDuring(40 * time.Second)
 				require.Equal(t, term, c.getReplica(2).GetStatus().Term)
 				c.commitCommands(1)
-				c.network.Network.Heal()
+				c.network.Heal()
 				time.Sleep(minTransferBackoff)
 				require.Equal(t, nodeID(1), c.findLeader())
 			})
