@@ -91,12 +91,13 @@ func TestSourceDeliversWhileTheRunIsPaused(t *testing.T) {
 		f.startStalledDecommission()
 		require.EqualValues(t, 200, f.getTarget("first").Count)
 		f.Webhooks.SetResponder("/first", nil)
-		f.requireEvents("first", expected...)
-		require.EqualValues(t, 200, f.countStored(1), "a sealed record stays until the walk removes it")
+		f.WaitUntil("the events are delivered", func() bool { return f.getTarget("first").Count == 0 })
 
-		f.CrashServers(f.Servers[:3]...)
+		f.CrashServers(f.Servers[:3]...) // usually before the reclaimer has removed the sealed records
 		f.StartServers(f.Servers[:3]...)
 		time.Sleep(time.Minute)
+		f.requireEvents("first", expected...)
+		require.Zero(t, f.countStored(1), "the reclaimer removes delivered events during a pause")
 		require.Zero(t, f.getTarget("first").Count)
 		require.NotContains(t, fmt.Sprint(f.GetStatus().ProblemDetails), fault.EventBacklog)
 		f.RequireApplied(control.Request{Kind: control.KindResume})
