@@ -63,7 +63,9 @@ func (c *connectionReader) Read(buffer []byte) (int, error) {
 		socket.SetReadIdleTimeout(c.request.Context(), transferIdleTimeout)
 		defer socket.SetReadIdleTimeout(c.request.Context(), 0)
 	}
+	startTime := time.Now()
 	count, err := c.ReadCloser.Read(buffer)
+	c.request.write.BodyWait += time.Since(startTime)
 	c.request.receivedBytes += int64(count)
 	switch {
 	case err == nil:

@@ -8,7 +8,7 @@ import (
 )
 
 // Many clients number no attempts, and a call can fail without a retry. For them, a leader refuses a write that is *overtaken*:
-// it is over MaxOvertakingAge old, and a write of the same client and subject that may have begun later has been admitted.
+// it was held up for over MaxOvertakingAge on its way, and a write of the same client and subject that may have begun later has been admitted.
 // The evidence is the order of their arrivals, or that of their signatures, since one client has one clock.
 //
 // A slow upload beside faster ones looks the same, and so does a machine that shares its key and address with one whose
@@ -26,8 +26,8 @@ const (
 	maxOffsetDifference = signingResolution + 250*time.Millisecond
 	// retryPeriod is the shortest time for which a refusal admits retries. The longest backoff of the AWS SDKs is 20 s.
 	retryPeriod = 30 * time.Second
-	// takeoverDuration is how long gateways need to find a new leader or owner.
-	takeoverDuration = time.Second
+	// maxSearchDuration is how long a gateway needs to find a new leader, or a way around a failed link.
+	maxSearchDuration = 2 * time.Second
 	// generationLength makes the latest writes take at most 16 MiB.
 	generationLength = 100_000
 )
@@ -110,10 +110,10 @@ func (h *History) Admit(subject uint64, w *Write, stored StoredChange, now time.
 	}
 	key, arrival, age := subject^w.Client, w.ArrivalTime.Sub(h.startTime), now.Sub(w.ArrivalTime)
 	latest, isKnown := h.latest.get(key)
-	ownAge := age
-	if waited := min(h.takeoverTime+takeoverDuration, arrival+age) - (arrival + w.ReadyAge); w.ReadyAge != 0 && waited > 0 {
-		ownAge -= waited // An election or a handoff delays all writes of a key, and releases them in any order.
-	}
+	// A wait for a leader or for the disks delays the writes of waiting clients too, and releases them in any order. So only the
+	// time counts in which the body was missing, or in which the gateway was cut off from this leader.
+	cutOffDuration := arrival + w.SearchEnd - max(arrival+w.SearchStart, h.takeoverTime) - maxSearchDuration
+	ownAge := w.BodyWait + max(0, cutOffDuration)
 	isOvertaken, needsStoredChange := isKnown && latest.overtakes(w, arrival, ownAge), false
 	if delay := max(w.Pause, w.Delay); !isOvertaken && ownAge+delay > MaxOvertakingAge && arrival-delay < h.completeSince &&
 		(!isKnown || latest.admission < h.completeSince) {

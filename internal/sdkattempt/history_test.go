@@ -31,9 +31,29 @@ func TestHistoryAsksForTheStoredChangeOnceItHasDroppedAWrite(t *testing.T) {
 	require.NoError(t, admit(1, abandonedTime, StoredChange{ReadTime: now, Time: abandonedTime.Add(-time.Second)}))
 }
 
+func TestOnlyAWaitForTheBodyOrACutOffGatewayMakesAWriteLate(t *testing.T) {
+	for name, test := range map[string]struct {
+		write        Write
+		takeoverTime time.Duration
+		expected     error
+	}{
+		"full journals": {Write{SearchStart: 9 * time.Second, SearchEnd: 9 * time.Second}, -time.Hour, nil},
+		"failed link":   {Write{SearchEnd: 2500 * time.Millisecond}, -time.Hour, nil},
+		"cold start":    {Write{SearchEnd: 9 * time.Second}, 7 * time.Second, nil},
+		"partition":     {Write{SearchEnd: 3500 * time.Millisecond}, -time.Hour, ErrOvertaken},
+		"late body":     {Write{BodyWait: 1500 * time.Millisecond}, -time.Hour, ErrOvertaken},
+	} {
+		arrivalTime := time.Unix(1_800_000_000, 0)
+		history, now := NewHistory(arrivalTime.Add(test.takeoverTime)), arrivalTime.Add(10*time.Second)
+		require.NoError(t, history.Admit(0, &Write{Client: 1, RequestID: 2, SigningTime: now.Unix(), ArrivalTime: now}, StoredChange{}, now))
+		test.write.Client, test.write.SigningTime, test.write.ArrivalTime = 1, arrivalTime.Unix(), arrivalTime
+		require.ErrorIs(t, history.Admit(0, &test.write, StoredChange{}, now), test.expected, name)
+	}
+}
+
 func FuzzReadWrite(f *testing.F) {
 	now := time.Unix(1_800_000_000, 0)
-	f.Add((&Write{1, 2, 3, 4, now.Add(-time.Second), time.Minute, 5, 6}).AppendTo(nil, now))
+	f.Add((&Write{1, 2, 3, 4, now.Add(-time.Second), time.Minute, 5, 6, 7, 8}).AppendTo(nil, now))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r := codec.NewReader(data)
 		if write := ReadWrite(r, now); r.Finish() == nil && !write.IsZero() {

@@ -24,22 +24,27 @@ type Write struct {
 	Pause time.Duration
 	// Delay is how long before ArrivalTime a request with a SigningTime may have been sent, by ClockOffsets.
 	Delay time.Duration
-	// ReadyAge is the time from ArrivalTime until the gateway began to send the write, or zero if that is unknown.
-	ReadyAge time.Duration
+	// BodyWait is how long the gateway has waited for the bytes of the body.
+	BodyWait time.Duration
+	// The gateway has tried in vain to reach a leader from SearchStart until SearchEnd. Both count from ArrivalTime.
+	SearchStart, SearchEnd time.Duration
 }
 
 // IsZero reports whether no client has sent the write.
 func (w *Write) IsZero() bool { return w.Client == 0 }
 
-// AppendTo appends the encoding of w: is-set [client(8) content(8) request-id(8) signing-time elapsed pause delay ready-age].
+// AppendTo appends the encoding of w: is-set [client(8) content(8) request-id(8) signing-time elapsed pause delay body-wait search-start search-end].
 // elapsed is the time from w.ArrivalTime to now, so the clocks of two nodes are never compared.
 func (w *Write) AppendTo(dst []byte, now time.Time) []byte {
 	if dst = codec.AppendBool(dst, !w.IsZero()); w.IsZero() {
 		return dst
 	}
 	dst = codec.AppendUint64(codec.AppendUint64(codec.AppendUint64(dst, w.Client), w.Content), w.RequestID)
-	dst = codec.AppendVarint(codec.AppendVarint(dst, w.SigningTime), int64(now.Sub(w.ArrivalTime)))
-	return codec.AppendVarint(codec.AppendVarint(codec.AppendVarint(dst, int64(w.Pause)), int64(w.Delay)), int64(w.ReadyAge))
+	dst = codec.AppendVarint(dst, w.SigningTime)
+	for _, duration := range [...]time.Duration{now.Sub(w.ArrivalTime), w.Pause, w.Delay, w.BodyWait, w.SearchStart, w.SearchEnd} {
+		dst = codec.AppendVarint(dst, int64(duration))
+	}
+	return dst
 }
 
 // ReadWrite reads what Write.AppendTo wrote, at the time now of the reader's clock.
@@ -47,9 +52,10 @@ func ReadWrite(r *codec.Reader, now time.Time) Write {
 	if !r.Bool() {
 		return Write{}
 	}
+	readDuration := func() time.Duration { return time.Duration(r.Varint()) }
 	return Write{
-		r.Uint64(), r.Uint64(), r.Uint64(), r.Varint(), now.Add(-time.Duration(r.Varint())),
-		time.Duration(r.Varint()), time.Duration(r.Varint()), time.Duration(r.Varint()),
+		r.Uint64(), r.Uint64(), r.Uint64(), r.Varint(), now.Add(-readDuration()),
+		readDuration(), readDuration(), readDuration(), readDuration(), readDuration(),
 	}
 }
 

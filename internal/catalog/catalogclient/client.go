@@ -286,8 +286,8 @@ func (c *router) callKey(ctx context.Context, call *keyCall) ([]byte, error) {
 			len(call.body.Data), catalog.MaxSmallBodyBytes)
 	}
 	if write := sdkattempt.GetWrite(ctx); !write.IsZero() && !call.commutes {
-		write.Client, write.ReadyAge = write.Client^call.scope, max(1, time.Since(write.ArrivalTime))
 		call.write = write
+		call.write.Client ^= call.scope
 	}
 	_, owner := c.GetOwner(call.target.Bucket, call.target.Key)
 	route := c.getRoute(owner)
@@ -319,6 +319,9 @@ func (c *router) retryKeyCall(ctx context.Context, call *keyCall) ([]byte, error
 		route := c.getRoute(owner)
 		if err := c.admitAttempt(ctx, &b, route); err != nil {
 			return nil, err
+		}
+		if !call.write.IsZero() && !matchesAny(lastErr, rpc.ErrNotSent, rpc.ErrConnectionLost, errLeaderReplaced, replica.ErrNotLeader, catalog.ErrRequestExpired) {
+			call.write.SearchStart = time.Since(call.write.ArrivalTime) // This is the first attempt, or a leader has refused the last.
 		}
 		reply, err := c.attemptKeyCall(ctx, call, slot, route)
 		switch lastErr = err; {
@@ -381,7 +384,9 @@ func (c *router) attemptKeyCall(
 		request[0] = catalog.RequestVersionWithConfirmation
 	}
 	if !isRead && !call.write.IsZero() && format >= clustermap.FormatVersion6 {
-		request = call.write.AppendTo(request, time.Now())
+		now := time.Now()
+		call.write.SearchEnd = now.Sub(call.write.ArrivalTime)
+		request = call.write.AppendTo(request, now)
 		request[0] = catalog.RequestVersionWithWrite
 	}
 	request = record.AppendLocation(request, call.body.Location)

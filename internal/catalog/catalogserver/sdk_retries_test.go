@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogclient"
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
@@ -235,5 +236,23 @@ func TestRetriesArePurgedOnceTheLeaderAndAClientAgreeThatTheirFirstAttemptsAreTo
 		write := &sdkattempt.Write{Client: 1, SigningTime: signingTime.Unix(), ArrivalTime: time.Now().Add(-25 * time.Hour)}
 		_, err = f.client.DeleteVersion(sdkattempt.WithWrite(f.newAttemptContext(0, 1, signingTime), write), &catalog.DeleteRequest{Target: newTarget("key-0")})
 		require.ErrorIs(t, err, sdkattempt.ErrTooOld)
+	})
+}
+
+func TestWriteOfAGatewayThatWasCutOffDoesNotFollowItsClientsLaterOne(t *testing.T) {
+	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+		f.putVersion("other", "")
+		time.Sleep(time.Minute)
+		put := func(client *catalogclient.Client, body string) error {
+			write := &sdkattempt.Write{Client: 1, Content: uint64(len(body)), RequestID: rand.Uint64(), ArrivalTime: time.Now()}
+			return discardResult(client.PutVersion(sdkattempt.WithWrite(t.Context(), write), newPutRequest("key", body)))
+		}
+		f.Network.Pause(rpctest.GetAddress(f.Gateway.ID))
+		result := make(chan error)
+		go func() { result <- put(f.client, "earlier") }()
+		time.Sleep(4 * time.Second)
+		require.NoError(t, put(f.WaitForLeader(1).Client, "later"))
+		f.Network.Heal()
+		require.ErrorIs(t, <-result, sdkattempt.ErrOvertaken)
 	})
 }
