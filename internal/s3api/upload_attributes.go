@@ -71,6 +71,10 @@ func (h *Handler) checkCompleteHeaders(r *request, complete *catalog.CompleteReq
 	} else if err != nil {
 		return err
 	}
+	// A complete reads no body, so it would otherwise acknowledge a version whose key is lost.
+	if _, err := h.objects.FindKey(r.Context(), upload.Transform.Key); err != nil {
+		return err
+	}
 	// A version without a chosen algorithm has a CRC64NVME of the full object.
 	actualType := cmp.Or(formatChecksumType(upload.Checksum), checksumTypeFullObject)
 	if checksumType != "" && !strings.EqualFold(checksumType, actualType) {

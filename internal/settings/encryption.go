@@ -23,7 +23,7 @@ import (
 //   - No command deletes an entry of EncryptionKeys, or changes its material.
 //   - A new key is pending. The control leader activates it once every set has stored and archived it.
 //     It stays pending until every set has the activation too, and so refuses the writes of a node that has missed it.
-//   - A set refuses settings that lack one of its keys, as those of a control group that has lost a part of its log may.
+//   - A set refuses settings that lack one of its keys or a rewrap of it, as those of a control group that has lost a part of its log may.
 //     The sender then adds the set's keys with RecoverKeys, so a recovery yields the union.
 //
 // The first key of a new cluster is active at once, because no earlier settings exist to which anything could return.
@@ -85,6 +85,8 @@ type Encryption struct {
 	RewrapRevision uint64 `json:"rewrap_revision,omitempty"`
 	// AbandonedRootKeyIDs were given up by AbandonRootKeys.
 	AbandonedRootKeyIDs []encryption.RootKeyID `json:"abandoned_root_key_ids,omitempty"`
+	// HasRecoveredKeys means that the lost settings may have encrypted, so no body is stored plain. It needs format version 6.
+	HasRecoveredKeys bool `json:"recovered_keys,omitempty"`
 }
 
 // EncryptionKey is one generation of a named key.
@@ -92,6 +94,8 @@ type EncryptionKey struct {
 	Name         string    `json:"name"`
 	CreationTime time.Time `json:"creation_time"`
 	Material     string    `json:"material"`
+	// RewrapCount orders the copies of Material under different root keys. It grows from format version 6 on.
+	RewrapCount uint64 `json:"rewrap_count,omitempty"`
 }
 
 // NamedKey has the IDs of a key's current generations. Each may be zero.
@@ -118,7 +122,7 @@ func (s *Settings) HasActivatingKey() bool {
 // AllowsPreviousKey reports whether id, which is zero for none, is the generation for requested whose replacement is not complete.
 func (s *Settings) AllowsPreviousKey(requested clustermap.EncryptionChoice, id record.KeyID) bool {
 	named := NamedKeys.GetOrZero(s, cmp.Or(ParseKeyName(requested.KMSKeyID), DefaultKeyName))
-	return named.IsActivating() && named.PreviousID == id
+	return named.IsActivating() && named.PreviousID == id && (id != 0 || !s.GetEncryption().forbidsPlainBodies())
 }
 
 // GetEncryption returns the state of the root key.
@@ -126,7 +130,12 @@ func (s *Settings) GetEncryption() Encryption { return encryptionStates.GetOrZer
 
 // IsEncrypting reports whether new bodies are encrypted. It never becomes false again.
 func (s *Settings) IsEncrypting() bool {
-	return NamedKeys.Count(s) > 0 && (NamedKeys.GetOrZero(s, DefaultKeyName).ActiveID != 0 || len(s.GetEncryption().AbandonedRootKeyIDs) > 0)
+	return NamedKeys.Count(s) > 0 && (NamedKeys.GetOrZero(s, DefaultKeyName).ActiveID != 0 || s.GetEncryption().forbidsPlainBodies())
+}
+
+// forbidsPlainBodies reports whether the default key may have been active before, even if it is not now.
+func (e Encryption) forbidsPlainBodies() bool {
+	return e.HasRecoveredKeys || len(e.AbandonedRootKeyIDs) > 0
 }
 
 // ParseKeyName returns the name in a client's KMS key ID, which is that name or its ARN.
@@ -182,10 +191,10 @@ func (s *Settings) isAbandoned(key *EncryptionKey) bool {
 	return encryption.IsWrapped(key.Material) && slices.Contains(s.GetEncryption().AbandonedRootKeyIDs, encryption.GetWrappingKeyID(key.Material))
 }
 
-// CheckKeysPreserved returns ErrKeysDropped unless next has every encryption key of s.
+// CheckKeysPreserved returns ErrKeysDropped unless next has every encryption key of s, and none from before a rewrap.
 func (s *Settings) CheckKeysPreserved(next *Settings) error {
-	for id := range EncryptionKeys.List(s) {
-		if EncryptionKeys.Get(next, id) == nil {
+	for id, held := range EncryptionKeys.List(s) {
+		if key := EncryptionKeys.Get(next, id); key == nil || key.RewrapCount < held.RewrapCount {
 			return fmt.Errorf("%w: %s", ErrKeysDropped, id)
 		}
 	}
@@ -271,7 +280,7 @@ func (RotateKeys) Apply(c *Change) error {
 		return fmt.Errorf("the last change of the root key has not ended, so root key %s is still needed; bring back the nodes and sets "+
 			"that `poolstore encryption status` waits for, and rotate again once it no longer names that key", state.PreviousRootKeyID)
 	case id != state.RootKeyID:
-		encryptionStates.Put(c, "", Encryption{RootKeyID: id, PreviousRootKeyID: state.RootKeyID, AbandonedRootKeyIDs: state.AbandonedRootKeyIDs})
+		c.replaceRootKey(id)
 	}
 	if NamedKeys.Get(c.Settings, DefaultKeyName) == nil {
 		c.addGeneration(DefaultKeyName)
@@ -288,6 +297,13 @@ func (RotateKeys) Apply(c *Change) error {
 	return RewrapSecrets{}.Apply(c)
 }
 
+// replaceRootKey begins a change of the root key to id.
+func (c *Change) replaceRootKey(id encryption.RootKeyID) {
+	state := c.GetEncryption()
+	state.RootKeyID, state.PreviousRootKeyID, state.RewrapRevision = id, state.RootKeyID, 0
+	encryptionStates.Put(c, "", state)
+}
+
 // The commands of encryption that only the control leader applies. No request can carry them.
 type (
 	// RewrapSecrets continues a change of the root key.
@@ -297,7 +313,7 @@ type (
 	// ActivateKeys activates the pending keys that Revision of the settings has, which every set has stored and archived.
 	// From format version 6 that takes two of them, and the keys stay pending until the second.
 	ActivateKeys struct{ Revision uint64 }
-	// RecoverKeys adds those of Keys that the settings lack. The newest one with a lost name becomes pending.
+	// RecoverKeys adds those of Keys that the settings lack, or have from before a rewrap. The newest one with a lost name becomes pending.
 	RecoverKeys struct {
 		Keys map[string]EncryptionKey `json:"keys"`
 	}
@@ -308,8 +324,13 @@ func (RewrapSecrets) Apply(c *Change) error {
 	if !c.NeedsRewrap() {
 		return nil
 	}
-	isDone, err := c.rewrapEntries()
 	state := c.GetEncryption()
+	for _, id := range c.ListOtherRootKeyIDs() {
+		if state.PreviousRootKeyID == "" && c.rootKeys.FindKey(id) != nil { // It was found again, or wraps a recovered key.
+			state.PreviousRootKeyID = id
+		}
+	}
+	isDone, err := c.rewrapEntries()
 	if state.RewrapRevision = 0; isDone {
 		state.RewrapRevision = c.Revision
 	}
@@ -400,7 +421,8 @@ func (command RecoverKeys) Apply(c *Change) error {
 	slices.SortStableFunc(ids, func(a, b string) int { return command.Keys[a].CreationTime.Compare(command.Keys[b].CreationTime) })
 	for _, id := range ids {
 		key := command.Keys[id]
-		if EncryptionKeys.Get(c.Settings, id) != nil {
+		own := c.getEntry(entryKey{encryptionKeyKind, id})
+		if own != nil && own.value.(*EncryptionKey).RewrapCount >= key.RewrapCount {
 			continue
 		}
 		number, err := strconv.ParseUint(id, 16, 64)
@@ -408,12 +430,31 @@ func (command RecoverKeys) Apply(c *Change) error {
 		if err != nil || rootKeyID == "" {
 			return fmt.Errorf("encryption key %.20q has an invalid ID, or is not wrapped", id)
 		}
+		if own != nil {
+			c.recoverRewrap(id, own, key)
+			continue
+		}
 		if EncryptionKeys.putWrapped(c, id, key); NamedKeys.Get(c.base, key.Name) == nil {
 			NamedKeys.Put(c, key.Name, NamedKey{PendingID: record.KeyID(number)})
 		}
 		if c.GetEncryption().RootKeyID == "" { // The control group has lost the start of the encryption too.
-			encryptionStates.Put(c, "", Encryption{RootKeyID: rootKeyID})
+			c.replaceRootKey(rootKeyID)
+		}
+		if state := c.GetEncryption(); !c.IsEncrypting() && c.format >= clustermap.FormatVersion6 {
+			state.HasRecoveredKeys = true
+			encryptionStates.Put(c, "", state)
 		}
 	}
 	return nil
+}
+
+// recoverRewrap replaces own, the entry of the key id, by the later copy held, unless the leader can unwrap only own.
+func (c *Change) recoverRewrap(id string, own *entry, held EncryptionKey) {
+	state, rootKeyID := c.GetEncryption(), encryption.GetWrappingKeyID(held.Material)
+	if !own.isLocked && c.rootKeys.FindKey(rootKeyID) == nil {
+		held.Material = c.rootKeys.FindKey(own.rootKeyID).WrapSecret(own.value.(*EncryptionKey).Material, entryKey{encryptionKeyKind, id}.formatSecretPurpose(0))
+	} else if own.rootKeyID == state.RootKeyID && rootKeyID != state.RootKeyID && !slices.Contains(state.AbandonedRootKeyIDs, rootKeyID) {
+		c.replaceRootKey(rootKeyID) // The control group has lost that change too. The earlier root key may have leaked.
+	}
+	EncryptionKeys.putWrapped(c, id, held)
 }

@@ -167,3 +167,66 @@ func FuzzParseKeyName(f *testing.F) {
 		require.Equal(t, kmsKeyID == "", ParseKeyName(kmsKeyID) == "", "only an absent ID may select the default key")
 	})
 }
+
+func applyAtNewestFormat(t *testing.T, base *Settings, command Command) *Settings {
+	return commitAtNewestFormat(t, base, func(c *Change) { require.NoError(t, command.Apply(c)) })
+}
+
+func copyToSet(t *testing.T, s *Settings) *Settings {
+	set, err := new(Settings).ApplyEncoded(s.BuildSetDelta(Version{}).Encode())
+	require.NoError(t, err)
+	return set
+}
+
+func TestRecoveryKeepsTheKeysThatALaterRootKeyHasWrapped(t *testing.T) {
+	first, second := generateRootKey(t), generateRootKey(t)
+	original := buildEncryptingSettings(t, first, 1)
+	reference, err := original.SelectKey(clustermap.EncryptionChoice{})
+	require.NoError(t, err)
+	rotated := applyAtNewestFormat(t, reloadWithRootKeys(t, original, second, first), RotateKeys{})
+	set := copyToSet(t, rotated)
+	require.NoError(t, copyToSet(t, original).CheckKeysPreserved(rotated))
+
+	for name, rootKeys := range map[string][2]*encryption.RootKey{"none": {}, "second": {second}, "both": {second, first}} {
+		s := reloadWithRootKeys(t, original, rootKeys[0], rootKeys[1])
+		newGeneration := set.ListWrappedKeys()
+		delete(newGeneration, reference.ID.String())
+		s = applyAtNewestFormat(t, s, RecoverKeys{Keys: newGeneration})
+		require.ErrorIs(t, set.CheckKeysPreserved(s), ErrKeysDropped, name)
+		s = applyAtNewestFormat(t, s, RecoverKeys{Keys: set.ListWrappedKeys()})
+		s = applyAtNewestFormat(t, s, RecoverKeys{Keys: copyToSet(t, original).ListWrappedKeys()}) // of a set that has missed the rotation
+		s = applyAtNewestFormat(t, s, RewrapSecrets{})
+		require.NoError(t, set.CheckKeysPreserved(s), name)
+		require.Equal(t, second.GetID(), s.GetEncryption().RootKeyID, name)
+		require.Equal(t, first.GetID(), s.GetEncryption().PreviousRootKeyID, name)
+		_, err = reloadWithRootKeys(t, s, second, nil).FindKey(reference)
+		require.NoError(t, err, name)
+	}
+
+	s := applyAtNewestFormat(t, original, RecoverKeys{Keys: set.ListWrappedKeys()})
+	require.NoError(t, set.CheckKeysPreserved(s))
+	_, err = s.FindKey(reference)
+	require.NoError(t, err, "a leader that has only the first root key keeps the copy that it can unwrap")
+}
+
+func TestNoBodyIsPlainOnceAKeyIsRecovered(t *testing.T) {
+	rootKey := generateRootKey(t)
+	held := RecoverKeys{Keys: copyToSet(t, buildEncryptingSettings(t, rootKey, 0)).ListWrappedKeys()}
+	plain := reloadWithRootKeys(t, mustApplyToSettings(t, new(Settings), newReadKey(0)), rootKey, nil)
+	for _, base := range []*Settings{plain, applyAtNewestFormat(t, plain, RotateKeys{})} {
+		s := applyAtNewestFormat(t, base, held)
+		_, err := s.SelectKey(clustermap.EncryptionChoice{})
+		require.ErrorIs(t, err, ErrKeyPending)
+		s = applyAtNewestFormat(t, applyAtNewestFormat(t, s, RewrapSecrets{}), ActivateKeys{Revision: s.Revision})
+		require.False(t, s.AllowsPreviousKey(clustermap.EncryptionChoice{}, 0))
+	}
+}
+
+func TestFoundRootKeyIsNeededUntilItsRewrapIsStored(t *testing.T) {
+	lost, next := generateRootKey(t), generateRootKey(t)
+	s := mustApplyToSettings(t, reloadWithRootKeys(t, buildEncryptingSettings(t, lost, 1), next, nil), AbandonRootKeys{}, RewrapSecrets{})
+	s = mustApplyToSettings(t, reloadWithRootKeys(t, s, next, lost), RewrapSecrets{})
+	require.Equal(t, lost.GetID(), s.GetEncryption().PreviousRootKeyID)
+	require.Equal(t, s.Revision, s.GetReleaseRevision())
+	require.Empty(t, mustApplyToSettings(t, s, ReleasePreviousRootKey{Revision: s.Revision}).GetEncryption().PreviousRootKeyID)
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/RaduBerinde/btreemap"
 
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/encryption"
 )
 
@@ -168,7 +169,13 @@ func (c *Change) rewrapEntries() (isDone bool, _ error) {
 		if byteCount += stored.countBytes(key); byteCount > rewrapBatchBytes && byteCount > stored.countBytes(key) {
 			return false, nil
 		}
-		next, err := c.encodeEntry(key, stored.value)
+		value := stored.value
+		if generation, isGeneration := value.(*EncryptionKey); isGeneration && c.format >= clustermap.FormatVersion6 {
+			rewrapped := *generation
+			rewrapped.RewrapCount++
+			value = &rewrapped
+		}
+		next, err := c.encodeEntry(key, value)
 		if err != nil {
 			return false, err
 		}
