@@ -12,3 +12,5 @@
 Letting the leader merge the keys before it sends settings needs no new field, but gateways send settings to sets too, and a leader without a root key cannot tell which copy is newer.
 
 **Cost.** After such an override, writes get 503 until every set has archived a key. The first two fixes need format version 6, and the first covers only root keys that were replaced at that version.
+
+Another model read the change. It found that the settings name only one previous root key, so after a recovery in the middle of a change, `encryption status` can omit an older one that a stopped node needs. It still names the newer one until that node has the rewrap.
