@@ -83,7 +83,7 @@ With 32,000 records for each extent, the loader's leases expire, and repair repo
 ## Limits
 
 - Deleting a bucket does not wait for the archive. A restore may bring back versions of that bucket, which nothing can reach or delete.
-- If a source is lost between its seal and the seal's block, an owner's change to one of the lost versions has no body, and `set lost` does not list it. It lies in the reported interval.
+- If a source is lost between its seal and the seal's block, an owner's change to one of the lost versions has no body, and lies in the reported interval. From format version 6, `set lost` scans for such records if the set has lost a handoff.
 - The reclaimer of deleted versions waits for a block after each 512 records, so on hard disks it is slow outside runs.
 - `node check` ignores the archive's pieces. It has the parity of the bodies, so the answer differs only while a rebuild is pending.
 - The recovery point in `status` is the catalog's. The bound on staged bodies is a timer, and nothing reports its age.

@@ -6,7 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -22,8 +22,8 @@ import (
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
-// The archive can have a record whose body was only staged. After a restore the leader lists those versions. It changes
-// none of them: each keeps its ID, lock and metadata, and becomes readable again if its journals come back.
+// The archive can have a record whose body was only staged. After a restore or an override the leader lists those versions.
+// It changes none of them: each keeps its ID, lock and metadata, and becomes readable again if its journals come back.
 // A lost part of an open upload is listed and then deleted, so that its client uploads it again instead of completing an unreadable version.
 
 const (
@@ -32,6 +32,10 @@ const (
 	// suspectBatchSize bounds the records in memory, and maxBodyChecks the reads in flight.
 	suspectBatchSize = 1024
 	maxBodyChecks    = 16
+	// maxListedVersions of an override take about 150 MB of the catalog.
+	maxListedVersions = 1_000_000
+	// maxShortExtents fit into catalog.MaxPropertyBytes.
+	maxShortExtents = 8192
 	// pageBytes leaves room for one more version below catalog.MaxPropertyBytes.
 	pageBytes = 128 << 10
 )
@@ -70,8 +74,11 @@ func (l *leader) checkBodies(ctx context.Context) {
 func (l *leader) finishRestores(ctx context.Context) error {
 	properties, listErr := l.set.ListProperties(getReportPrefix(l.set.ID()))
 	reports, err := decodeReports(properties)
-	if err = cmp.Or(listErr, err); err != nil || len(reports) == 0 {
+	if err = cmp.Or(listErr, err); err != nil {
 		return err
+	}
+	if reports = l.appendOverrideReport(reports); len(reports) == 0 {
+		return nil
 	}
 	for index, report := range reports {
 		if !report.IsChecked {
@@ -94,6 +101,18 @@ func (l *leader) finishRestores(ctx context.Context) error {
 	return l.config.Reports.SetProperty(ctx, l.set.ID(), catalog.Property{Name: catalog.UncheckedExtentsProperty})
 }
 
+// appendOverrideReport adds an unchecked report for the set's last override, unless reports has one of that generation or a later one.
+func (l *leader) appendOverrideReport(reports []storedReport) []storedReport {
+	override := l.set.GetLastOverride()
+	if override.Generation == 0 || len(reports) > 0 && reports[len(reports)-1].Generation >= override.Generation {
+		return reports
+	}
+	return append(reports, storedReport{Report: Report{
+		Set: l.set.ID(), Generation: override.Generation, IsOverride: true, HasLostHandoffs: hasHandoffsAfter(l.config.View.GetMap(), override.Epoch),
+		RecoveryPoint: time.Unix(0, override.LastWriteTime).UTC(), RestoreTime: time.UnixMilli(int64(override.Generation)).UTC(),
+	}, ID: fmt.Sprint("override-", override.Generation), FirstNewExtent: override.NextExtent})
+}
+
 // scanRecords handles each record whose body is lost.
 func (c *bodyCheck) scanRecords(ctx context.Context) (err error) {
 	if c.maintainer, err = c.config.Extents.NewMaintainer(ctx, c.set.ID()); err != nil {
@@ -104,13 +123,19 @@ func (c *bodyCheck) scanRecords(ctx context.Context) (err error) {
 		return err
 	}
 	for partition, isAffected := range c.partitions {
-		if isAffected {
+		if isAffected && !c.isListFull() {
 			if err := c.checkPartition(ctx, record.Partition(partition)); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// isListFull sets HasMoreVersions. Only an override can have lost most bodies of a set.
+func (c *bodyCheck) isListFull() bool {
+	c.report.HasMoreVersions = c.report.IsOverride && !c.dropsParts && c.report.LostVersionCount >= maxListedVersions
+	return c.report.HasMoreVersions
 }
 
 func (c *bodyCheck) run(ctx context.Context) error {
@@ -122,7 +147,7 @@ func (c *bodyCheck) run(ctx context.Context) error {
 	if err := c.scanRecords(ctx); err != nil {
 		return err
 	}
-	if err := c.storePage(ctx); err != nil {
+	if err := cmp.Or(c.storePage(ctx), c.storeShortExtents(ctx)); err != nil {
 		return err
 	}
 	c.owners.Delete(c.set.ID())         // Its archive has the list only after those changes.
@@ -131,9 +156,24 @@ func (c *bodyCheck) run(ctx context.Context) error {
 			return err
 		}
 	}
-	c.report.IsChecked = true
+	if c.report.IsChecked = true; c.config.View.GetMap().GetFormatVersion() >= clustermap.FormatVersion6 {
+		c.report.AbsentMemberCount = c.absent.CountMembers()
+	}
 	c.logger.Warn("listed the versions whose bodies the restore has lost", "count", c.report.LostVersionCount, "bytes", c.report.LostBytes)
 	return c.storeReport(ctx, c.set.ID(), c.report)
+}
+
+// storeShortExtents tells repair not to wait for the journals of the absent members. The newest extents are those that were staged.
+func (c *bodyCheck) storeShortExtents(ctx context.Context) error {
+	if c.absent == 0 || len(c.storedLengths) == 0 {
+		return nil
+	}
+	ids := slices.Sorted(maps.Keys(c.storedLengths))
+	value, err := json.Marshal(ids[max(0, len(ids)-maxShortExtents):])
+	if err != nil {
+		return err
+	}
+	return c.config.Reports.SetProperty(ctx, c.set.ID(), catalog.Property{Name: catalog.ShortExtentsProperty, Value: value})
 }
 
 // findShortExtents compares the drives with the extents from before the restore.
@@ -192,13 +232,14 @@ func (c *bodyCheck) appendDoubtfulRanges(doubtful, location record.Location) rec
 
 func (c *bodyCheck) checkPartition(ctx context.Context, partition record.Partition) error {
 	var location, doubtful record.Location
-	for after, hasMore := record.Key(nil), true; hasMore; {
+	renewsCopies := c.config.View.GetMap().GetFormatVersion() >= clustermap.FormatVersion6
+	for after, hasMore := record.Key(nil), true; hasMore && !c.isListFull(); {
 		var suspects []record.Record
 		hasMore = false
 		if err := c.set.ScanRecords(partition.Slots(), after, func(key record.Key, value record.Value) bool {
 			location = value.AppendRanges(location[:0])
 			// A tiered version loses only its restored copy.
-			if doubtful = c.appendDoubtfulRanges(doubtful[:0], location); len(doubtful) > 0 && !value.IsTiered() &&
+			if doubtful = c.appendDoubtfulRanges(doubtful[:0], location); len(doubtful) > 0 && (!value.IsTiered() || renewsCopies) &&
 				(!c.dropsParts || key.Kind() == record.KindPart) {
 				after = slices.Clone(key)
 				_, value = value.CloneInto(nil)
@@ -244,16 +285,20 @@ func (c *bodyCheck) checkSuspects(ctx context.Context, suspects []record.Record)
 	return nil
 }
 
-// isBodyLost reads the doubtful bytes, which journals that have survived may still supply.
+// isBodyLost reads the doubtful bytes, which journals that have survived may still supply. It queues a new restored copy for a lost one.
 func (c *bodyCheck) isBodyLost(ctx context.Context, suspect *record.Record) (bool, error) {
-	reader := c.config.Extents.NewReader(ctx, c.set.ID(), c.appendDoubtfulRanges(nil, suspect.Location))
-	_, err := reader.WriteTo(io.Discard)
-	switch err = errors.Join(err, reader.Close(), ctx.Err()); {
+	switch err := c.readRanges(ctx, c.set.ID(), c.appendDoubtfulRanges(nil, suspect.Location)); {
 	case err == nil || errors.Is(err, extent.ErrDropped):
 		return false, nil
 	// While a member is absent, no read can prove that its journal lacks the bytes.
 	case ctx.Err() != nil || !errors.Is(err, extent.ErrUnrecoverable) && (c.absent == 0 || !errors.Is(err, extent.ErrUnavailable)):
 		return false, err
+	}
+	if suspect.IsTiered() {
+		if err := c.config.Versions.RenewLostCopy(ctx, suspect, c.set.ID()); !errors.Is(err, catalog.ErrNoSuchBucket) {
+			return false, err
+		}
+		return false, nil
 	}
 	// A move may have copied the body before the loss, or a client deleted the version since.
 	_, owner := c.config.Versions.GetOwner(suspect.Bucket, suspect.Key)

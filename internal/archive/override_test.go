@@ -1,7 +1,9 @@
 package archive_test
 
 import (
+	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -104,5 +106,33 @@ func TestOriginalSSDsOutrankTheArchiveOfARestore(t *testing.T) {
 		installSSDs(c, c.Servers, originals)
 		require.NoError(t, recoverSet(c))
 		requireBody(c, path, []byte("unarchived"))
+	})
+}
+
+func TestOverrideListsTheVersionsWhoseBodiesAreLost(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		drainStaging(c)
+		const keyCount = 20
+		var paths []string
+		for index := range keyCount {
+			paths = append(paths, putVersion(c, fmt.Sprint("/archive/staged-", index), make([]byte, 200_000)))
+		}
+		time.Sleep(time.Second)
+		writeTime := time.Now()
+		installSSDs(c, c.Servers, []*drivetest.FS{c.Servers[0].SSD.CrashClone(nil), drivetest.NewFS(), drivetest.NewFS()})
+		require.NoError(t, recoverSet(c))
+		time.Sleep(time.Minute)
+
+		unreadable := slices.DeleteFunc(paths, func(path string) bool {
+			return c.GetGateway().SendS3Request(http.MethodGet, path, nil).Code == http.StatusOK
+		})
+		require.NotEmpty(t, unreadable)
+		losses := listLosses(c, 1)
+		var listed []string
+		for _, version := range losses.Versions {
+			listed = append(listed, fmt.Sprintf("/%s/%s?versionId=%s", version.Bucket, version.Key, version.VersionID))
+		}
+		require.ElementsMatch(t, unreadable, listed)
+		require.WithinRange(t, losses.Restores[0].RecoveryPoint, writeTime.Add(-time.Minute), writeTime)
 	})
 }

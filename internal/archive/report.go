@@ -6,14 +6,18 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sort"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -23,7 +27,7 @@ const (
 	pagePrefix   = "restore/v1/page/"
 )
 
-// Report says what one restore of a set has lost.
+// Report says what one restore or override of a set has lost.
 type Report struct {
 	Set        clustermap.SetID `json:"set"`
 	Generation uint64           `json:"generation,omitempty"`
@@ -36,6 +40,14 @@ type Report struct {
 	IsChecked        bool  `json:"checked"`
 	LostVersionCount int64 `json:"lost_version_count"`
 	LostBytes        int64 `json:"lost_bytes"`
+	// The fields below need format version 6.
+	IsOverride bool `json:"override,omitempty"`
+	// AbsentMemberCount members did not answer the check, so their journals may have listed bodies.
+	AbsentMemberCount int `json:"absent_member_count,omitempty"`
+	// HasMoreVersions means that the list has ended at maxListedVersions.
+	HasMoreVersions bool `json:"more_versions,omitempty"`
+	// HasLostHandoffs means that another set may have a revision of a lost version, and so a record without a body.
+	HasLostHandoffs bool `json:"lost_handoffs,omitempty"`
 }
 
 type storedReport struct {
@@ -59,6 +71,9 @@ type LostVersion struct {
 	PartNumber int       `json:"part_number,omitempty"`
 	Size       int64     `json:"size"`
 	ModTime    time.Time `json:"last_modified"`
+	// IsReadable means that a delete of the ID would destroy a readable version by now: a journal has returned, the body
+	// was copied again, or a write has replaced the null version. It is never stored.
+	IsReadable bool `json:"readable,omitempty"`
 }
 
 // LossQuery asks for one page of what a set's restores have lost.
@@ -77,6 +92,11 @@ type LossPage struct {
 	// A replica of that set has ClusterID, and lacks committed changes if its position is below Position.
 	ClusterID string `json:"cluster_id,omitempty"`
 	Position  uint64 `json:"position,omitempty"`
+}
+
+// hasHandoffsAfter reports whether a slot has changed its owner after epoch.
+func hasHandoffsAfter(m *clustermap.Map, epoch clustermap.Epoch) bool {
+	return slices.ContainsFunc(m.Assignments, func(assignment clustermap.Assignment) bool { return assignment.Epoch > epoch })
 }
 
 func (r storedReport) encode() (catalog.Property, error) {
@@ -161,7 +181,57 @@ func (s *Service) ListLosses(ctx context.Context, query LossQuery) (LossPage, er
 		}
 		page.Restores, page.PageCount = append(page.Restores, report.Report), page.PageCount+report.PageCount
 	}
-	return page, err
+	return page, cmp.Or(err, s.markReadableVersions(ctx, page.Versions))
+}
+
+// markReadableVersions sets IsReadable.
+func (s *Service) markReadableVersions(ctx context.Context, versions []LostVersion) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxBodyChecks)
+	for index := range versions {
+		group.Go(func() (err error) {
+			versions[index].IsReadable, err = s.isReadable(ctx, &versions[index])
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// isReadable reports whether the ID of lost names a version with a body now.
+func (s *Service) isReadable(ctx context.Context, lost *LostVersion) (bool, error) {
+	bucket := s.config.View.GetSettings().GetBucket(lost.Bucket)
+	if bucket == nil || lost.VersionID == "" {
+		return false, nil
+	}
+	selector, isValid := catalog.ParseBucketSelector(bucket, lost.VersionID)
+	if !isValid {
+		return false, nil
+	}
+	current, err := s.findVersion(ctx, &catalog.GetRequest{Target: catalog.Target{Bucket: bucket.ID, Key: lost.Key}, Version: selector})
+	if current == nil || isBodiless(current) {
+		return false, err
+	} else if current.IsTiered() || len(current.Location) == 0 || current.ModTime != lost.ModTime.UnixNano() {
+		return true, nil
+	}
+	var ends record.Location // An extent loses its end first.
+	for _, span := range current.Location {
+		ends = append(ends, record.Range{Extent: span.Extent, Offset: span.End() - 1, Length: 1})
+	}
+	for _, location := range []record.Location{ends, current.Location} {
+		if err := s.readRanges(ctx, current.BodySet, location); err != nil {
+			if errors.Is(err, extent.ErrUnrecoverable) || errors.Is(err, extent.ErrUnavailable) {
+				return false, ctx.Err()
+			}
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func (s *Service) readRanges(ctx context.Context, set clustermap.SetID, location record.Location) error {
+	reader := s.config.Extents.NewReader(ctx, set, location)
+	_, err := reader.WriteTo(io.Discard)
+	return errors.Join(err, reader.Close(), ctx.Err())
 }
 
 // HandOverReports copies the reports that a drained set stores to a set that stays.
@@ -185,7 +255,7 @@ func (s *Service) HandOverReports(ctx context.Context, set clustermap.SetID) (bl
 			}
 		}
 	}
-	return "", nil
+	return "", s.config.Reports.WaitUntilStateArchived(ctx, heir)
 }
 
 // copyReport copies the pages first. It skips those that an attempt with too little time has copied.

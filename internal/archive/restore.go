@@ -120,7 +120,9 @@ func (s *Service) planRestore(ctx context.Context, set clustermap.SetID) (plan r
 	archived := clustermap.CommitMark{Generation: plan.chain.parts[0].generation, Index: plan.chain.last.Index}
 	var survivors []string
 	for _, node := range slices.Sorted(maps.Keys(plan.survey.Logs)) {
-		if !plan.survey.Logs[node].IsBehind(archived) {
+		// A longer log of an earlier term ends with entries that were never committed.
+		log := plan.survey.Logs[node]
+		if hasStaleTail := log.Generation == archived.Generation && plan.survey.LastTerms[node] < plan.chain.last.Term; !log.IsBehind(archived) && !hasStaleTail {
 			survivors = append(survivors, s.getNodeName(node))
 		}
 	}
@@ -165,6 +167,8 @@ func (s *Service) hasForkedQuorum(ctx context.Context, set clustermap.SetID, pla
 	case last.Index == 0 || len(plan.survey.Logs) == 0:
 		return false, nil
 	case !slices.ContainsFunc(slices.Collect(maps.Values(plan.survey.Logs)), isCurrent):
+		return true, nil
+	case last.Index > plan.chain.last.Index:
 		return true, nil
 	case last.Index == checkpoint.lastIndex:
 		return last.Term != checkpoint.lastTerm, nil

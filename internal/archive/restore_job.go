@@ -300,8 +300,10 @@ func (j *restoreJob) logRestore(ctx context.Context, store *statemachine.Store, 
 		writer.applyJSON(catalog.OpCloseExtent, catalog.CloseExtentCommand{ID: id, Length: extent.CloseAtReferencedLength})
 	}
 	totals, totalsErr := store.GetLocalReader().GetExtentTotals()
+	m := j.config.View.GetMap()
 	report, encodingErr := storedReport{Report: Report{
 		Set: j.set, Generation: generation, RestoreTime: j.config.Now().UTC(), RecoveryPoint: source.recoveryPoint, IsTruncated: source.isTruncated,
+		HasLostHandoffs: m.GetFormatVersion() >= clustermap.FormatVersion6 && hasHandoffsAfter(m, store.SummarizeState().Epoch),
 	}, ID: fmt.Sprintf("%d-%d", source.parts[0].lineage, source.last.Index), FirstNewExtent: totals.NextID}.encode()
 	writer.applyJSON(catalog.OpSetProperty, catalog.Property{Name: catalog.UncheckedExtentsProperty, Value: fmt.Append(nil, uint64(totals.NextID))})
 	writer.applyJSON(catalog.OpSetProperty, report)

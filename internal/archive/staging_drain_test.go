@@ -5,12 +5,15 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/wait"
 )
@@ -90,6 +93,11 @@ func TestDrainFailsWhileASetCannotWrite(t *testing.T) {
 	for message, injectFault := range map[string]func(*nodetest.Cluster){
 		"set 2 has no reachable leader": func(c *nodetest.Cluster) { c.CrashServers(listMembers(c, 2)...) },
 		"set 1 has made no progress":    func(c *nodetest.Cluster) { blockArchive(listMembers(c, 1)) },
+		"set 2 has made no progress": func(c *nodetest.Cluster) {
+			failArchiveWrites(listMembers(c, 2), syscall.ENOSPC)
+			c.RequireApplied(control.Request{Kind: control.KindKeyCreate, Key: clustermap.AccessKey{ID: "other", Secret: nodetest.SecretKey, Permission: clustermap.PermissionRead}})
+			c.WaitForProblem(fault.ArchiveSuspended)
+		},
 	} {
 		t.Run(message, func(t *testing.T) {
 			nodetest.RunWithSSDs(t, []int{3, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"slices"
+
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
 )
@@ -12,11 +14,44 @@ const (
 	// OpDropLostPart deletes a part of an open upload whose body a restore has lost.
 	OpDropLostPart
 	OpRestoreAliases
-	// OpConfirmHold and OpCheckRemoteDelete need format version 6.
+	// OpConfirmHold and the opcodes after it need format version 6.
 	OpConfirmHold
 	// OpCheckRemoteDelete is a key read. Its payload is the Task of a pending delete, and its reply one RemoteDeleteVerdict.
 	OpCheckRemoteDelete
+	// OpPurgeUnreachable is a guarded key write that deletes a version of a bucket that does not exist, or the parts of an upload that does not.
+	OpPurgeUnreachable
+	// OpRenewLostCopy queues the restore of a tiered version again, whose restored copy a set has lost.
+	OpRenewLostCopy
+	// OpListDamagedExtents returns the leader's ExtentDamage.
+	OpListDamagedExtents
 )
+
+// ExtentDamage names the extents of a set in which a body may be unreadable.
+type ExtentDamage struct {
+	// Extents lack more shards than their parity, or have a stripe that a repair could not decode. They ascend.
+	Extents []record.ExtentID `json:"Extents,omitempty"`
+	// IsTruncated means that any extent above the last of Extents may be damaged too.
+	IsTruncated bool `json:"IsTruncated,omitempty"`
+	// IsChecking means that the leader has not compared every drive that answers with the catalog yet.
+	IsChecking bool `json:"IsChecking,omitempty"`
+}
+
+// Affects reports whether a range of location is in an extent that may be damaged.
+func (d *ExtentDamage) Affects(location record.Location) bool {
+	return slices.ContainsFunc(location, func(span record.Range) bool {
+		index, isFound := slices.BinarySearch(d.Extents, span.Extent)
+		return isFound || d.IsTruncated && index == len(d.Extents)
+	})
+}
+
+// Override describes the catalog from which a generation has continued.
+type Override struct {
+	Generation uint64           `json:"Generation"`
+	Epoch      clustermap.Epoch `json:"Epoch"`
+	// LastWriteTime is that of its last key write, in Unix nanoseconds.
+	LastWriteTime int64           `json:"LastWriteTime"`
+	NextExtent    record.ExtentID `json:"NextExtent"`
+}
 
 // ConfirmHoldCommand is the payload of OpConfirmHold. It ends the clustermap.CatalogLoss with Position, and no later one.
 type ConfirmHoldCommand struct {

@@ -39,6 +39,9 @@ func RemovesOnlyDeleted(entries []WalkEntry, receipts []Receipt) bool {
 	return true
 }
 
+// ShortExtentsProperty is a JSON array of the extents whose ends the drives lacked after a restore with absent members.
+const ShortExtentsProperty = "restore/v1/short-extents"
+
 // ListReceiptPositions returns the distinct positions of the states from which receipts were read.
 func ListReceiptPositions(receipts []Receipt) (positions []uint64) {
 	for index := range receipts {

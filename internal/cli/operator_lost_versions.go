@@ -164,6 +164,8 @@ func (p *printer) printLostVersions(versions []archive.LostVersion) {
 		id := version.VersionID
 		if id == "" {
 			id = fmt.Sprintf("part %d of an upload", version.PartNumber)
+		} else if version.IsReadable {
+			id += " (readable now; do not delete)"
 		}
 		return []any{version.Bucket, version.Key, id, display.FormatBytes(version.Size), display.FormatTime(version.ModTime)}
 	})
@@ -176,6 +178,8 @@ func formatLostVersionRows(versions []archive.LostVersion) (rows [][]string) {
 		kind, partNumber := "version", ""
 		if version.VersionID == "" {
 			kind, partNumber = "part", strconv.Itoa(version.PartNumber)
+		} else if version.IsReadable {
+			kind = "readable"
 		}
 		rows = append(rows, []string{
 			kind, version.Bucket, escapeFormula(version.Key), encodeKey(version.Key), escapeFormula(version.VersionID),

@@ -4,6 +4,7 @@ import (
 	"encoding/csv"
 	"fmt"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -114,8 +115,15 @@ func describeRestoreProgress(status archive.RestoreStatus) string {
 }
 
 func (p *printer) printRestoreReport(report archive.Report) {
-	p.printLine("Requests to set %d between %s and its restore at %s may be lost.",
-		report.Set, display.FormatTime(report.RecoveryPoint), display.FormatTime(report.RestoreTime))
+	procedure, versions := "restore", "whose bodies were only on the SSDs, and are gone"
+	if report.IsOverride {
+		procedure, versions = "override", "whose bodies are gone"
+	}
+	p.printLine("Requests to set %d between %s and its %s at %s may be lost.",
+		report.Set, display.FormatTime(report.RecoveryPoint), procedure, display.FormatTime(report.RestoreTime))
+	if report.HasMoreVersions {
+		versions += ", of which only the first are listed"
+	}
 	if report.IsTruncated {
 		p.printLine("%s", truncationWarning)
 	}
@@ -125,15 +133,18 @@ func (p *printer) printRestoreReport(report archive.Report) {
 	case report.LostVersionCount == 0:
 		p.printLine("Every older version has its body.")
 	default:
-		p.printLine("Older versions and parts whose bodies were only on the SSDs, and are gone: %s (%s).",
-			humanize.Comma(report.LostVersionCount), display.FormatBytes(report.LostBytes))
+		p.printLine("Older versions and parts %s: %s (%s).",
+			versions, humanize.Comma(report.LostVersionCount), display.FormatBytes(report.LostBytes))
+		if report.AbsentMemberCount > 0 {
+			p.printLine("%d of the set's drives were absent. If their nodes return with their SSDs, some of those bodies return too.", report.AbsentMemberCount)
+		}
 	}
 }
 
 func newSetLostCommand() *cobra.Command {
 	var isCSV bool
 	var replicaDirectory string
-	command := newOperatorCommand("lost SET", "List what a set has lost by a restore or its abandonment", func(s *operatorSession) error {
+	command := newOperatorCommand("lost SET", "List what a set has lost by a restore, an override or its abandonment", func(s *operatorSession) error {
 		set, err := parseSetID(s.getArgument(0))
 		if err != nil {
 			return err
@@ -143,11 +154,8 @@ func newSetLostCommand() *cobra.Command {
 			return s.streamLossesOfReplica(set, replicaDirectory, isCSV)
 		}
 		losses, err := s.listSetLosses(set)
-		if err == nil && losses.Abandonment != nil {
-			err = s.scanBodilessVersions(set)(func(versions []archive.LostVersion) error {
-				losses.Versions = append(losses.Versions, versions...)
-				return nil
-			})
+		if err == nil && (losses.Abandonment != nil || slices.ContainsFunc(losses.Restores, func(report archive.Report) bool { return report.HasLostHandoffs })) {
+			err = s.appendBodilessVersions(set, &losses)
 		}
 		if err != nil {
 			return err
@@ -156,7 +164,7 @@ func newSetLostCommand() *cobra.Command {
 		}
 		return s.printResult(losses, func() { s.printLosses(set, losses) })
 	})
-	command.Long = `List what a set has lost in its restores: the interval of each, and the versions whose bodies are gone.
+	command.Long = `List what a set has lost in its restores and overrides: the interval of each, and the versions whose bodies are gone.
 For an abandoned set, show what it last held, the slots whose keys are affected, and the versions in those that
 another set has a record of, but no body.
 
@@ -166,9 +174,9 @@ directory is catalog-UUID in catalog-dir, or else "catalog" on the drive. It is 
 on a copy in TMPDIR, for which it links the large files if that is the same filesystem. It refuses the replica of
 another set, and exits with 1 after the list if the replica lacks changes that the set is known to have committed.
 
-A listed version keeps its ID, lock and metadata, and a GET of it fails. Upload it again and delete it; a run
+A listed version keeps its ID, lock and metadata, and a GET of it fails. Delete it, and upload it again; a run
 moves its record only after "poolstore migration accept-loss". The list stays as it was after the restore,
-also once the set's pool is retired. The audit log names the requests of an interval.
+also once the set's pool is retired, but marks each ID under which a version is readable by now. The audit log names the requests of an interval.
 
 --csv writes one row for each interval, version, part and slot range. A key that a spreadsheet would take for a formula
 starts with an apostrophe there; the column key_url has every key exactly, percent-encoded.`
@@ -193,6 +201,20 @@ func (s *operatorSession) listSetLosses(set clustermap.SetID) (setLosses, error)
 		losses.Versions = append(losses.Versions, page.Versions...)
 	}
 	return losses, err
+}
+
+// appendBodilessVersions adds the versions of which the cluster has a record but no body, unless losses has them.
+func (s *operatorSession) appendBodilessVersions(set clustermap.SetID, losses *setLosses) error {
+	isListed := map[[3]string]bool{}
+	for _, version := range losses.Versions {
+		isListed[[3]string{version.Bucket, version.Key, version.VersionID}] = true
+	}
+	return s.scanBodilessVersions(set)(func(versions []archive.LostVersion) error {
+		losses.Versions = append(losses.Versions, slices.DeleteFunc(versions, func(version archive.LostVersion) bool {
+			return isListed[[3]string{version.Bucket, version.Key, version.VersionID}]
+		})...)
+		return nil
+	})
 }
 
 func (p *printer) printLosses(set clustermap.SetID, losses setLosses) {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -53,7 +54,11 @@ func newReleaseHoldCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := s.askConfirmation("A version whose legal hold, retention period or tags were lost can then be deleted or expire."); err != nil {
+			warning := "A version whose legal hold, retention period or tags were lost can then be deleted or expire."
+			if slices.Contains(sets, 0) {
+				warning += " All versions of a bucket whose creation the control group has lost are deleted, locked ones too."
+			}
+			if err := s.askConfirmation(warning); err != nil {
 				return err
 			}
 			return s.executeCommand(request, "Released the deletion hold of {subject}. A lifecycle scan has started.")

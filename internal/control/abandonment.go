@@ -166,7 +166,8 @@ func (a *Agent) planWithoutControlQuorum(ctx context.Context, targets Abandonmen
 func listLostControlNodes(m *clustermap.Map, input policy.AbandonmentInput, statuses map[clustermap.NodeID]*replica.Status) []clustermap.NodeID {
 	nodes := slices.Clone(input.Evicted)
 	for _, voter := range m.ControlVoters {
-		if status, hasAnswered := statuses[voter.Node]; hasAnswered && status == nil && slices.Contains(input.Sets, m.GetDrive(voter.Drive).Set) {
+		drive := m.GetDrive(voter.Drive) // nil after its replacement, until the vote has moved
+		if status, hasAnswered := statuses[voter.Node]; hasAnswered && status == nil && (drive == nil || slices.Contains(input.Sets, drive.Set)) {
 			nodes = clusterhealth.AppendNew(nodes, voter.Node)
 		}
 	}

@@ -494,7 +494,7 @@ func TestAbandonmentOverridesNoRevocationThatOnlyASetHasSeen(t *testing.T) {
 
 // The tombstone of each key's first version is lost with pool-2, so that version is live again beside the third.
 func TestUnversionedKeyIsDeletedAfterATombstoneIsAbandoned(t *testing.T) {
-	nodetest.RunWithCluster(t, []int{3, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+	nodetest.RunWithoutReclaimer(t, []int{3, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
 		send := func(method, path string) int { return c.GetGateway().SendS3Request(method, path, nil).Code }
 		putAll := func(body string) {
 			for _, key := range []string{"deleted", "overwritten", "deleted-before", "moved"} {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -32,13 +31,7 @@ func damageBody(c *nodetest.Cluster, bucket, key string) {
 		catalog.Target{Bucket: c.GetAgent().GetSettings().GetBucket(bucket).ID, Key: key}, record.Sequence{})
 	require.NoError(c.T, err)
 	version := inspection.Versions[0]
-	for _, s := range listPoolServers(c, version.Pool) {
-		for _, name := range listSetFiles(s.Drives[0]) {
-			for offset := int64(100); strings.HasSuffix(name, fmt.Sprint("/", version.Ranges[0].Extent)) && offset < 20<<10; offset += 4099 {
-				require.True(c.T, s.Drives[0].FlipBit(name, offset))
-			}
-		}
-	}
+	damageShards(c, listPoolServers(c, version.Pool), version.Ranges[0].Extent)
 }
 
 func drainStaging(c *nodetest.Cluster) {

@@ -255,7 +255,9 @@ func (c *settingsChanger) checkTierUnused(ctx context.Context, name, advice stri
 	if err == nil {
 		ctx, cancel := context.WithTimeout(ctx, emptinessTimeout)
 		defer cancel()
-		isInUse, err = c.agent.services.IsTierInUse(ctx, name)
+		if isInUse, err = c.agent.services.IsTierInUse(ctx, name); err == nil && !isInUse {
+			err = c.waitUntilSetsArchived(ctx) // A restore must not bring back a version or a task of the tier.
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("cannot check whether tier %s holds versions: %w", name, err)
@@ -264,6 +266,13 @@ func (c *settingsChanger) checkTierUnused(ctx context.Context, name, advice stri
 		return fmt.Errorf("tier %s still holds versions or has remote deletes pending; %s", name, advice)
 	}
 	return nil
+}
+
+func (c *settingsChanger) waitUntilSetsArchived(ctx context.Context) error {
+	_, errs := mapConcurrently(c.getState().Map.ListLiveSets(), func(set clustermap.SetID) (struct{}, error) {
+		return struct{}{}, c.agent.services.WaitUntilArchived(ctx, set)
+	})
+	return cmp.Or(errs...)
 }
 
 // describePauseOutcome returns the warning for an applied command of kind, or "". A set has confirmed the

@@ -260,7 +260,7 @@ func (s *Service) Finish(ctx context.Context, name string, request FinishOptions
 		return Status{}, err
 	}
 	if found.Bucket.IsImporting() {
-		if err := s.proveEqual(ctx, found.Bucket, request); err != nil {
+		if err := s.proveComplete(ctx, found.Bucket, request); err != nil {
 			return Status{}, err
 		}
 	}
@@ -299,6 +299,25 @@ func (s *Service) fenceCompletedPass(ctx context.Context, name string) (control.
 			return found, err
 		}
 	}
+}
+
+// proveComplete returns nil once the source may be switched off.
+func (s *Service) proveComplete(ctx context.Context, bucket *clustermap.Bucket, request FinishOptions) error {
+	agent := s.config.Agent
+	if err := agent.Sync(ctx); err != nil {
+		return err
+	}
+	lossRevision := agent.GetSettings().GetTombstoneLossRevision()
+	if err := s.proveEqual(ctx, bucket, request); err != nil {
+		return err
+	}
+	if err := s.waitUntilDrained(ctx); err != nil {
+		return fmt.Errorf("the import of bucket %s cannot be finished: %s", bucket.Name, err.Error())
+	}
+	if err := agent.Sync(ctx); err != nil || agent.GetSettings().GetTombstoneLossRevision() == lossRevision {
+		return err
+	}
+	return fmt.Errorf("the import of bucket %[1]s cannot be finished: a set has lost changes meanwhile; run `poolstore import start %[1]s`", bucket.Name)
 }
 
 func (s *Service) proveEqual(ctx context.Context, bucket *clustermap.Bucket, request FinishOptions) error {

@@ -112,8 +112,15 @@ func (s *Service) newComparer(
 	if list := options.KeyList; list != nil {
 		subject = sha256.Sum256(fmt.Appendf(subject[:], "%s %v", list.ID, list.Scan))
 	}
+	if bucket.ID != 0 { // A loss voids what was compared before it.
+		if revision := s.config.Agent.GetSettings().GetTombstoneLossRevision(); revision != 0 {
+			subject = sha256.Sum256(fmt.Appendf(subject[:], "%d", revision))
+		}
+	}
+	reader := s.newKeyReader(bucket.ID, client, options)
+	reader.awaitsChecks = !isPreview
 	return &comparer{
-		keyReader: s.newKeyReader(bucket.ID, client, options),
+		keyReader: reader,
 		subject:   fmt.Sprintf("%x", subject), skipsAttributes: options.SkipsAttributes || isPreview, isPreview: isPreview,
 	}, nil
 }

@@ -76,6 +76,8 @@ func (c *Comparison) compareOrder(
 			c.addDifference(key, original.ID, DifferenceMissing, "only the source has it")
 		case !version.isCopyOf(original):
 			c.addDifference(key, original.ID, DifferenceChanged, "its time, size or ETag differs")
+		case version.bodyErr != nil:
+			c.addDifference(key, original.ID, DifferenceChanged, "its copy cannot be read: "+version.bodyErr.Error())
 		case version.sequence.Compare(previous) <= 0:
 			c.addDifference(key, original.ID, DifferenceChanged, "it is newer in the source's order of versions")
 		default:

@@ -28,6 +28,8 @@ type keyReader struct {
 	options      *clustermap.ImportOptions
 	keySlots     *semaphore.Weighted
 	requestSlots *semaphore.Weighted
+	// awaitsChecks makes checkBody wait until each set has compared its drives with its catalog.
+	awaitsChecks bool
 }
 
 func (s *Service) newKeyReader(bucketID clustermap.BucketID, client *source.Client, options *clustermap.ImportOptions) *keyReader {
@@ -117,7 +119,11 @@ func (r *keyReader) readHistory(ctx context.Context, job *keyJob) (history []*st
 			return nil, err
 		}
 		for index := range page {
-			history = append(history, newStoredVersion(&page[index].Record))
+			version := newStoredVersion(&page[index].Record)
+			if version.bodyErr, err = r.checkBody(ctx, &page[index]); err != nil {
+				return nil, err
+			}
+			history = append(history, version)
 		}
 		if isLast {
 			return history, nil

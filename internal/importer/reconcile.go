@@ -17,6 +17,9 @@ import (
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
+var errWrittenByClient = errors.New("a client has written it, after an end of the import that the control group has lost; " +
+	"end the import again with `poolstore import abort`")
+
 // storedVersion is what a reconciliation needs of a version in the bucket.
 type storedVersion struct {
 	id         string
@@ -30,7 +33,8 @@ type storedVersion struct {
 	external   record.External
 	attributes source.Attributes
 	headers    []clustermap.Pair
-	isOutdated bool // a new copy would have other headers, or the parts that this one lacks
+	isOutdated bool  // a new copy would have other headers, or the parts that this one lacks
+	bodyErr    error // says why the body cannot be read here
 }
 
 func newStoredVersion(stored *record.Record) *storedVersion {
@@ -42,7 +46,7 @@ func newStoredVersion(stored *record.Record) *storedVersion {
 	}
 	// The source knows nothing of this cluster's revisions and tiers.
 	version.attributes.Revision, version.attributes.Remote = record.Sequence{}, record.Remote{}
-	version.attributes.RestoreOngoing, version.attributes.RestoreExpiry = false, 0
+	version.attributes.RestoreOngoing, version.attributes.RestoreExpiry, version.attributes.IsBodyLost = false, 0, false
 	if !stored.Marker {
 		version.etag = stored.ETag()
 	}
@@ -135,6 +139,10 @@ func (k *keyReconciler) reconcile(job *keyJob) error {
 	if err != nil {
 		return err
 	}
+	if index := slices.IndexFunc(history, func(version *storedVersion) bool { return version.external.Pass == 0 }); index >= 0 {
+		k.addFailure(history[index].id, clustermap.FailureUnverified, errWrittenByClient)
+		return nil
+	}
 	resolved, err := resolveKey(k.ctx, k.source, job, history)
 	if err != nil {
 		return err
@@ -211,7 +219,7 @@ type versionPair struct {
 func (k *keyReconciler) restoreOrder(expected []source.Version) (kept []versionPair, err error) {
 	var previous record.Sequence
 	isKept := func(pair versionPair) bool {
-		return pair.stored != nil && pair.stored.isCopyOf(pair.original) && !pair.stored.isOutdated &&
+		return pair.stored != nil && pair.stored.isCopyOf(pair.original) && !pair.stored.isOutdated && pair.stored.bodyErr == nil &&
 			pair.stored.sequence.Compare(previous) > 0
 	}
 	pairs := make([]versionPair, 0, len(expected))

@@ -19,6 +19,8 @@
 //   - An import is finished only after a whole pass has found no difference and no failure,
 //     and a comparison with a listing of its own has then found none. From MinIO, whose listings omit keys, that
 //     comparison also needs a current manifest of the drives, or --accept-unlisted-keys.
+//   - A version whose body is lost here is copied again, and is a difference until then. The import is finished only
+//     once the bodies are on the hard disks and the records archived, and no set has lost changes since the comparison began.
 package importer
 
 import (
@@ -37,6 +39,7 @@ import (
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/objects"
+	"github.com/poolstore/poolstore/internal/repair"
 	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/settings"
 	"github.com/poolstore/poolstore/internal/throttle"
@@ -56,10 +59,12 @@ type Config struct {
 	Throttle  *throttle.Service
 	// IsBucketEmpty reports whether no set holds a version of the bucket.
 	IsBucketEmpty func(context.Context, clustermap.BucketID) (bool, error)
-	AuditLog      *audit.Log            // may be nil
-	Faults        *fault.Registry       // may be nil
-	Logger        *slog.Logger          // may be nil
-	Registerer    prometheus.Registerer // may be nil
+	// PollDrain is that of repair.Service.
+	PollDrain  func(context.Context, repair.DrainProgress) (repair.DrainProgress, error)
+	AuditLog   *audit.Log            // may be nil
+	Faults     *fault.Registry       // may be nil
+	Logger     *slog.Logger          // may be nil
+	Registerer prometheus.Registerer // may be nil
 
 	SourceTransport http.RoundTripper // may be nil
 }

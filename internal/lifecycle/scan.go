@@ -36,6 +36,11 @@ func (s *setScanner) scanSet(ctx context.Context, policies []*policy) (time.Dura
 }
 
 func (s *setScan) scanPartitions(policies []*policy) (duration time.Duration, err error) {
+	if s.backlog == nil && s.set.HasHadLoss() && s.config.View.GetMap().GetFormatVersion() >= clustermap.FormatVersion6 {
+		if err := s.purgeUnreachableRecords(); err != nil {
+			return s.duration, err
+		}
+	}
 	// In a fixed order, versions that always fail could fill a queue before the others in every scan.
 	for _, partition := range rand.Perm(record.PartitionCount) {
 		if err = cmp.Or(s.scanPartition(record.Partition(partition), policies), s.ctx.Err()); err != nil {

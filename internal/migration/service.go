@@ -97,10 +97,12 @@ type Config struct {
 	CountWaitingRuns func(clustermap.SetID, admission.Class) (count int, isHardDisk bool)
 	// IsRunEnding reports whether this node has acknowledged the stop of a run. It may be nil.
 	IsRunEnding func(clustermap.RunID) bool
-	Limits      Limits                // the zero value selects the defaults
-	Now         func() time.Time      // the clock of the daily window; may be nil
-	Logger      *slog.Logger          // may be nil
-	Registerer  prometheus.Registerer // may be nil
+	// DisablesReclaimer is for tests that need the deleted records of a source to stay.
+	DisablesReclaimer bool
+	Limits            Limits                // the zero value selects the defaults
+	Now               func() time.Time      // the clock of the daily window; may be nil
+	Logger            *slog.Logger          // may be nil
+	Registerer        prometheus.Registerer // may be nil
 }
 
 // Service is one node's part of every walk: it leads those of the sets that the node
@@ -160,7 +162,9 @@ func New(config Config) *Service {
 func (s *Service) RunSet(ctx context.Context, set *catalogserver.Set) {
 	var loops sync.WaitGroup
 	defer loops.Wait()
-	loops.Go(func() { s.runReclaimer(ctx, set) })
+	if !s.config.DisablesReclaimer {
+		loops.Go(func() { s.runReclaimer(ctx, set) })
+	}
 	loops.Go(func() { s.config.Throttle.FollowPriority(ctx, set.ID(), set.SetMovePriority) })
 	for ctx.Err() == nil {
 		changed, delay := set.StateChanged(), reclaimInterval

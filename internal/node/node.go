@@ -45,6 +45,7 @@ type Config struct {
 	ProcessorCount     int              // as in replica.HostConfig
 	LogBytes           int64            // of each catalog's Raft log; zero selects the default
 	MigrationLimits    migration.Limits // only tests set it
+	DisablesReclaimer  bool             // as in migration.Config
 	S3Limits           s3api.Limits
 	AuditLog           audit.Config // without a Path there is none; the node sets Faults and Registerer
 	Region             string

@@ -126,12 +126,12 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	})
 	walker := migration.New(migration.Config{
 		Transport: transport, View: view, Catalog: s.Catalog.WalkClient, Extents: s.Extents, Throttle: s.Throttle, IsRunEnding: view.IsRunEnding,
-		Tiers: s.Tiers, CountWaitingRuns: s.ExtentServer.CountWaitingRuns, Limits: config.MigrationLimits,
+		Tiers: s.Tiers, CountWaitingRuns: s.ExtentServer.CountWaitingRuns, Limits: config.MigrationLimits, DisablesReclaimer: config.DisablesReclaimer,
 		DriveCount: len(config.Drives), Now: config.Now, Logger: logger, Registerer: registry,
 	})
 	s.Importer = importer.New(importer.Config{
 		Transport: transport, Agent: view, Objects: s.Objects, Throttle: s.Throttle, IsBucketEmpty: s.Catalog.IsBucketEmpty,
-		AuditLog: n.auditLog, Faults: &n.faults, Logger: logger, Registerer: registry,
+		PollDrain: s.Repair.PollDrain, AuditLog: n.auditLog, Faults: &n.faults, Logger: logger, Registerer: registry,
 		SourceTransport: config.ImportTransport,
 	})
 	s.webhooks = webhook.NewSender(webhook.Config{

@@ -22,6 +22,9 @@ const (
 // that the owner holds. A version's body lies in one set, so parts that are still
 // on a source are first pulled to the owner, also while no run is active.
 func (s *Service) CompleteUpload(ctx context.Context, request *catalog.CompleteRequest) (catalog.PutResult, error) {
+	if err := s.checkPartsReadable(ctx, request); err != nil {
+		return catalog.PutResult{}, err
+	}
 	var pullErr error
 	for attempt := 0; ; attempt++ {
 		result, err := s.CommitUpload(ctx, request)
@@ -40,6 +43,16 @@ func (s *Service) CompleteUpload(ctx context.Context, request *catalog.CompleteR
 }
 
 func (s *Service) pullParts(ctx context.Context, request *catalog.CompleteRequest) error {
+	return s.visitListedParts(ctx, request, func(part *catalog.Version) error {
+		if _, owner := s.GetOwner(request.Bucket, request.Key); part.BodySet == owner {
+			return nil
+		}
+		return s.pullPart(ctx, part)
+	})
+}
+
+// visitListedParts concurrently visits the parts with a body that request lists, and returns the first error.
+func (s *Service) visitListedParts(ctx context.Context, request *catalog.CompleteRequest, visit func(*catalog.Version) error) error {
 	isListed := make(map[uint16]bool, len(request.Parts))
 	for _, part := range request.Parts {
 		isListed[part.Number] = true
@@ -52,10 +65,9 @@ func (s *Service) pullParts(ctx context.Context, request *catalog.CompleteReques
 		if err != nil {
 			return errors.Join(err, group.Wait())
 		}
-		_, owner := s.GetOwner(request.Bucket, request.Key)
 		for _, part := range page.Parts {
-			if listRequest.AfterPart = int(part.PartNumber); isListed[part.PartNumber] && part.GetStoredSize() > 0 && part.BodySet != owner {
-				group.Go(func() error { return s.pullPart(ctx, &part) })
+			if listRequest.AfterPart = int(part.PartNumber); isListed[part.PartNumber] && part.GetStoredSize() > 0 {
+				group.Go(func() error { return visit(&part) })
 			}
 		}
 		if !page.IsTruncated {

@@ -78,7 +78,9 @@ func (s *Service) DeleteVersion(
 	ctx context.Context, request *catalog.DeleteRequest,
 ) (result catalog.WriteResult, err error) {
 	err = s.retryOnFullSet(request.Target, func() error {
-		result, err = s.ObjectClient.DeleteVersion(ctx, request)
+		if err = s.deleteOrphanedNullVersions(ctx, request); err == nil {
+			result, err = s.ObjectClient.DeleteVersion(ctx, request)
+		}
 		return err
 	})
 	return result, err

@@ -57,6 +57,7 @@ type Service struct {
 	dayLength                time.Duration
 	now                      func() time.Time
 	openReads                openReads
+	damage                   damageCache
 }
 
 // GetFormatVersion returns the cluster's active format version.

@@ -150,7 +150,7 @@ func (w *setWorker) runBatch(ctx context.Context, batch repairBatch, nodeIndex i
 	for index, attempt := range batch.attempts {
 		errs[index] = callErr
 		if callErr == nil {
-			errs[index] = w.applyReply(&attempt, replies[index])
+			errs[index] = w.classifyRestoredExtent(ctx, &attempt, w.applyReply(&attempt, replies[index]))
 		}
 		if _, exists, err := findExtent(w.set, attempt.id); err == nil && !exists {
 			dropped, errs[index] = append(dropped, attempt.id), nil

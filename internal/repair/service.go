@@ -118,6 +118,7 @@ func (s *Service) RunSet(ctx context.Context, set *catalogserver.Set) {
 	worker.scrubber.loadCheckpoint(ctx)
 	s.workers.Store(set.ID(), worker)
 	defer s.workers.CompareAndDelete(set.ID(), worker)
+	defer set.SetDamageObserver(worker.getExtentDamage)()
 	defer s.metrics.forgetSet(set.ID())
 	defer s.config.Faults.ClearReport(fault.ExtentsRetained, worker.getFaultSubject())
 	worker.run(ctx)

@@ -80,7 +80,7 @@ func (w *setWorker) pollDrain(ctx context.Context, end record.ExtentID) (progres
 	hasEnoughReports := pool != nil && reportCount >= pool.DataShards
 	archiveContext, cancel := context.WithTimeout(ctx, drainArchiveTimeout)
 	defer cancel()
-	progress.IsComplete = hasEnoughReports && w.set.WaitUntilArchived(archiveContext) == nil
+	progress.IsComplete = hasEnoughReports && w.set.WaitUntilArchived(archiveContext) == nil && !w.set.IsArchiveSuspended()
 	return progress, ctx.Err()
 }
 

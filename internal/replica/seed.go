@@ -21,6 +21,8 @@ type Survey struct {
 	VoterCount int
 	// Logs has the end of each log that holds an entry, whether or not its replica runs.
 	Logs map[clustermap.NodeID]clustermap.CommitMark
+	// LastTerms has the term of the last entry of each of Logs.
+	LastTerms map[clustermap.NodeID]uint64
 	// QuorumLast is the end of the best of Logs, if those are from a quorum of voters. Otherwise it is zero.
 	QuorumLast Position
 	// Running are the nodes whose replicas run. Silent are those that have neither reported nor proven that they have no replica.
@@ -33,6 +35,7 @@ type Survey struct {
 func (h *Host) SurveyGroup(ctx context.Context, group GroupID, nodes []clustermap.NodeID) Survey {
 	p := h.pollMembers(ctx, group, nodes)
 	survey := Survey{Logs: map[clustermap.NodeID]clustermap.CommitMark{}, Running: slices.Sorted(maps.Keys(p.Reports))}
+	survey.LastTerms = map[clustermap.NodeID]uint64{}
 	reports := maps.Clone(p.Reports)
 	maps.Copy(reports, p.StoppedReports)
 	for _, node := range slices.Sorted(maps.Keys(reports)) {
@@ -41,6 +44,7 @@ func (h *Host) SurveyGroup(ctx context.Context, group GroupID, nodes []clusterma
 		survey.HighestTerm = max(survey.HighestTerm, r.Term)
 		if r.Last.Index > bootstrapIndex {
 			survey.Logs[node] = clustermap.CommitMark{Generation: r.Membership.Generation, Index: r.Last.Index}
+			survey.LastTerms[node] = r.Last.Term
 		}
 		if r.IsLeader {
 			survey.Leader, survey.VoterCount = node, len(r.Membership.Voters)

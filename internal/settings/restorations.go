@@ -73,3 +73,13 @@ func (c *Change) HoldDeletionsAfterRestorations() error {
 	}
 	return PlaceDeletionHold{Cause: HoldAfterOverride, Slots: []clustermap.SlotRange{{Last: clustermap.SlotCount - 1}}}.Apply(c)
 }
+
+// HasHeldRestoration reports whether an override of the control group has ever lost changes.
+func (s *Settings) HasHeldRestoration() bool {
+	for _, base := range restorations.List(s) {
+		if base.IsHeld {
+			return true
+		}
+	}
+	return false
+}

@@ -34,7 +34,7 @@ func listGuardGroups() []guardGroup {
 		}},
 		{"archive", "KnowsLaterSettings|BetterWayOut|RefusesTheReceipts", [][2]string{
 			{"j.listAffectedSlots(store))", "nil)"},
-			{"!plan.survey.Logs[node].IsBehind(archived)", "archived.Index == 0"},
+			{"!log.IsBehind(archived)", "archived.Index == 0"},
 			{"Count: catalogserver.ChooseRestoreSkip()", "Count: min(catalogserver.ChooseRestoreSkip(), 0)"},
 		}},
 		{"archive", "LateCheckpointOf|UnknownHigherLineage", [][2]string{

@@ -25,4 +25,5 @@ A rollback that only the extent IDs reveal takes the same path. So does a set wh
 **Tests.** `TestOverrideHoldsTheDeletionsOfEverySetThatServesItsKeys`, `TestControlOverrideHoldsTheRulesThatItRevives`. Tests that wait for a healthy cluster after an override now release the hold first.
 
 Another model read the change. It found that a refused seal kept the leader from ever observing the loss, which `TestOverrideBetweenTwoPollsSealsNoOutdatedOwnership` also showed, and that nearly every override would have held all slots.
+A refused acquisition did the same, which `TestStopBeforeAnOverrideRevivesNoVersion` showed under load, so such a set now gets only settings (`TestAcquisitionWaitsForTheHoldOfItsTarget`).
 An existing test showed that a control leader which restarts in mid-override restores nothing, so each generation is now recorded by itself.

@@ -12,6 +12,7 @@
 
 The deletion is a pass of its own after the list is stored. In one pass, a new leader would have listed only the parts that its predecessor had left.
 
-**Not covered.** A part that lacks more shards than the parity for any other reason, as after an override without most drives, is still completed. `status` shows `extents_lost` then.
+**Other causes.** A part that lacked more shards than the parity for any other reason was still completed. Each gateway now asks the owner's leader for its damaged extents, at most once a second, and reads
+the listed parts that lie in one. A lost one gives `InvalidPart`. Damage that no read or scrub has found stays unknown. `TestUploadIsNotCompletedFromAPartThatIsKnownToBeLost` failed before.
 
 **Tests.** Those of `internal/archive/lost_parts_test.go` failed before.

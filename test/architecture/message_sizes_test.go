@@ -79,13 +79,13 @@ func listMessageRows() []messageRow {
 			OpConfirmHold OpCheckRemoteDelete OpBeginWalk OpCancelRequest OpCatchUpSettings OpCheckEmpty OpCloseExtent OpConfirmWrite OpCountTierRecords OpCountTombstones
 			OpDropCopies OpDropSegments OpDropSource OpEndDeferrals OpExpediteArchive OpFinishWalk OpGetSlotStates OpGetSummary OpGetUsage
 			OpGetVersion OpHasLostEntries OpKeepExtents OpList OpListBacklogs OpListBodilessVersions OpListCopies OpListEncryptionKeys
-			OpListExtents OpListLeases OpListProperties OpListSealed OpListSegments OpListWalkFailures OpListWithMajority OpOpenExtent
+			OpListDamagedExtents OpListExtents OpListLeases OpListProperties OpListSealed OpListSegments OpListWalkFailures OpListWithMajority OpOpenExtent
 			OpPeekExtents OpPurgeAbsent OpPurgeRetries OpPurgeTombstones OpQuarantineExtents OpRaiseFormat OpReadCopy OpReadHistory
 			OpReadPending OpReadRecords OpReadRetries OpRelease OpReleaseRetainedExtents OpReleaseRetainedExtentsForKey OpResetSlots
 			OpResolveRequest OpSkipExtentIDs OpSkipPositions OpSkipUnconfirmedExtentIDs OpStartArchive OpStartScrub OpSuspendArchive`},
 		{directory: "catalog", countBytes: func() int { return countKeyWriteBytes(largestSinglePart.Encode().Bytes()) }, names: `
 			OpPutVersion OpPutSelfCopy OpCreateUpload OpPutPart OpPullPart OpUpdateVersion OpChangeExternal OpRequestRestore OpCommitRestore
-			OpAbandonTransition OpFinishTask OpGuardedFinishTask OpMarkBodyLost OpDropLostPart OpDropMirroredBody OpQueueResync`},
+			OpAbandonTransition OpFinishTask OpGuardedFinishTask OpMarkBodyLost OpDropLostPart OpPurgeUnreachable OpRenewLostCopy OpDropMirroredBody OpQueueResync`},
 		{directory: "catalog", test: "TestWritesPassMoreTombstonesOfASourceThanALogEntryLists", names: `
 			OpDeleteVersion OpDeleteByID OpGuardedDeleteVersion OpBeginTransition OpGuardedBeginTransition OpCommitTransition OpGuardedCommitTransition`},
 		{directory: "catalog", names: "OpCompleteUpload", test: "TestCompleteIsRepeatedBehindLargeUnmovedVersions"},

@@ -227,8 +227,8 @@ func TestImportKeepsEveryVersionAsItWas(t *testing.T) {
 	status = a.runPass("--listing-only")
 	require.Equal(t, []int64{1, 2, 0}, []int64{status.CopiedVersions, status.DeletedVersions, status.UpdatedVersions})
 	// One GET is for the new body. The start and the step each ask for the two deleted versions.
-	// The HEAD is the start's check for encryption.
-	require.Equal(t, []int64{5, 1}, []int64{source.getCount.Load(), source.headCount.Load()})
+	// One HEAD is the start's check for encryption. Both confirm the absence of those versions, and of the emptied key, with one each.
+	require.Equal(t, []int64{5, 7}, []int64{source.getCount.Load(), source.headCount.Load()})
 	require.Zero(t, a.runPass("--listing-only").ChangedVersions)
 	a.requireRefusal("did not compare tags and locks", "import", "finish", bucketName)
 	require.EqualValues(t, 2, a.runPass().UpdatedVersions)

@@ -71,6 +71,7 @@ type Set struct {
 
 	walkObserver     atomic.Pointer[WalkObserver]
 	backlogObserver  atomic.Pointer[func() []catalog.Backlog]
+	damageObserver   atomic.Pointer[func() catalog.ExtentDamage]
 	movePriority     atomic.Pointer[float64]
 	isStagingBlocked atomic.Bool
 	isStagingFull    atomic.Bool

@@ -38,6 +38,8 @@ func getHandler(op catalog.Opcode) (handlerFunc, statemachine.OperationKind) {
 		return newJSONHandler(serveListWalkFailures), statemachine.KindQuery
 	case catalog.OpListBacklogs:
 		return newJSONHandler(serveListBacklogs), statemachine.KindQuery
+	case catalog.OpListDamagedExtents:
+		return newJSONHandler(serveListDamagedExtents), statemachine.KindLeaderQuery
 	case catalog.OpOpenExtent:
 		return serveOpenExtent, statemachine.KindLeaderQuery
 	case catalog.OpSealInGeneration:

@@ -18,6 +18,12 @@ func getLossOperation(op catalog.Opcode) operation {
 		return operation{command: newJSONCommand(applyConfirmHold), minFormat: clustermap.FormatVersion6}
 	case catalog.OpCheckRemoteDelete:
 		return operation{keyRead: evaluateCheckRemoteDelete, ignoresBucket: true}
+	case catalog.OpPurgeUnreachable:
+		purge := newLifecycleOperation(operation{keyWrite: newEntryHandler(decodeUnreachable, evaluatePurgeUnreachable), ignoresBucket: true})
+		purge.minFormat = clustermap.FormatVersion6
+		return purge
+	case catalog.OpRenewLostCopy:
+		return operation{keyWrite: newEntryHandler(decodeLostCopy, evaluateRenewLostCopy), minFormat: clustermap.FormatVersion6}
 	case catalog.OpDropLostPart:
 		return operation{keyWrite: newEntryHandler(decodeLostPart, evaluateDropLostPart), ignoresBucket: true, minFormat: clustermap.FormatVersion5}
 	}

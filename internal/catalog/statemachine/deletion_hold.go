@@ -13,10 +13,13 @@ import (
 
 // recordLostEntries ignores the repetition of an override's entry by a later leader. generation is zero without an override.
 func (a *applyContext) recordLostEntries(generation uint64) {
-	if generation != 0 && generation <= a.state.LossGeneration {
+	if generation > a.state.LastOverride.Generation {
+		a.updateState(func(state *setState) {
+			state.LastOverride = catalog.Override{Generation: generation, Epoch: state.Epoch, LastWriteTime: a.lastTime, NextExtent: a.nextExtent}
+		})
+	} else if generation != 0 {
 		return
 	}
-	a.updateState(func(state *setState) { state.LossGeneration = max(state.LossGeneration, generation) })
 	a.recordLoss(func(loss *clustermap.CatalogLoss) {
 		if !loss.HasLostEntries {
 			loss.HasLostEntries, loss.Epoch = true, a.state.Epoch
@@ -40,6 +43,9 @@ func applyConfirmHold(a *applyContext, command catalog.ConfirmHoldCommand) (stru
 }
 
 func (s *setState) hasUnheldLoss() bool { return s.UnheldLoss != clustermap.CatalogLoss{} }
+
+// GetLastOverride returns the zero value if the locally applied log has none from format version 6 on.
+func (s LocalReader) GetLastOverride() catalog.Override { return s.store.state.Load().LastOverride }
 
 // IsDeletionHeld reports whether the locally applied state refuses the deletions in slot.
 func (s LocalReader) IsDeletionHeld(slot clustermap.Slot) bool {

@@ -8,6 +8,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 // An imported version has an ordinary sequence. If it also has an external ID, an alias record leads
@@ -142,6 +143,10 @@ func evaluateExternalChange(k *keyContext, change catalog.ExternalChange) ([]byt
 func (k *keyContext) checkImportPass(pass uint32) error {
 	if pass == 0 || pass != k.bucket.ImportPass {
 		return fmt.Errorf("%w: pass %d", catalog.ErrImportFenced, pass)
+	}
+	// The control group may have lost the end of this import, after which its source may have been emptied.
+	if state := k.reader.state; state.UnheldLoss.HasLostSettings || settings.DeletionHolds.Get(state.settings, "0") != nil {
+		return fmt.Errorf("%w: the control group has lost changes, and imports wait for `poolstore set release-hold control`", catalog.ErrObjectLocked)
 	}
 	return nil
 }

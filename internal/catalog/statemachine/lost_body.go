@@ -54,6 +54,34 @@ func evaluateDropLostPart(k *keyContext, lost lostPart) ([]byte, error) {
 	return nil, err
 }
 
+// lostCopy is the payload of catalog.OpRenewLostCopy.
+type lostCopy struct {
+	version record.Sequence
+	bodySet clustermap.SetID
+	extent  record.ExtentID // of the copy's first range
+}
+
+func decodeLostCopy(payload []byte) (lostCopy, error) {
+	r := codec.NewReader(payload)
+	lost := lostCopy{record.ReadSequence(r), clustermap.SetID(r.Uint32()), record.ExtentID(r.Uvarint())}
+	return lost, r.Finish()
+}
+
+// evaluateRenewLostCopy keeps a copy that has replaced the lost one. The new copy expires when the lost one would have.
+func evaluateRenewLostCopy(k *keyContext, lost lostCopy) ([]byte, error) {
+	version, mutable, err := k.findMutable(catalog.Selector{Sequence: lost.version})
+	if err != nil || !mutable.IsRestored() {
+		return nil, err
+	}
+	if location := version.stored.Location(); len(location) > 0 && (k.reader.store.set != lost.bodySet || location[0].Extent != lost.extent) {
+		return nil, nil
+	}
+	mutable.RestoreOngoing = true
+	k.replaceMutable(version, &mutable, nil)
+	k.insertRestoreTask(version, &mutable)
+	return nil, nil
+}
+
 // checkExtentsChecked refuses a location in the set's own extents that a restore may have lost.
 // A completion reads no body, so it would otherwise acknowledge a version that cannot be read.
 func (k *keyContext) checkExtentsChecked(location record.Location) error {

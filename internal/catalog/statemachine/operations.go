@@ -60,7 +60,7 @@ func buildOperation(op catalog.Opcode) operation {
 		return getRetryOperation(op)
 	case op >= catalog.OpFinishOutbox && op <= catalog.OpListBacklogs:
 		return getOutboxOperation(op)
-	case op >= catalog.OpFenceAbandonedSets && op <= catalog.OpCheckRemoteDelete:
+	case op >= catalog.OpFenceAbandonedSets && op <= catalog.OpRenewLostCopy:
 		return getLossOperation(op)
 	case op >= catalog.OpReadHistory && op <= catalog.OpDropMirroredBody:
 		return getReplicationOperation(op)

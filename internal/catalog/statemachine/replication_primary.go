@@ -44,7 +44,7 @@ func worksWithoutPrimary(op catalog.Opcode) bool {
 	case catalog.OpAbortUpload, catalog.OpBeginTransition, catalog.OpCommitTransition, catalog.OpAbandonTransition,
 		catalog.OpRequestRestore, catalog.OpCommitRestore, catalog.OpFinishTask,
 		catalog.OpQueueResync, catalog.OpMirrorVersions, catalog.OpMirrorDeletes, catalog.OpDropMirroredBody, catalog.OpMarkBodyLost,
-		catalog.OpDropLostPart:
+		catalog.OpDropLostPart, catalog.OpPurgeUnreachable, catalog.OpRenewLostCopy:
 		return true
 	}
 	return false

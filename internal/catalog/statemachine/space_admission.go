@@ -88,7 +88,7 @@ func (s *Store) getOpcodeRefusalLevel(q *KeyOperation) reserve.Level {
 		}
 		return reserve.LevelExhausted
 	case catalog.OpAbortUpload, catalog.OpCompleteUpload, catalog.OpCommitTransition, catalog.OpAbandonTransition,
-		catalog.OpFinishTask, catalog.OpMirrorDeletes, catalog.OpDropLostPart:
+		catalog.OpFinishTask, catalog.OpMirrorDeletes, catalog.OpDropLostPart, catalog.OpPurgeUnreachable:
 		return reserve.LevelExhausted // each removes records
 	case catalog.OpUpdateVersion, catalog.OpBeginTransition, catalog.OpMarkBodyLost:
 		return reserve.LevelCritical // a step towards freeing space, such as the release of a legal hold

@@ -31,9 +31,9 @@ type setState struct {
 	AbandonedSets    []clustermap.SetID `json:"AbandonedSets,omitempty"`
 	// AliasesCheckedAfter is that of the last catalog.RestoreAliasesCommand that had one.
 	AliasesCheckedAfter catalog.LossID `json:"AliasesCheckedAfter,omitzero"`
-	// UnheldLoss lasts until a catalog.ConfirmHoldCommand. LossGeneration is that of the last override that has recorded one.
-	UnheldLoss     clustermap.CatalogLoss `json:"UnheldLoss,omitzero"`
-	LossGeneration uint64                 `json:"LossGeneration,omitempty"`
+	// UnheldLoss lasts until a catalog.ConfirmHoldCommand. LastOverride is the last that has recorded one.
+	UnheldLoss   clustermap.CatalogLoss `json:"UnheldLoss,omitzero"`
+	LastOverride catalog.Override       `json:"LastOverride,omitzero"`
 
 	settings *settings.Settings
 	// committed is non-nil while the batch that produced this state is being

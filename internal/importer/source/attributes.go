@@ -231,16 +231,19 @@ func (c *Client) findVersion(ctx context.Context, key, versionID string, isDoubt
 		return describeUnlisted(versionID, answer.header, true), nil
 	case answer.header.Get("X-Amz-Delete-Marker") == "true" && (versionID == "" || versionID == markerID):
 		return describeUnlisted(markerID, answer.header, true), nil
-	case answer.isAbsent():
-		return nil, nil
+	case answer.isAbsent(): // MinIO also says that of a version whose tier has lost its body, so a HEAD must agree.
 	case err != nil && !errors.Is(err, ErrUnreadable): // an empty or archived version has no first byte
 		return nil, err
 	}
 	if isDoubtful && answer.status >= http.StatusInternalServerError {
 		return nil, err
 	}
-	header, err := c.getHeader(ctx, newVersionRequest(http.MethodHead, key, versionID))
-	if err != nil {
+	head := newVersionRequest(http.MethodHead, key, versionID)
+	head.isDoubtful = isDoubtful
+	header, err := c.getHeader(ctx, head)
+	if answer.isAbsent() && getStatusError(err).status == http.StatusNotFound {
+		return nil, nil
+	} else if err != nil {
 		return nil, err
 	}
 	return describeUnlisted(cmp.Or(versionID, header.Get("X-Amz-Version-Id"), record.NullVersionID), header, false), nil

@@ -76,12 +76,23 @@ type Cluster struct {
 	RootKeys     *encryption.RootKeys // likewise; may be nil
 	JoinServers  []*Server            // if not nil, --join names only these
 	Objects      map[string][]byte    // the acknowledged writes
+
+	disablesReclaimer bool
 }
 
 // RunWithCluster runs test on pools of the given node counts, each one set. pool-1
 // owns every slot and holds a bucket with a few objects.
 func RunWithCluster(t *testing.T, poolSizes []int, test func(*testing.T, *Cluster)) {
 	RunWithNetwork(t, func(t *testing.T, c *Cluster) {
+		c.CreateCluster(poolSizes...)
+		test(t, c)
+	})
+}
+
+// RunWithoutReclaimer is RunWithCluster with sources that keep their deleted records and tombstones until a walk moves them.
+func RunWithoutReclaimer(t *testing.T, poolSizes []int, test func(*testing.T, *Cluster)) {
+	RunWithNetwork(t, func(t *testing.T, c *Cluster) {
+		c.disablesReclaimer = true
 		c.CreateCluster(poolSizes...)
 		test(t, c)
 	})
@@ -183,7 +194,7 @@ func (c *Cluster) StartServerWith(s *Server, modify func(*node.Config)) (err err
 		Join: ListAddresses(c.Servers), Secret: ClusterSecret, Region: "us-east-1", CacheBytes: 1 << 20,
 		ImportTransport: c.ImportSource, TierTransport: &c.Tier, LateUploadWindow: LateUploadWindow, Logger: slog.New(slog.NewTextHandler(io.MultiWriter(c.T.Output(), &s.Log), nil)).With("node", s.Name)}
 	config.WebhookTransport, config.SiteTransport, config.Link = &c.Webhooks, c.OtherSite, c.Link
-	config.RootKeys = s.RootKeys
+	config.RootKeys, config.DisablesReclaimer = s.RootKeys, c.disablesReclaimer
 	for index, filesystem := range s.Drives {
 		config.Drives = append(config.Drives, node.DriveConfig{Path: fmt.Sprintf("/d%d", index+1), FS: filesystem, Limit: c.DriveLimit})
 	}

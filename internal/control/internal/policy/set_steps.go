@@ -40,12 +40,12 @@ func ChooseSetStep(s *controlstate.State, set clustermap.SetID, getObservation f
 		return SetStep{Kind: stepReadSummary}
 	case observation.Summary.SettingsRevision < s.Settings.Revision:
 		return SetStep{Kind: StepApplySettings}
+	// Such a set refuses seals, and perhaps other steps. Their errors would keep its hold from being placed.
+	case observation.Summary.UnheldLoss != nil:
+		return SetStep{Kind: StepNone}
 	// The set is new, or an override has removed the fence from its log. A pending abandonment may lack its deletion hold.
 	case observation.Summary.AbandonmentEpoch < s.Map.GetAbandonmentEpoch() && !s.Map.HasPendingAbandonment():
 		return SetStep{Kind: StepFenceAbandoned}
-	// The set would refuse the seal, and an error would keep its loss from being observed.
-	case observation.Summary.UnheldLoss != nil && len(s.ListUnsealed(set)) > 0:
-		return SetStep{Kind: StepNone}
 	case len(handoffs) > 0:
 		return SetStep{StepAdvanceHandoffs, handoffs}
 	case observation.Summary.Epoch < s.Map.Epoch && !slices.ContainsFunc(s.Handoffs, isTargetAwaited):

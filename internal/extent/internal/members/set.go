@@ -67,6 +67,17 @@ func (s *Set) GetNode(member uint8) clustermap.NodeID {
 	return 0
 }
 
+// IsEvicted reports whether the node of member has left the cluster, while the set has not.
+func (s *Set) IsEvicted(member uint8) bool {
+	clusterMap := s.Client.Config.View.GetMap()
+	set := clusterMap.GetSet(s.ID)
+	if set == nil {
+		return false
+	}
+	node := clusterMap.GetNode(set.Members[member].Node)
+	return node != nil && node.Evicted
+}
+
 // FindLocalMember returns the member that is on this node, or -1.
 func (s *Set) FindLocalMember() int {
 	set, self := s.Client.Config.View.GetMap().GetSet(s.ID), s.Client.Config.Transport.GetNodeID()

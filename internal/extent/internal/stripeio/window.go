@@ -118,10 +118,14 @@ func (w *Window) LoadWithSpares(
 			if reply.err == nil {
 				reply.err = w.addReply(reply)
 			}
-			if reply.err != nil {
-				unreachable = reply.err
-			} else if isComplete() {
+			switch {
+			case reply.err == nil && isComplete():
 				return unreachable
+			case reply.err == nil:
+			case set.IsEvicted(reply.member): // It never returns, so its shard is missing, and not unreachable.
+				isLate = true
+			default:
+				unreachable = reply.err
 			}
 		case <-hedge.C:
 			isLate = isLate || !isBackground && len(spares) > 0 && set.TryHedge()
