@@ -10,6 +10,8 @@ import (
 func (n *Node) getShardHealth(ctx context.Context, set clustermap.SetID) (control.ShardHealth, error) {
 	status, err := n.services.Load().Repair.GetStatus(ctx, set)
 	return control.ShardHealth{
+		Drives:                   status.Drives,
+		UnsalvagedExtentCount:    status.UnsalvagedCount,
 		IncompleteMembers:        status.IncompleteMembers,
 		UncheckedMembers:         status.UncheckedMembers,
 		UnrecoverableExtentCount: status.UnrecoverableCount,

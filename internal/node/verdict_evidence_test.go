@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -285,5 +286,61 @@ func TestRefusedWritesAreCritical(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
 		c.Servers[0].GetFaults().SetReport(fault.Report{Kind: fault.WritesRefused})
 		require.Equal(t, control.SeverityCritical, c.WaitForProblem(fault.WritesRefused).Severity)
+	})
+}
+
+func TestStalledDriveDoesNotAnswerForItsSuccessor(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{7}, func(t *testing.T, c *nodetest.Cluster) {
+		replaced := listServersExcept(c, c.ListCatalogVoters()...)[0]
+		c.CrashServers(replaced)
+		replaced.Drives = append(replaced.Drives, drivetest.NewFS())
+		c.StartServers(replaced)
+		c.PutObjects(3, 1<<20)
+		time.Sleep(time.Minute)
+		c.WaitUntilHealthy()
+		slowDownShardWrites(replaced.Drives[1])
+		var isStalled atomic.Bool
+		replaced.Drives[0].SetFaultHook(func(operation drivetest.Operation, name string) error {
+			if operation == drivetest.OperationSync && strings.HasPrefix(name, archive.Directory+"/") && !isStalled.Swap(true) {
+				time.Sleep(7 * time.Second)
+			}
+			return nil
+		})
+		for deadline := time.Now().Add(10 * time.Minute); !isStalled.Load(); time.Sleep(200 * time.Millisecond) {
+			require.True(t, time.Now().Before(deadline), "no block of the archive was written")
+			c.PutObjects(1, 100)
+		}
+		c.RequireApplied(control.Request{Kind: control.KindDriveReplace, Name: replaced.Name + ":/d1"})
+		time.Sleep(time.Second)
+		status, err := c.GetAgent().GetCurrentStatus(t.Context())
+		require.NoError(t, err)
+		require.NotEqual(t, control.Healthy, status.Sets[0].State)
+		shards, err := replaced.GetServices().Repair.GetStatus(t.Context(), 1)
+		require.NoError(t, err)
+		require.Len(t, shards.IncompleteMembers, 1)
+		c.WaitUntilHealthy()
+	})
+}
+
+func TestWorkingDriveIsKeptUntilReadableBodiesHaveLeftADamagedStripe(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.AddServers(1)
+		c.PutObjects(1, 4<<20)
+		time.Sleep(2 * time.Minute)
+		for _, server := range c.Servers[:3] {
+			for _, name := range server.Drives[0].ListFiles(format.ShardsDirectory) {
+				require.True(t, server.Drives[0].FlipBit(name, 0))
+			}
+		}
+		repairs := c.Servers[0].GetServices().Repair
+		require.NoError(t, repairs.StartScrub(t.Context(), 1))
+		c.WaitUntil("the extent is unrecoverable", func() bool {
+			status, err := repairs.GetStatus(t.Context(), 1)
+			return err == nil && status.UnrecoverableCount > 0
+		})
+		request := control.Request{Kind: control.KindNodeReplace, Name: c.Servers[1].Name}
+		c.RequireRefused(request, "has copied the readable versions")
+		time.Sleep(time.Minute)
+		c.RequireApplied(request)
 	})
 }

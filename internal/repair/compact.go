@@ -9,6 +9,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/extent"
+	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
@@ -36,10 +37,33 @@ func (w *setWorker) runCompaction(ctx context.Context) {
 		for index, planned := range rewrites {
 			if ctx.Err() == nil && !w.isMoving(planned.slots) && (planned.hasKeys || time.Since(startTime) < maxPlanAge) {
 				policy.recordRewrite(planned.rewritePlan, w.runRewrite(ctx, rewrites[index:]))
+				w.recordSalvage(policy, planned)
 			}
 			rewrites[index] = nil // frees its keys
 		}
 		pause = max(pollInterval, planningPauseFactor*planningTime) - time.Since(startTime)
+	}
+}
+
+// recordSalvage marks the sources of finished whose remaining references are all to lost ranges.
+func (w *setWorker) recordSalvage(policy *compactionPolicy, finished *rewrite) {
+	// The live bytes are read first. Otherwise the delete of a lost version could hide a readable one.
+	liveBytes := map[record.ExtentID]int64{}
+	for _, source := range finished.sources {
+		if descriptor, _, err := findExtent(w.set, source.ID); err == nil {
+			liveBytes[source.ID] = descriptor.LiveBytes
+		}
+	}
+	lostBytes, err := finished.sumLostBytes()
+	if err != nil {
+		return
+	}
+	for id, size := range liveBytes {
+		if size <= lostBytes[id] {
+			w.queue.markSalvaged(id)
+		} else if lostBytes[id] > 0 { // Its record list may have missed a record.
+			policy.requireScan(id)
+		}
 	}
 }
 
@@ -67,6 +91,7 @@ func (w *setWorker) getCompactionConditions(ctx context.Context) compactionCondi
 		isRunActive:   isRunActive,
 		hasHardDisks:  w.hasHardDisks.Load(),
 		unrecoverable: queued.unrecoverable,
+		unsalvaged:    queued.unsalvaged,
 		stuckTails:    queued.stuckTails,
 		shardLimit:    w.drives.GetShardLimit(),
 		isFull:        w.hasFullDrive.Load(),

@@ -20,7 +20,7 @@ const (
 	reasonMostlyDead    rewriteReason = iota // at least half is unreferenced
 	reasonStuckTail                          // occupies the journals for as long as one of its drives is dead or full
 	reasonNarrow                             // written without some drives, so parity takes a larger share
-	reasonUnrecoverable                      // has a lost stripe, whose versions may have been deleted
+	reasonUnrecoverable                      // has a lost stripe, whose versions may have been deleted, or readable bodies without redundancy
 	reasonPartlyDead                         // its garbage is above the limit
 	reasonNone
 )
@@ -69,7 +69,7 @@ type compactionConditions struct {
 	// shardLimit, unless it is zero, lowers maxRewriteShards to what a full drive has room for.
 	shardLimit int64
 	// These are as in queueSummary.
-	unrecoverable, stuckTails []record.ExtentID
+	unrecoverable, unsalvaged, stuckTails []record.ExtentID
 	// isMoving reports whether the walk is moving any of slots away, which empties their extents at no extra cost.
 	isMoving     func(slots clustermap.SlotRange) bool
 	getSlotGroup func(clustermap.Slot) clustermap.SlotRange
@@ -223,6 +223,8 @@ func getRewriteReason(
 		return reasonNarrow
 	case garbage > 0 && slices.Contains(conditions.unrecoverable, descriptor.ID):
 		return reasonUnrecoverable
+	case !conditions.isFull && slices.Contains(conditions.unsalvaged, descriptor.ID): // It frees nothing, so it must not use the reserve.
+		return reasonUnrecoverable
 	case garbage >= garbageLimit:
 		return reasonPartlyDead
 	default:
@@ -270,7 +272,7 @@ func (p *compactionPolicy) selectRequired(
 			return nil, err
 		}
 	}
-	for _, id := range slices.Concat(conditions.unrecoverable, conditions.stuckTails) {
+	for _, id := range slices.Concat(conditions.unrecoverable, conditions.unsalvaged, conditions.stuckTails) {
 		descriptor, _, err := findExtent(p.table, id)
 		if err != nil {
 			return nil, err
@@ -370,6 +372,13 @@ func planMerges(slots clustermap.SlotRange, small []extent.Descriptor, maxShardB
 		plans, small = append(plans, best), small[len(best.sources):]
 	}
 	return plans
+}
+
+// requireScan makes the next rewrite of an extent scan for its records.
+func (p *compactionPolicy) requireScan(id record.ExtentID) {
+	entry := p.deferrals[id]
+	entry.needsScan = true
+	p.deferrals[id] = entry
 }
 
 // recordRewrite defers the sources that are still referenced. If the rewrite had no error, their lists were incomplete.

@@ -49,6 +49,8 @@ type repairState struct {
 	parityShards int
 
 	isUnrecoverable bool
+	// isSalvaged means that a rewrite has left only references to ranges that have lost more than the parity.
+	isSalvaged bool
 	// isRestagingRefused is from the last attempt, as in extent.RepairResult.
 	isRestagingRefused bool
 	// isUnreferenced extents count as damaged until they are dropped, because a record may still be committed.
@@ -171,6 +173,19 @@ func (q *repairQueue) isUnrecoverable(id record.ExtentID) bool {
 	return state.isUnrecoverable
 }
 
+// markSalvaged sets isSalvaged if the extent is queued.
+func (q *repairQueue) markSalvaged(id record.ExtentID) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if running := q.running[id]; running != nil {
+		running.isSalvaged = true
+	} else if state, isQueued := q.findWaiting(id); isQueued {
+		q.removeExtent(id, state)
+		state.isSalvaged = true
+		q.insertExtent(id, state)
+	}
+}
+
 func (q *repairQueue) addDamage(descriptor extent.Descriptor, found damage) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -236,6 +251,7 @@ func (q *repairQueue) finishRepair(attempt repairAttempt, err error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	added, state := q.running[attempt.id].added, attempt.repairState
+	state.isSalvaged = q.running[attempt.id].isSalvaged
 	delete(q.running, attempt.id)
 	switch {
 	case err == nil && added.members == 0:
@@ -316,6 +332,9 @@ type queueSummary struct {
 	pendingCount, unrecoverableCount int
 	blockedCount                     int               // as Status.BlockedExtents
 	unrecoverable                    []record.ExtentID // at most maxListedExtents
+	// unsalvaged has the first of the unsalvagedCount unrecoverable extents without isSalvaged.
+	unsalvaged      []record.ExtentID
+	unsalvagedCount int
 	// stuckTails has extents that keep bytes in the journals because a member cannot take its shard,
 	// if that has lasted long or the journals lack the room.
 	stuckTails []record.ExtentID
@@ -344,6 +363,9 @@ func (s *queueSummary) addExtents(state repairState, ids *roaring64.Bitmap, offl
 	if state.isUnrecoverable {
 		s.unrecoverableCount += int(ids.GetCardinality())
 		s.unrecoverable = appendFirstIDs(s.unrecoverable, ids)
+		if !state.isSalvaged {
+			s.unsalvagedCount, s.unsalvaged = s.unsalvagedCount+int(ids.GetCardinality()), appendFirstIDs(s.unsalvaged, ids)
+		}
 	} else if state.isRestagingRefused || state.stuckTime != 0 && state.stuckTime <= now {
 		s.stuckTails = appendFirstIDs(s.stuckTails, ids)
 	}

@@ -1,8 +1,10 @@
 package repair
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -41,6 +43,9 @@ type rewrite struct {
 	writtenBytes int64
 	// readErr is why a range could not be read. Such a range stays where it is.
 	readErr error
+	// isLost has the ranges that have lost more than the parity, and lostKeys the records that referenced one.
+	isLost   map[record.Range]bool
+	lostKeys []record.Key
 }
 
 func newRewrites(set *catalogserver.Set, extents *extent.Client, plans []*rewritePlan) []*rewrite {
@@ -56,7 +61,7 @@ func newRewrites(set *catalogserver.Set, extents *extent.Client, plans []*rewrit
 
 // run must follow findReferences.
 func (r *rewrite) run(ctx context.Context, pace extent.Pace) error {
-	r.pace = pace
+	r.pace, r.isLost = pace, map[record.Range]bool{}
 	for {
 		relocations, err := r.readLocations()
 		r.keys = nil
@@ -115,6 +120,7 @@ func (r *rewrite) moveRecords(ctx context.Context, relocations []catalog.Relocat
 		defer writer.Close()
 	}
 	r.readErr = cmp.Or(copied.readErr, r.readErr)
+	maps.Copy(r.isLost, copied.isLost)
 	for span := range copied.locations {
 		r.writtenBytes += span.Length
 	}
@@ -127,6 +133,9 @@ func (r *rewrite) moveRecords(ctx context.Context, relocations []catalog.Relocat
 			} else {
 				relocation.New = append(relocation.New, span)
 			}
+		}
+		if slices.ContainsFunc(relocation.Old, func(span record.Range) bool { return copied.isLost[span] }) {
+			r.lostKeys = append(r.lostKeys, relocation.Key)
 		}
 	}
 	// The sources lose their references only now that every shard of the copy is synced and read back, with full parity.
@@ -142,6 +151,21 @@ func (r *rewrite) moveRecords(ctx context.Context, relocations []catalog.Relocat
 		}
 	}
 	return nil
+}
+
+// sumLostBytes returns, by source, the size of the present references to lost ranges.
+func (r *rewrite) sumLostBytes() (map[record.ExtentID]int64, error) {
+	slices.SortFunc(r.lostKeys, func(a, b record.Key) int { return bytes.Compare(a, b) })
+	r.lostKeys = slices.CompactFunc(r.lostKeys, func(a, b record.Key) bool { return bytes.Equal(a, b) })
+	lostBytes := map[record.ExtentID]int64{}
+	return lostBytes, r.set.VisitRecords(r.lostKeys, func(_ record.Key, value record.Value) bool {
+		for _, span := range value.Location() {
+			if r.isLost[span] {
+				lostBytes[span.Extent] += span.Length
+			}
+		}
+		return true
+	})
 }
 
 // cutRelocationBatch returns the relocations of one log entry, at least one, and the others.

@@ -35,6 +35,8 @@ type rangeCopy struct {
 	locations map[record.Range]record.Location
 	// readErr is why a range could not be read.
 	readErr error
+	// isLost has the ranges whose read has failed with extent.ErrUnrecoverable.
+	isLost map[record.Range]bool
 }
 
 // runLocally returns a Writer that the caller closes once records reference the copy.
@@ -61,14 +63,14 @@ func (c *rangeCopy) runLocally(ctx context.Context, extents *extent.Client, pace
 	return writer, nil
 }
 
-// collectLocations sets locations and readErr.
+// collectLocations sets locations, readErr and isLost.
 func (c *rangeCopy) collectLocations(copied *extent.Copy) error {
-	c.locations = make(map[record.Range]record.Location, len(c.ranges))
+	c.locations, c.isLost = make(map[record.Range]record.Location, len(c.ranges)), map[record.Range]bool{}
 	for index, span := range c.ranges {
 		crc, err := copied.GetCRC(index, index+1)
 		if err != nil {
 			if !errors.Is(err, extent.ErrDropped) {
-				c.readErr = err
+				c.readErr, c.isLost[span] = err, errors.Is(err, extent.ErrUnrecoverable)
 			}
 			continue
 		}

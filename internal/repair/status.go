@@ -13,6 +13,8 @@ import (
 
 // Status describes the health of one set's extents.
 type Status struct {
+	// Drives has, by member, the drive that the other fields describe, or 0 if it is offline. The leader's map may be stale.
+	Drives []clustermap.DriveID `json:"Drives,omitempty"`
 	// OfflineMembers holds indexes into the set's members.
 	OfflineMembers []int `json:"OfflineMembers"`
 	// IsChecking is true while the files of a new or restarted drive are being checked and rebuilt.
@@ -30,6 +32,8 @@ type Status struct {
 	// with a stripe that has lost more than its parity.
 	UnrecoverableCount   int               `json:"UnrecoverableCount"`
 	UnrecoverableExtents []record.ExtentID `json:"UnrecoverableExtents"`
+	// UnsalvagedCount counts those of them whose readable bodies, which have no redundancy, are not yet copied to other extents.
+	UnsalvagedCount int `json:"UnsalvagedCount,omitempty"`
 	// HasRetainedExtents is set from an override or a rollback until the operator releases its extents.
 	HasRetainedExtents bool `json:"HasKeptExtents"`
 	// RepairedBytes counts the shard bytes rewritten under the current leader.

@@ -180,3 +180,24 @@ func TestDroppedExtentLeavesTheStatusBeforeItsNextRetry(t *testing.T) {
 		require.Empty(t, status.IncompleteMembers)
 	})
 }
+
+func TestReadableBodiesLeaveAnUnrecoverableExtent(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const extentCount = 103 // More than a status lists.
+		for index := range extentCount {
+			f.putObjects(fmt.Sprint(index, "-"), 3, 400_000)
+			delete(f.bodies, fmt.Sprint(index, "-0"))
+		}
+		for id := clustermap.NodeID(1); id <= catalogtest.SetSize; id++ {
+			for _, name := range f.Nodes[id].FS.ListFiles(shardsDirectory) {
+				require.True(t, f.Nodes[id].FS.FlipBit(name, 0))
+			}
+		}
+		f.runScrub()
+		status := f.awaitStatus()
+		require.Equal(t, extentCount, status.UnrecoverableCount)
+		require.Zero(t, status.UnsalvagedCount)
+		require.Equal(t, int64(extentCount*800_000), status.Extents.DeadBytes)
+		f.requireBodies()
+	})
+}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/wait"
@@ -59,6 +60,7 @@ type setWorker struct {
 
 type memberState struct {
 	isOnline    bool
+	drive       clustermap.DriveID
 	incarnation uint64
 	// changeCount counts the changes of incarnation. checkedCount is its value when the last complete inventory began.
 	changeCount, checkedCount int
@@ -102,6 +104,7 @@ func (w *setWorker) getStatus() Status {
 	w.mutex.Lock()
 	var incomplete, unchecked extent.MemberSet
 	for member, state := range w.members {
+		status.Drives = append(status.Drives, state.drive)
 		if !state.isOnline {
 			status.OfflineMembers = append(status.OfflineMembers, member)
 		}
@@ -117,6 +120,7 @@ func (w *setWorker) getStatus() Status {
 	incomplete |= queued.incomplete
 	status.PendingExtents, status.UnrecoverableExtents = queued.pendingCount, queued.unrecoverable
 	status.UnrecoverableCount, status.BlockedExtents = queued.unrecoverableCount, queued.blockedCount
+	status.UnsalvagedCount = queued.unsalvagedCount
 	for id, state := range queued.unreferenced {
 		descriptor, exists, err := findExtent(w.set, id)
 		mayGetRecords := exists && (!descriptor.Closed || descriptor.Length > 0) && !state.isUnrecoverable
@@ -213,7 +217,7 @@ func (w *setWorker) pollDrives(ctx context.Context, timeout time.Duration) []ext
 	for member, status := range statuses {
 		state := &w.members[member]
 		wasOnline := state.isOnline
-		state.isOnline = status.Incarnation != 0
+		state.isOnline, state.drive = status.Incarnation != 0, status.Drive
 		if !state.isOnline {
 			offline.Add(member)
 			continue

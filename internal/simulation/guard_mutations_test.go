@@ -400,7 +400,7 @@ func listGuardGroups() []guardGroup {
 		{"control/internal/policy", "control NeedsForce|OnlyByForce", [][2]string{
 			{"len(workingNodes) > 0 && !c.Force", "false"},
 			{"set.CountCompleteDrives() < set.Pool.DataShards && ", "false && "},
-			{"!c.Force && len(incompleteNodes) > 0", "false && len(incompleteNodes) > 0"},
+			{"if len(incompleteNodes) > 0", "if false && len(incompleteNodes) > 0"},
 		}},
 		{"node", "SwappedDrivesLeave", [][2]string{
 			{"status.IsChecking || len(status.IncompleteMembers)+status.UnrecoverableCount+status.PendingExtents > 0", "false && status.IsChecking"},

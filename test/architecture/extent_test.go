@@ -2,6 +2,9 @@ package architecture
 
 import (
 	"go/build"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -16,5 +19,17 @@ func TestExtentClientsAreIndependent(t *testing.T) {
 		for _, imported := range client.Imports {
 			assert.NotRegexp(t, `/extent/(drivestore|internal/(packer|writer|rebuild))$`, imported, "package %s", name)
 		}
+	}
+}
+
+// A Unix time has no monotonic reading, so a step of the wall clock would move a deadline. Use wait.AtomicTime.
+func TestExtentClientsStoreNoUnixTime(t *testing.T) {
+	paths, err := filepath.Glob("../../internal/extent/internal/*/*.go")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		source, err := os.ReadFile(path)
+		require.NoError(t, err)
+		assert.False(t, strings.Contains(string(source), ".Unix") && !strings.HasSuffix(path, "_test.go"), path)
 	}
 }

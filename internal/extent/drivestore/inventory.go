@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"math"
@@ -41,7 +42,12 @@ func (s *store) reportAbsence(id record.ExtentID) {
 	}
 }
 
-func (s *store) handleGetStatus(context.Context, []byte) ([]byte, error) {
+// handleGetStatus takes the UUID of the drive that the sender's map names. A replaced drive stays attached
+// for as long as its I/O stalls, and must not answer for its successor. Earlier releases send no UUID.
+func (s *store) handleGetStatus(_ context.Context, expectedUUID []byte) ([]byte, error) {
+	if len(expectedUUID) > 0 && s.uuid != "" && s.uuid != string(expectedUUID) {
+		return nil, fmt.Errorf("%w: set %d has drive %s attached, expected %s", protocol.ErrNoDrive, s.set, s.uuid, expectedUUID)
+	}
 	unfinished := s.journal.listExtents()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -180,12 +180,20 @@ type SetCheck struct {
 
 // RecordShards enters an answer. It keeps what the previous leader said about the members that a new one has not checked.
 func (c *SetCheck) RecordShards(startTime time.Time, members []clustermap.Member, shards ShardHealth) {
+	for index, drive := range shards.Drives {
+		if drive != members[index].Drive {
+			shards.IncompleteMembers = append(slices.Clip(shards.IncompleteMembers), index)
+		}
+	}
 	inherited := map[int]shardState{}
 	for _, index := range shards.UncheckedMembers {
 		inherited[index] = c.getShardState(index, members[index])
 	}
 	c.shards, c.Members, c.ShardTime, c.inherited = shards, members, startTime, inherited
 }
+
+// CountUnsalvagedExtents returns how many unrecoverable extents may hold the only copy of a readable body.
+func (c *SetCheck) CountUnsalvagedExtents() int { return c.shards.UnsalvagedExtentCount }
 
 // shardState is what a set's leader has said about one member. It is zero if none has.
 type shardState struct {
@@ -208,4 +216,7 @@ type ShardHealth struct {
 	IncompleteMembers        []int // the indexes of the members that may still lack shards
 	UncheckedMembers         []int // those of IncompleteMembers that a new leader has merely not checked yet
 	UnrecoverableExtentCount int
+	UnsalvagedExtentCount    int // those of them that may hold the only copy of a readable body
+	// Drives has the drive that the leader means by each index. Earlier releases leave it empty.
+	Drives []clustermap.DriveID
 }

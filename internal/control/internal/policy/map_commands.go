@@ -265,10 +265,17 @@ func (c *mapCommand) checkRedundancyPreserved() error {
 		incompleteNodes := c.Health.ListMemberNames(set, func(member clusterhealth.MemberHealth) bool {
 			return !isReplaced(member) && (!member.HasAllShards || !set.IsUnformed && !c.Health.Evidence.Confirms(member.Member))
 		})
-		if !c.Force && len(incompleteNodes) > 0 &&
-			set.CountMembers(func(member clusterhealth.MemberHealth) bool { return isReplaced(member) && member.HasAllShards }) > 0 {
+		if c.Force || set.CountMembers(func(member clusterhealth.MemberHealth) bool { return isReplaced(member) && member.HasAllShards }) == 0 {
+			continue
+		}
+		if len(incompleteNodes) > 0 {
 			return fmt.Errorf("this would discard a working drive, and set %d already lacks shards on %s; repair those "+
 				"first, or add --force", set.ID, phrase.FormatList(incompleteNodes))
+		}
+		if count := set.Check.CountUnsalvagedExtents(); count > 0 {
+			return fmt.Errorf("this would discard a working drive before set %d has copied the readable versions out of %s, "+
+				"which waits while a drive is full, a run moves them, or a hold keeps all bodies; try again later, or add --force",
+				set.ID, phrase.FormatCount(count, "unrecoverable extent"))
 		}
 	}
 	return nil

@@ -57,7 +57,7 @@ func (s *Set) GetFillingMembers() (members base.MemberSet) {
 
 // CanStage reports whether member is up, and its SSD has not refused or stalled a write lately.
 func (s *Set) CanStage(member uint8) bool {
-	if time.Now().UnixNano() < s.health[member].stagingRetryTime.Load() {
+	if time.Now().Before(s.health[member].stagingRetryTime.Load()) {
 		s.StartProbe(member)
 		return false
 	}
@@ -80,6 +80,9 @@ func (s *Set) SelectStagingMembers() (members []uint8, hasSpace bool) {
 	members = slices.DeleteFunc(slices.Clone(working), func(member uint8) bool { return !s.HasStagingSpace(member) })
 	switch {
 	case len(working) <= s.ParityShards:
+		if responsive := slices.DeleteFunc(s.ListMembers(), s.IsUnresponsive); s.isWideEnough(len(responsive)) {
+			return responsive, false // Their penalties may have outlasted the cause.
+		}
 		return s.ListMembers(), false
 	case len(members) < len(working) && !s.isWideEnough(len(members)):
 		return working, false

@@ -49,8 +49,8 @@ type memberHealth struct {
 	isJournalFilling atomic.Bool
 	// isSSDUnusable means that the SSD was full or failing at the last probe.
 	isSSDUnusable atomic.Bool
-	// stagingRetryTime is when the member may be sent pieces again, in Unix nanoseconds.
-	stagingRetryTime atomic.Int64
+	// stagingRetryTime is when the member may be sent pieces again.
+	stagingRetryTime wait.AtomicTime
 	// writeAge is the age of the drive's oldest write at the last probe.
 	writeAge atomic.Int64
 	// replyCount counts the member's successful replies to this node.
@@ -66,7 +66,7 @@ type memberHealth struct {
 }
 
 func (h *memberHealth) suspendStaging() {
-	h.stagingRetryTime.Store(time.Now().Add(StagingPenalty).UnixNano())
+	h.stagingRetryTime.Store(time.Now().Add(StagingPenalty))
 }
 
 // markDown steers traffic away from a member that is unresponsive, or slow if penalty is positive.
@@ -272,7 +272,7 @@ func (s *Set) runProbe(member uint8) {
 		health.isSSDUnusable.Store(reader.Bool())
 		health.isJournalFilling.Store(reader.Bool())
 		if !health.unresponsiveSince.IsZero() {
-			s.memberReturnTime.Store(time.Now().UnixNano())
+			s.memberReturnTime.Store(time.Now())
 		}
 		health.unresponsiveSince = time.Time{}
 		if time.Duration(writeAge) >= StagingPenalty { // The write that began the penalty has still not ended.
@@ -372,5 +372,5 @@ func (s *Set) IsCutOff() bool {
 	return s.lateOpenCount.Load() > 0 || !s.isWideEnough(len(slices.DeleteFunc(s.ListMembers(), s.IsUnresponsive)))
 }
 
-// GetMemberReturnTime returns when an unresponsive member last responded again, in Unix nanoseconds.
-func (s *Set) GetMemberReturnTime() int64 { return s.memberReturnTime.Load() }
+// GetMemberReturnTime returns when an unresponsive member last responded again.
+func (s *Set) GetMemberReturnTime() time.Time { return s.memberReturnTime.Load() }

@@ -127,3 +127,16 @@ func TestFullDriveIsWrittenAroundAndNamed(t *testing.T) {
 		})
 	}
 }
+
+func TestSuspendedJournalsAreTriedWithoutAnUnresponsiveMember(t *testing.T) {
+	extenttest.RunStagedCluster(t, 3, 1, func(t *testing.T, c *extenttest.Cluster) {
+		c.Crash(extenttest.GetAddress(3))
+		c.PackBodies(1, 1<<20, 1)
+		set := c.GetWriterSet()
+		for _, member := range set.ListMembers() {
+			set.SuspendStaging(member)
+		}
+		selected, _ := set.SelectStagingMembers()
+		require.Equal(t, []uint8{0, 1, 2}, selected)
+	})
+}

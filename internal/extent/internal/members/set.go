@@ -41,8 +41,8 @@ type Set struct {
 
 	// lateOpenCount is the number of extents whose opening has waited for the leader for over lateOpenTime.
 	lateOpenCount atomic.Int32
-	// memberReturnTime is when an unresponsive member last responded again, in Unix nanoseconds.
-	memberReturnTime atomic.Int64
+	// memberReturnTime is when an unresponsive member last responded again.
+	memberReturnTime wait.AtomicTime
 }
 
 func newSetClient(client *Client, set *clustermap.Set, pool *clustermap.Pool) *Set {

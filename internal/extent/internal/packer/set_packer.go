@@ -216,8 +216,7 @@ func (p *setPacker) requeueRequests(requests []*appendRequest, cause error) {
 // getStagingWait returns how long a body waits for room in the journals. A member that is down or has just restarted, this
 // node included, may have left tails in them, which only repair drains, after an election and the end of their leases.
 func (p *setPacker) getStagingWait(refusalTime time.Time) time.Duration {
-	restartTime := time.Unix(0, max(p.startTime.UnixNano(), p.set.GetMemberReturnTime()))
-	if p.set.CountDownMembers() > 0 || refusalTime.Sub(restartTime) < degradedStagingWait {
+	if p.set.CountDownMembers() > 0 || min(refusalTime.Sub(p.startTime), refusalTime.Sub(p.set.GetMemberReturnTime())) < degradedStagingWait {
 		return degradedStagingWait
 	}
 	return maxStagingWait

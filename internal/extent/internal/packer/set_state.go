@@ -3,7 +3,6 @@ package packer
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -27,8 +26,8 @@ type setState struct {
 
 // peerPacker is this node's opinion of a member's Packer.
 type peerPacker struct {
-	// retryTime is until when it counts as behind, in Unix nanoseconds.
-	retryTime atomic.Int64
+	// retryTime is until when it counts as behind.
+	retryTime wait.AtomicTime
 }
 
 // FindSet returns the state of a set that is in this node's map.
@@ -69,7 +68,7 @@ func (p *peerPacker) watchAppend() (stop func()) {
 }
 
 func (p *peerPacker) markBehind() {
-	p.retryTime.Store(time.Now().Add(packerPenalty).UnixNano())
+	p.retryTime.Store(time.Now().Add(packerPenalty))
 }
 
-func (p *peerPacker) isBehind() bool { return time.Now().UnixNano() < p.retryTime.Load() }
+func (p *peerPacker) isBehind() bool { return time.Now().Before(p.retryTime.Load()) }

@@ -56,6 +56,8 @@ type DriveStatus struct {
 	IsHardDisk bool
 	// IsFull means that the drive refuses new bodies.
 	IsFull bool
+	// Drive is the drive that was asked, by this node's map. It is 0 if the drive did not respond.
+	Drive clustermap.DriveID
 }
 
 // NewMaintainer returns the Maintainer of set.
@@ -69,8 +71,14 @@ func (c *RepairClient) NewMaintainer(ctx context.Context, set clustermap.SetID) 
 
 // GetStatuses returns the status of every member.
 func (m *Maintainer) GetStatuses(ctx context.Context) []DriveStatus {
-	statuses := make([]DriveStatus, m.set.CountMembers())
-	for member, reply := range m.callAllMembers(ctx, protocol.MethodGetStatus, nil) {
+	statuses, drives := make([]DriveStatus, m.set.CountMembers()), make([]clustermap.Drive, m.set.CountMembers())
+	clusterMap := m.set.Client.Config.View.GetMap()
+	if set := clusterMap.GetSet(m.set.ID); set != nil {
+		for index, member := range set.Members {
+			drives[index] = *cmp.Or(clusterMap.GetDrive(member.Drive), &clustermap.Drive{ID: member.Drive})
+		}
+	}
+	for member, reply := range m.callAllMembers(ctx, protocol.MethodGetStatus, func(member int) []byte { return []byte(drives[member].UUID) }) {
 		reader := codec.NewReader(reply)
 		status := DriveStatus{
 			reader.Uint64(),
@@ -80,6 +88,7 @@ func (m *Maintainer) GetStatuses(ctx context.Context) []DriveStatus {
 			protocol.ReadExtentIDs(reader),
 			reader.Bool(),
 			reader.Bool(),
+			drives[member].ID,
 		}
 		if reader.Finish() == nil {
 			statuses[member] = status
@@ -215,21 +224,21 @@ func (m *Maintainer) countStoredFrames(ctx context.Context, descriptor base.Desc
 
 // StoreCheckpoint saves the scrubber's state on the drives that respond. Losing it only repeats work.
 func (m *Maintainer) StoreCheckpoint(ctx context.Context, checkpoint []byte) {
-	m.callAllMembers(ctx, protocol.MethodStoreCheckpoint, checkpoint)
+	m.callAllMembers(ctx, protocol.MethodStoreCheckpoint, func(int) []byte { return checkpoint })
 }
 
 // LoadCheckpoints returns each drive's copy of the scrubber's state, or nil.
 func (m *Maintainer) LoadCheckpoints(ctx context.Context) [][]byte {
-	return m.callAllMembers(ctx, protocol.MethodLoadCheckpoint, nil)
+	return m.callAllMembers(ctx, protocol.MethodLoadCheckpoint, func(int) []byte { return nil })
 }
 
 // callAllMembers returns each member's reply, or nil if it fails or takes more than statusTimeout.
-func (m *Maintainer) callAllMembers(ctx context.Context, method rpc.Method, request []byte) [][]byte {
+func (m *Maintainer) callAllMembers(ctx context.Context, method rpc.Method, getRequest func(member int) []byte) [][]byte {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	replies := make([][]byte, m.set.CountMembers())
 	base.RunConcurrently(len(replies), len(replies), func(member int) {
-		replies[member], _ = m.set.CallMember(ctx, uint8(member), rpc.ClassInteractive, method, nil, request)
+		replies[member], _ = m.set.CallMember(ctx, uint8(member), rpc.ClassInteractive, method, nil, getRequest(member))
 	})
 	return replies
 }
