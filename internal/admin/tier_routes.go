@@ -125,7 +125,7 @@ func (h *Handler) listLostVersions(ctx context.Context, _ struct{}) ([]LostVersi
 	return h.describeLostVersions(ctx, slices.Concat(lists...))
 }
 
-// describeLostVersions omits repeated entries, and those whose versions have been deleted.
+// describeLostVersions omits repeated entries, and those whose versions have been deleted or can be read again.
 func (h *Handler) describeLostVersions(ctx context.Context, entries []lifecycle.LostVersion) ([]LostVersion, error) {
 	byObject := map[string]lifecycle.LostVersion{} // a remote object belongs to one version
 	for _, lost := range slices.Backward(entries) {
@@ -134,9 +134,10 @@ func (h *Handler) describeLostVersions(ctx context.Context, entries []lifecycle.
 	versions, bucketNames, current := make([]LostVersion, len(byObject)), h.listBucketNames(), h.config.Agent.GetSettings()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentCalls)
+	tierDeadline := time.Now().Add(setCallTimeout) // A slow tier must not fail the list.
 	for index, lost := range slices.Collect(maps.Values(byObject)) {
 		group.Go(func() error {
-			versionID, err := h.findVersionID(ctx, lost)
+			versionID, err := h.findVersionID(ctx, lost, tierDeadline)
 			versions[index] = LostVersion{
 				Bucket: bucketNames[lost.Bucket], Key: lost.Key, VersionID: versionID, Tier: lost.Remote.Tier,
 				RemoteObject: cmp.Or(current.GetTier(lost.Remote.Tier), &clustermap.Tier{}).FormatObjectKey(lost.Remote.Object),
@@ -157,8 +158,8 @@ func (h *Handler) describeLostVersions(ctx context.Context, entries []lifecycle.
 }
 
 // findVersionID returns the ID that a listing shows, which is not the sequence of a null or imported version.
-// It returns "" for a deleted version, and the sequence for a corrupt record, which no retry would read.
-func (h *Handler) findVersionID(ctx context.Context, lost lifecycle.LostVersion) (string, error) {
+// It returns "" for a deleted or readable version, and the sequence for a corrupt record, which no retry would read.
+func (h *Handler) findVersionID(ctx context.Context, lost lifecycle.LostVersion, tierDeadline time.Time) (string, error) {
 	if err := ctx.Err(); err != nil {
 		return "", err
 	}
@@ -167,7 +168,11 @@ func (h *Handler) findVersionID(ctx context.Context, lost lifecycle.LostVersion)
 	version, err := h.config.GetDataServices().Objects.GetVersion(ctx, &catalog.GetRequest{
 		Target: catalog.Target{Bucket: lost.Bucket, Key: lost.Key}, Version: catalog.Selector{Sequence: lost.Sequence},
 	})
+	tierCtx, cancelTierRequest := context.WithDeadline(ctx, tierDeadline)
+	defer cancelTierRequest()
 	switch {
+	case err == nil && (version.Remote != lost.Remote || h.config.GetDataServices().Objects.CheckRemoteObject(tierCtx, version) == nil):
+		return "", nil
 	case err == nil:
 		return version.VersionID(), nil
 	case errors.Is(err, catalog.ErrNoSuchVersion) || errors.Is(err, catalog.ErrNoSuchBucket):

@@ -35,7 +35,7 @@ type Task struct {
 	DueTime  int64 // Unix nanoseconds
 }
 
-// IsRestoreExpiry reports whether the task frees a restored copy, for which it does not contact the tier.
+// IsRestoreExpiry reports whether the task frees a restored copy.
 func (t *Task) IsRestoreExpiry() bool { return t.Kind == record.KindRestore && t.DueTime != 0 }
 
 // Encode returns the encoding of t.

@@ -17,6 +17,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/objects"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/settings"
@@ -54,6 +55,7 @@ type testCluster struct {
 	stores  map[string]*tiertest.Store // by host
 	tiers   *tier.Registry
 	gateway *objects.Service
+	faults  fault.Registry
 	// beforeRequest, if set, runs before a store serves a request.
 	beforeRequest atomic.Pointer[func(*http.Request)]
 	logger        *slog.Logger // of the next startLifecycle, or nil
@@ -133,7 +135,7 @@ func (c *testCluster) startLifecycle() (stop func()) {
 	return c.runOnLeaders(func(leader *catalogtest.Node) catalogtest.SetService {
 		return New(Config{
 			View: c.view, Objects: c.newObjectService(leader), Reports: leader.Client.ReportClient, Tiers: c.tiers,
-			DayLength: testDayLength, Logger: c.logger,
+			DayLength: testDayLength, Logger: c.logger, Faults: &c.faults,
 		})
 	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/objects"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/tier"
@@ -74,11 +75,12 @@ type executor struct {
 // submittedJob is a job that waits or runs.
 type submittedJob struct {
 	job
-	id        jobID
-	weight    int64
-	class     jobClass
-	index     uint64 // in the order of submission
-	isRunning bool
+	id         jobID
+	weight     int64
+	class      jobClass
+	index      uint64 // in the order of submission
+	submitTime time.Time
+	isRunning  bool
 	// prepared is nil until the queue selects the job for its preparation, and is closed after that.
 	prepared chan struct{}
 	// isSuperseded means that a later pass has submitted the job after it had begun, perhaps on newer facts.
@@ -141,12 +143,28 @@ func (e *executor) hasJob(j *job) bool {
 	return e.jobs[j.computeID()] != nil
 }
 
-// finishPass forgets the failures of the jobs that a complete pass, begun at startTime, has not found due.
-func (e *executor) finishPass(startTime time.Time) {
+func (e *executor) hasNoFailures() bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return len(e.failures.byID) == 0
+}
+
+// isDelayed reports whether j has failed, or would wait behind a pause or a job that has already waited for maxDelay.
+func (e *executor) isDelayed(j *job, maxDelay time.Duration) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	_, hasFailed := e.failures.byID[j.computeID()]
+	waiting := e.queue.waiting[classifySize(j.bodyBytes)]
+	return hasFailed || time.Now().Before(e.resumeTime) || len(waiting) > 0 && time.Since(waiting[0].submitTime) >= maxDelay
+}
+
+// finishPass forgets the failures of the jobs that a pass, begun at startTime, has not found due.
+// The pass was complete except for skippedBuckets.
+func (e *executor) finishPass(startTime time.Time, skippedBuckets map[clustermap.BucketID]bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.failures.removeMatching(func(id jobID, failure jobFailure) bool {
-		return failure.lastSeenTime.Before(startTime) && e.jobs[id] == nil
+		return failure.lastSeenTime.Before(startTime) && e.jobs[id] == nil && !skippedBuckets[failure.bucket]
 	})
 }
 
@@ -167,7 +185,7 @@ func (e *executor) enqueueJob(j job) error {
 	case time.Now().Before(failure.retryTime) && failure.revision == e.getSettingsRevision():
 		e.scheduleRetry(failure.retryTime)
 	case !e.queue.isFull(class):
-		e.jobs[id] = &submittedJob{job: j, id: id, weight: min(computeWeight(j.bodyBytes), e.maxJobWeight), class: class}
+		e.jobs[id] = &submittedJob{job: j, id: id, weight: min(computeWeight(j.bodyBytes), e.maxJobWeight), class: class, submitTime: time.Now()}
 		e.queue.pushJob(e.jobs[id])
 		sendSignal(e.wakeups)
 	case class == classTimedOut: // must not block the producer of other jobs
@@ -319,22 +337,35 @@ func (e *executor) recordFailure(j *submittedJob, revision uint64, duration time
 	if len(e.failures.byID) == 0 {
 		e.service.config.Logger.Warn("lifecycle action failed; it is retried", "set", e.set, "error", err)
 	}
-	isPermanent := e.permanentRetryDelay != 0 && tier.IsPermanent(err)
+	isPermanent := e.permanentRetryDelay != 0 && (tier.IsPermanent(err) || concernsOneBody(err))
 	failure := jobFailure{
-		delay:    wait.DoubleDelay(e.failures.byID[j.id].delay, minRetryDelay, e.maxRetryDelay),
-		revision: revision, hasTimedOut: e.uploads != nil && duration >= uploadBaseTimeout,
+		delay:  wait.DoubleDelay(e.failures.byID[j.id].delay, minRetryDelay, e.maxRetryDelay),
+		bucket: j.target.Bucket, revision: revision, hasTimedOut: e.uploads != nil && duration >= uploadBaseTimeout,
 	}
 	if failure.retryTime = time.Now().Add(failure.delay); isPermanent {
 		failure.retryTime = time.Now().Add(e.permanentRetryDelay)
 	}
 	e.failures.recordFailure(j.id, failure, err)
-	if e.consecutiveFailures++; e.tier != "" && e.consecutiveFailures >= maxTierFailures && e.resumeTime.IsZero() {
+	if !concernsOneBody(err) {
+		e.consecutiveFailures++
+	}
+	if e.tier != "" && e.consecutiveFailures >= maxTierFailures && e.resumeTime.IsZero() {
 		e.consecutiveFailures, e.resumeTime, e.pauseRevision = 0, time.Now().Add(e.pauseDelays.NextDelay()), revision
-		if isPermanent && e.uploads != nil { // Each upload has a new object name, so the tier denies them all.
+		if isPermanent && e.uploads != nil && !concernsOneBody(err) { // Each upload has a new object name, so the tier denies them all.
 			e.resumeTime = failure.retryTime
 		}
 	}
 	e.scheduleRetry(failure.retryTime)
+}
+
+func isSourceError(err error) bool { return errors.As(err, new(*tier.SourceError)) }
+
+// concernsOneBody reports whether err says nothing about the executor's other jobs, and so must not pause them.
+func concernsOneBody(err error) bool {
+	if isSourceError(err) && tier.IsPermanent(err) {
+		return true
+	}
+	return tier.IsDamaged(err) || errors.Is(err, objects.ErrCorruptBody) || errors.Is(err, extent.ErrUnrecoverable) && !errors.Is(err, extent.ErrUnavailable)
 }
 
 // isObsolete reports whether an action was refused because its key has changed since the scan.

@@ -51,7 +51,7 @@ func (h *historyScan) visitRecord(stored storedRecord) error {
 	if err == nil {
 		h.addVersion(&versionState{
 			sequence: stored.key.Sequence(), modTime: stored.value.DecodeSummary().ModTime,
-			size: stored.value.PlainSize(), isMarker: stored.value.IsMarker(), Mutable: mutable,
+			size: stored.value.PlainSize(), isMarker: stored.value.IsMarker(), isNull: stored.value.IsNull(), Mutable: mutable,
 		})
 	}
 	return h.skipCorruptKey(err)
@@ -99,7 +99,7 @@ func (h *historyScan) scanMergedHistory() error {
 			hasNewVersion = hasNewVersion || version.Sequence.Epoch >= assignment.Epoch
 			uploadsForSource := isOwnerInRun && (hasNewVersion || version.Revision.Epoch >= assignment.Epoch)
 			h.addVersion(&versionState{
-				sequence: version.Sequence, modTime: version.ModTime, size: version.Size, isMarker: version.Marker,
+				sequence: version.Sequence, modTime: version.ModTime, size: version.Size, isMarker: version.Marker, isNull: version.Null,
 				Mutable: version.Mutable, isBodyElsewhere: version.BodySet != 0 && version.BodySet != h.set.ID() && !uploadsForSource,
 			})
 		}
@@ -188,22 +188,28 @@ func (h *historyScan) applyRules(version *versionState) {
 		writes = h.countingWrites
 	}
 	service := h.Service // a queued job must not retain the scan
-	if due.kind != actionTransition {
-		ruleID := h.policy.findExpirationRule(version, due.kind)
-		h.submitExpiration(job{name: "expire", target: target, sequence: version.sequence, run: func(ctx context.Context) error {
-			request := catalog.DeleteRequest{Target: target, Version: selector, Conditions: conditions}
-			return writes.runCall(func() error { return service.expireVersion(ctx, decided, ruleID, &request) })
-		}})
-	} else if !version.isBodyElsewhere {
+	if due.kind == actionTransition {
+		if version.isBodyElsewhere {
+			return
+		}
+		route := transitionRoute{source: version.Remote.Tier, target: due.tier}
 		intent := catalog.Task{Target: target, Version: version.sequence, Remote: record.Remote{Tier: due.tier}}
 		transition := &transitionJob{
 			Service: service, Transition: catalog.Transition{Intent: intent, Selector: selector, Conditions: conditions},
-			set: h.set, decision: decided, uploads: h.getUploadLimiter(h.set.ID(), due.tier), writes: writes,
+			set: h.set, decision: decided, uploads: h.getUploadLimiter(h.set.ID(), route), writes: writes,
 		}
 		j := job{name: "transition", target: target, sequence: version.sequence, bodyBytes: version.size, run: transition.run}
 		if h.set.HasArchive() {
 			j.prepare = transition.prepare
 		}
-		h.submitTransition(due.tier, j)
+		if isDelayed := h.submitTransition(route, j); !isDelayed || !due.postponesMarker {
+			return
+		}
+		due.kind = actionExpireCurrent // Both actions of a current version have the same conditions.
 	}
+	ruleID := h.policy.findExpirationRule(version, due.kind)
+	h.submitExpiration(job{name: "expire", target: target, sequence: version.sequence, run: func(ctx context.Context) error {
+		request := catalog.DeleteRequest{Target: target, Version: selector, Conditions: conditions}
+		return writes.runCall(func() error { return service.expireVersion(ctx, decided, ruleID, &request) })
+	}})
 }

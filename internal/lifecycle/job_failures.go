@@ -5,6 +5,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/tier"
@@ -20,7 +21,8 @@ func (j *job) computeID() jobID {
 
 // jobFailure is the backoff of a job whose last attempt has failed.
 type jobFailure struct {
-	delay time.Duration
+	bucket clustermap.BucketID
+	delay  time.Duration
 	// The job does not start before retryTime while the settings have this revision.
 	retryTime    time.Time
 	revision     uint64

@@ -54,7 +54,7 @@ func (f *executorFixture) runPasses(passCount int, jobs ...job) {
 		for _, j := range jobs {
 			require.NoError(f.t, f.executor.submitJobWhenFree(f.t.Context(), j))
 		}
-		f.executor.finishPass(startTime)
+		f.executor.finishPass(startTime, nil)
 		time.Sleep(time.Second)
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/tier"
 )
 
 // slowRequestDelay is below every timeout of a tier request, so the delayed job succeeds at its first attempt.
@@ -90,7 +91,7 @@ func TestLargeTransitionsDelayNoSmallOneNoOtherTierAndNoExpiration(t *testing.T)
 		}
 		var largePutCount atomic.Int64
 		c.beforeRequest.Store(new(func(request *http.Request) {
-			if request.URL.Host == oldHost && request.ContentLength == largeBodyBytes {
+			if request.URL.Host == oldHost && request.ContentLength >= largeBodyBytes {
 				largePutCount.Add(1)
 				time.Sleep(time.Minute)
 			}
@@ -129,7 +130,7 @@ func TestLargeRestoresDelayNoSmallOneAndNoRemoteDelete(t *testing.T) {
 		c.delayNextRequest(http.MethodGet, func() { c.requestRestore("slow", 100) })
 		var largeGetCount atomic.Int64
 		c.beforeRequest.Store(new(func(request *http.Request) {
-			if request.Header.Get("Range") == fmt.Sprint("bytes=0-", bodyBytes-1) {
+			if request.Header.Get("Range") == fmt.Sprint("bytes=0-", bodyBytes+bodyBytes/tier.BlockBytes*4-1) {
 				largeGetCount.Add(1)
 				time.Sleep(slowRequestDelay)
 			}

@@ -5,6 +5,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,6 +17,7 @@ import (
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/tier"
 )
 
 // LostVersion is a tiered version whose remote object is missing, truncated, archived or denied.
@@ -36,6 +39,7 @@ type lostList struct {
 	*Service
 	set             *catalogserver.Set
 	names           map[string]bool
+	checkTimes      map[string]time.Time // when this term has last asked the tier for each entry's object
 	lastRefreshTime time.Time
 	refreshedEpoch  clustermap.Epoch
 }
@@ -59,13 +63,26 @@ func (l *lostList) refreshIfDue(ctx context.Context) error {
 		l.names[property.Name] = true
 	}
 	defer l.updateFault()
-	for _, version := range versions {
-		isCurrent, err := l.isCurrent(ctx, version)
+	// An entry from another set or term is checked at once, because a scrub may have found its object in the meantime.
+	failingTiers := map[string]bool{}
+	maps.DeleteFunc(l.checkTimes, func(object string, _ time.Time) bool { return !l.names[lostPropertyPrefix+object] })
+	slices.SortStableFunc(versions, func(a, b LostVersion) int {
+		return l.checkTimes[a.Remote.Object].Compare(l.checkTimes[b.Remote.Object])
+	})
+	for index, version := range versions {
+		current, isLost, err := l.findVersion(ctx, version)
+		isCheckDue := l.checkTimes[version.Remote.Object].IsZero() || index < lostChecksPerRefresh
+		if current != nil && isCheckDue && !failingTiers[version.Remote.Tier] {
+			checkErr := l.config.Objects.CheckRemoteObject(ctx, current)
+			if failingTiers[version.Remote.Tier] = checkErr != nil && !tier.IsPermanent(checkErr); !failingTiers[version.Remote.Tier] {
+				isLost, l.checkTimes[version.Remote.Object] = checkErr != nil, time.Now()
+			}
+		}
 		_, owner := l.config.Objects.GetOwner(version.Bucket, version.Key)
-		if isCurrent && owner != l.set.ID() {
+		if isLost && owner != l.set.ID() {
 			err = l.storeProperty(ctx, owner, version.getPropertyName(), version)
 		}
-		if err == nil && (!isCurrent || owner != l.set.ID()) {
+		if err == nil && (!isLost || owner != l.set.ID()) {
 			err = l.removeLocalEntry(ctx, version)
 		}
 		if err != nil {
@@ -76,33 +93,33 @@ func (l *lostList) refreshIfDue(ctx context.Context) error {
 	return nil
 }
 
-// isCurrent reports linearizably whether the version exists and points to the same remote object.
-func (l *lostList) isCurrent(ctx context.Context, version LostVersion) (bool, error) {
+// findVersion reports linearizably whether the version exists and points to the same remote object.
+// current is nil unless it does, and its record is intact.
+func (l *lostList) findVersion(ctx context.Context, version LostVersion) (current *catalog.Version, isCurrent bool, _ error) {
 	current, err := l.config.Objects.GetVersion(ctx, &catalog.GetRequest{
 		Target: catalog.Target{Bucket: version.Bucket, Key: version.Key}, Version: catalog.Selector{Sequence: version.Sequence},
 	})
 	if isObsolete(err) || errors.Is(err, record.ErrCorrupt) {
-		return !isObsolete(err), nil
+		return nil, !isObsolete(err), nil
+	} else if err != nil || current.Remote != version.Remote {
+		return nil, false, err
 	}
-	return err == nil && current.Remote == version.Remote, err
+	return current, true, nil
 }
 
-// addVersion lists a version unless it was deleted or transitioned, which rightly removes its object.
-func (l *lostList) addVersion(ctx context.Context, version LostVersion) (isLost bool, _ error) {
-	if isCurrent, err := l.isCurrent(ctx, version); !isCurrent {
-		return false, err
-	}
+// addVersion lists a version that findVersion has found.
+func (l *lostList) addVersion(ctx context.Context, version LostVersion) error {
 	l.config.Logger.Error("a tiered version has lost its remote object", "bucket_id", version.Bucket,
 		"key", version.Key, "version_id", version.Sequence.FormatID(), "cause", version.Cause)
 	if l.names[version.getPropertyName()] || len(l.names) >= maxLostVersions {
-		return true, nil
+		return nil
 	}
 	if err := l.storeProperty(ctx, l.set.ID(), version.getPropertyName(), version); err != nil {
-		return false, err
+		return err
 	}
-	l.names[version.getPropertyName()] = true
+	l.names[version.getPropertyName()], l.checkTimes[version.Remote.Object] = true, time.Now()
 	l.updateFault()
-	return true, nil
+	return nil
 }
 
 // removeVersion also removes the entry of the key's owner, whose scrub does not visit a record that is still on this set.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 func TestScrubOfASourceRemovesTheOwnersEntryOfAReadableVersion(t *testing.T) {
@@ -24,5 +25,42 @@ func TestScrubOfASourceRemovesTheOwnersEntryOfAReadableVersion(t *testing.T) {
 		objects := c.stores[oldHost].GetObjects()
 		require.Equal(t, 1, scrubObjects(map[string][]byte{}))
 		require.Zero(t, scrubObjects(objects))
+	})
+}
+
+// loseTieredObject returns the store's objects from before the loss, which a scrub has listed.
+func (c *testCluster) loseTieredObject(key string) map[string][]byte {
+	c.putTieredObject(key)
+	objects := c.stores[oldHost].GetObjects()
+	c.stores[oldHost].SetObjects(map[string][]byte{})
+	c.startScrub()
+	time.Sleep(time.Minute)
+	require.Len(c.t, c.faults.ListReports(), 1)
+	return objects
+}
+
+func TestEntryOfALostVersionEndsWithoutAScrubOnceItsObjectIsBack(t *testing.T) {
+	runAtEachFormat(t, func(t *testing.T, c *testCluster) {
+		c.startLifecycle()
+		c.stores[oldHost].SetObjects(c.loseTieredObject("key"))
+		c.HandOff(catalogtest.GetAllSlots(), 2)
+		time.Sleep(3 * scrubCheckpointInterval)
+		lostCount, _ := c.getScrubResult()
+		require.Zero(t, lostCount)
+		require.Empty(t, c.faults.ListReports())
+	})
+}
+
+func TestReportOfLostObjectsEndsWithTheLastTier(t *testing.T) {
+	runAtEachFormat(t, func(t *testing.T, c *testCluster) {
+		c.startLifecycle()
+		c.loseTieredObject("key")
+		c.putRules()
+		c.deleteVersion("key", c.getLatest("key").Sequence)
+		c.UpdateSettings(func(change *settings.Change) { settings.Tiers.Delete(change, testTier) })
+		time.Sleep(scrubCheckpointInterval)
+		for _, report := range c.faults.ListReports() {
+			require.False(t, report.IsDataLost, report.Cause)
+		}
 	})
 }

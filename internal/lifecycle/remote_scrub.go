@@ -59,10 +59,14 @@ type remoteScrub struct {
 // runRemoteScrubs scrubs periodically and on request, while any tier is configured.
 func (s *Service) runRemoteScrubs(ctx context.Context, set *catalogserver.Set) {
 	scrub := remoteScrub{Service: s, set: set, lost: lostList{Service: s, set: set}, moves: scrubMoves{Service: s, set: set}}
+	scrub.lost.checkTimes = map[string]time.Time{}
 	defer scrub.lost.clearFault()
 	for s.waitForTier(ctx, "") == nil && wait.Sleep(ctx, scrubPollInterval) == nil {
 		if err := scrub.advance(ctx); err != nil && ctx.Err() == nil {
 			s.config.Logger.Warn("the scrub of remote objects is interrupted", "set", set.ID(), "error", err)
+		}
+		if !s.hasTier("") { // no version is tiered
+			scrub.lost.clearFault()
 		}
 	}
 }
@@ -229,14 +233,32 @@ func (r *remoteScrub) checkVersion(ctx context.Context, version LostVersion, siz
 		if err := r.config.Objects.CheckSettingsRevision(ctx, target, settingsRevision); err != nil {
 			return err
 		}
-		var isLost bool
-		version.Cause, version.FoundTime = err.Error(), r.config.Now()
-		if isLost, err = r.lost.addVersion(ctx, version); isLost {
-			r.state.LostCount++
-		}
-		r.state.CheckedCount++
+		err = r.handleUnreadableObject(ctx, client, version, err)
 	default:
 		r.state.SkippedCount, err = r.state.SkippedCount+1, nil
 	}
 	return errors.Join(err, wait.Sleep(ctx, time.Until(nextTime)))
+}
+
+// handleUnreadableObject lists a version whose object has failed with cause, unless a restored copy still has its body.
+func (r *remoteScrub) handleUnreadableObject(ctx context.Context, client *tier.Client, version LostVersion, cause error) error {
+	current, isLost, err := r.lost.findVersion(ctx, version) // A delete or a transition rightly removes the object.
+	if current != nil && hasRestoredCopy(current) && r.config.Objects.CheckBodyDamaged(ctx, current) != nil {
+		if isLost = false; tier.IsDamaged(cause) {
+			cause = r.repairRemoteObject(ctx, client, current, cause)
+		}
+		if cause != nil {
+			r.config.Logger.Error("only its restored copy has the body of a tiered version", "bucket_id", version.Bucket, "key", version.Key, "cause", cause)
+			r.state.SkippedCount++
+			return ctx.Err()
+		}
+	}
+	if isLost {
+		version.Cause, version.FoundTime = cause.Error(), r.config.Now()
+		if err = r.lost.addVersion(ctx, version); err == nil {
+			r.state.LostCount++
+		}
+	}
+	r.state.CheckedCount++
+	return err
 }

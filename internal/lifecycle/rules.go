@@ -23,6 +23,8 @@ const (
 type action struct {
 	kind actionKind
 	tier string // for actionTransition
+	// postponesMarker means that actionExpireCurrent is due too, and waits for the transition unless that is delayed.
+	postponesMarker bool
 }
 
 // versionState is what the rules need to know about one version.
@@ -32,6 +34,7 @@ type versionState struct {
 	modTime  int64
 	size     int64
 	isMarker bool
+	isNull   bool
 	record.Mutable
 
 	newerCount       int   // newer versions and markers of the key; 0 for the current one
@@ -82,10 +85,11 @@ func (p *policy) selectAction(version *versionState, versioning clustermap.Versi
 			}
 		}
 	}
-	addsMarker := expiration == actionExpireCurrent && versioning != clustermap.VersioningOff
+	addsMarker := expiration == actionExpireCurrent && versioning != clustermap.VersioningOff &&
+		(versioning == clustermap.VersioningEnabled || !version.isNull) // A null marker replaces a null version.
 	// A version goes to the last tier that is due, unless the rules schedule its present tier no earlier.
 	if tierDueTime.After(presentTierDueTime) && !version.isMarker && (expiration == actionNone || addsMarker) {
-		return action{actionTransition, tier}
+		return action{kind: actionTransition, tier: tier, postponesMarker: addsMarker}
 	}
 	return action{kind: expiration}
 }

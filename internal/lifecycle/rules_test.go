@@ -21,7 +21,7 @@ func TestSelectAction(t *testing.T) {
 	const minimum = clustermap.MinTransitionSize128K
 	oneDay, toCold := &schedule{Days: 1}, []schedule{{Tier: "COLD"}}
 	tags := []clustermap.Pair{{Name: "class", Value: "proxy"}}
-	none, expired, deleted, transitioned := action{}, action{kind: actionExpireCurrent}, action{kind: actionExpireNoncurrent}, action{actionTransition, "COLD"}
+	none, expired, deleted, transitioned := action{}, action{kind: actionExpireCurrent}, action{kind: actionExpireNoncurrent}, action{kind: actionTransition, tier: "COLD"}
 	for name, test := range map[string]struct {
 		rule     rule
 		version  versionState
@@ -45,7 +45,7 @@ func TestSelectAction(t *testing.T) {
 		"last due tier":                {rule{Transitions: []schedule{{Days: 9, Tier: "COLD"}, {Days: 1, Tier: "WARM"}}}, versionState{}, transitioned},
 		"second tier":                  {rule{Transitions: []schedule{{Days: 1, Tier: "WARM"}, {Days: 9, Tier: "COLD"}}}, versionState{Mutable: record.Mutable{Remote: record.Remote{Tier: "WARM"}}}, transitioned},
 		"no return to an earlier tier": {rule{Transitions: []schedule{{Tier: "WARM"}, {Days: 9, Tier: "COLD"}}}, versionState{modTime: now.UnixNano(), Mutable: record.Mutable{Remote: record.Remote{Tier: "COLD"}}}, none},
-		"transition precedes marker":   {rule{Transitions: toCold, Expiration: oneDay}, versionState{}, transitioned},
+		"transition precedes marker":   {rule{Transitions: toCold, Expiration: oneDay}, versionState{}, action{kind: actionTransition, tier: "COLD", postponesMarker: true}},
 		"delete precedes transition":   {rule{NoncurrentTransitions: toCold, NoncurrentExpiration: oneDay}, versionState{newerCount: 1}, deleted},
 		"current rule, old version":    {rule{Transitions: toCold, Expiration: oneDay}, versionState{newerCount: 1}, none},
 		"age counts from successor":    {rule{NoncurrentExpiration: oneDay}, versionState{newerCount: 1, successorModTime: subtractHours(1)}, none},
@@ -92,4 +92,10 @@ func TestActionRequiresTheNewerVersionsOfItsRule(t *testing.T) {
 		due := p.selectAction(version, clustermap.VersioningEnabled)
 		require.Equal(t, expected, p.getMinNewerCount(version, due), "newerCount %d", newerCount)
 	}
+}
+
+func TestNullVersionThatAMarkerReplacesIsNotUploadedFirst(t *testing.T) {
+	evaluator := policy{rules: []rule{{Enabled: true, Transitions: []schedule{{Tier: "COLD"}}, Expiration: &schedule{Days: 1}}}, now: time.Now()}
+	require.Equal(t, actionExpireCurrent, evaluator.selectAction(&versionState{isNull: true}, clustermap.VersioningSuspended).kind)
+	require.Equal(t, actionTransition, evaluator.selectAction(&versionState{isNull: true}, clustermap.VersioningEnabled).kind)
 }

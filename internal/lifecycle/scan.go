@@ -19,11 +19,11 @@ type setScan struct {
 	ctx     context.Context
 	scanner *setScanner
 	// backlog is nil in a regular scan. A backlog scan submits only the transitions of this executor, and waits for its queue.
-	backlog       *executor
+	backlog       *tierTransitions
 	skippedKeyErr error // of the last key whose merged history could not be read
 }
 
-func (s *setScanner) newScan(ctx context.Context, backlog *executor) *setScan {
+func (s *setScanner) newScan(ctx context.Context, backlog *tierTransitions) *setScan {
 	return &setScan{Service: s.Service, recordScanner: recordScanner{set: s.set}, ctx: ctx, scanner: s, backlog: backlog}
 }
 
@@ -58,12 +58,13 @@ func (s *setScan) submitExpiration(j job) {
 	}
 }
 
-func (s *setScan) submitTransition(tierName string, j job) {
+func (s *setScan) submitTransition(route transitionRoute, j job) (isDelayed bool) {
 	if s.backlog == nil {
-		s.scanner.submitTransition(s.ctx, tierName, j)
-	} else if s.backlog.tier == tierName {
+		return s.scanner.submitTransition(s.ctx, route, j)
+	} else if s.backlog.route == route {
 		_ = s.backlog.submitJobWhenFree(s.ctx, j) // scanPartitions returns the error of ctx
 	}
+	return false
 }
 
 func (s *setScan) scanPartition(partition record.Partition, policies []*policy) error {

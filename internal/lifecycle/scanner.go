@@ -3,10 +3,13 @@ package lifecycle
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 // setScanner scans one set for due actions, and owns the executors that perform them.
@@ -18,45 +21,57 @@ type setScanner struct {
 	set         *catalogserver.Set
 	expirations *executor
 	workers     sync.WaitGroup
-	// transitions belongs to the goroutine of the regular scans. Its keys are tier names.
-	transitions map[string]*tierTransitions
+	// transitions belongs to the goroutine of the regular scans.
+	transitions map[transitionRoute]*tierTransitions
 
 	retryRequested chan struct{}
 	mutex          sync.Mutex
 	retryTime      time.Time // the earliest that an executor has requested since the last scan of all buckets, or zero
 }
 
-// tierTransitions performs a set's transitions to one tier.
+// transitionRoute names the tiers that a transition reads and writes. source is empty for a local body.
+type transitionRoute struct{ source, target string }
+
+func (r transitionRoute) describeWork() string {
+	if r.source == "" {
+		return r.target + " transitions"
+	}
+	return r.source + " to " + r.target + " transitions"
+}
+
+// tierTransitions performs a set's transitions on one route.
 type tierTransitions struct {
 	*executor
+	route         transitionRoute
 	hasOverflowed bool // in the current regular scan
 	backlogFound  chan struct{}
 }
 
 // startScanner returns a scanner whose workers run until ctx ends. Its scans must use the same ctx.
 func (s *Service) startScanner(ctx context.Context, set *catalogserver.Set) *setScanner {
-	scanner := &setScanner{Service: s, set: set, transitions: map[string]*tierTransitions{}, retryRequested: make(chan struct{}, 1)}
+	scanner := &setScanner{Service: s, set: set, transitions: map[transitionRoute]*tierTransitions{}, retryRequested: make(chan struct{}, 1)}
 	scanner.expirations = s.startExecutor(ctx, &scanner.workers, executorConfig{
 		set: set.ID(), work: "expirations", maxJobWeight: 1, maxRetryDelay: maxRetryDelay, requestRetry: scanner.requestRetry,
 	})
 	return scanner
 }
 
-// submitTransition never blocks.
-func (s *setScanner) submitTransition(ctx context.Context, tierName string, j job) {
-	transitions := s.transitions[tierName]
+// submitTransition never blocks. It reports whether j has failed, or will not start soon.
+func (s *setScanner) submitTransition(ctx context.Context, route transitionRoute, j job) (isDelayed bool) {
+	transitions := s.transitions[route]
 	if transitions == nil {
-		transitions = &tierTransitions{backlogFound: make(chan struct{}, 1), executor: s.startExecutor(ctx, &s.workers, executorConfig{
-			set: s.set.ID(), work: tierName + " transitions", tier: tierName, maxJobWeight: maxActionWeight,
+		transitions = &tierTransitions{route: route, backlogFound: make(chan struct{}, 1), executor: s.startExecutor(ctx, &s.workers, executorConfig{
+			set: s.set.ID(), work: route.describeWork(), tier: route.target, maxJobWeight: maxActionWeight,
 			maxRetryDelay: maxRetryDelay, permanentRetryDelay: s.getScanInterval(),
-			uploads: s.getUploadLimiter(s.set.ID(), tierName), requestRetry: s.requestRetry,
+			uploads: s.getUploadLimiter(s.set.ID(), route), requestRetry: s.requestRetry,
 		})}
-		s.transitions[tierName] = transitions
+		s.transitions[route] = transitions
 		s.workers.Go(func() { s.runBacklogScans(ctx, transitions) })
 	}
 	if errors.Is(transitions.submitJob(j), errQueueFull) {
 		transitions.hasOverflowed = true
 	}
+	return transitions.isDelayed(&j, s.getScanInterval())
 }
 
 // startBacklogScans follows a regular scan. Until that ends, it refills the queues itself.
@@ -86,7 +101,7 @@ func (s *setScanner) runBacklogScans(ctx context.Context, transitions *tierTrans
 		}
 		due, err := s.findDueBuckets(s.set, selectBuckets(s.config.View.GetSettings(), nil))
 		if err == nil {
-			_, err = s.newScan(ctx, transitions.executor).scanPartitions(due.policies)
+			_, err = s.newScan(ctx, transitions).scanPartitions(due.policies)
 		}
 		if err != nil && ctx.Err() == nil {
 			s.config.Logger.Warn("lifecycle scan failed", "set", s.set.ID(), "tier", transitions.tier, "error", err)
@@ -122,10 +137,23 @@ func (s *setScanner) clearRetry() {
 	s.retryTime = time.Time{}
 }
 
-// finishPass follows a successful scan of all buckets that began at startTime.
-func (s *setScanner) finishPass(startTime time.Time) {
-	s.expirations.finishPass(startTime)
+// finishPass follows a successful scan of scannedBuckets that began at startTime. A bucket without rules in current has no due job.
+func (s *setScanner) finishPass(startTime time.Time, current *settings.Settings, scannedBuckets []*clustermap.Bucket) {
+	executors := []*executor{s.expirations}
 	for _, transitions := range s.transitions {
-		transitions.finishPass(startTime)
+		executors = append(executors, transitions.executor)
+	}
+	if executors = slices.DeleteFunc(executors, (*executor).hasNoFailures); len(executors) == 0 {
+		return
+	}
+	skippedBuckets := map[clustermap.BucketID]bool{}
+	for _, bucket := range selectBuckets(current, nil) {
+		skippedBuckets[bucket.ID] = true
+	}
+	for _, bucket := range scannedBuckets {
+		delete(skippedBuckets, bucket.ID)
+	}
+	for _, e := range executors {
+		e.finishPass(startTime, skippedBuckets)
 	}
 }

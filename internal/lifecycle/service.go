@@ -3,7 +3,7 @@
 //
 // Each set's leader finds work among the records that the set stores, owned or sealed.
 // Scans of the rules and polls of the queued tasks only find jobs. Executors run them: one for
-// each tier's transitions, restores and remote deletes, and two for the jobs that contact no tier.
+// the transitions from each source to each tier, for each tier's restores, their expiries and its remote deletes, and two for the jobs that contact no tier.
 //
 // # Why this is safe
 //
@@ -13,6 +13,7 @@
 //
 //   - A transition logs an intent with a new object name, uploads and verifies the body, and then commits. Only the commit gives
 //     up the local body. It needs the intent, which an abandonment removes, so the two exclude each other.
+//   - A restored copy, too, is freed only after its remote object has been verified (restored_copy.go).
 //   - A remote object is deleted only for a task that a linearizable read has confirmed. The entry that queued the task has
 //     removed the only pointer to the object, or has abandoned its intent, and no name is used twice.
 //   - That deletion waits until the archive has the entry, so that a restore brings back no pointer, and until no read has a lease on the object.
@@ -134,8 +135,8 @@ func (s *setScanner) runScans(ctx context.Context) {
 			}
 			if err == nil {
 				s.scans.Inc()
+				s.finishPass(passStartTime, settings, buckets)
 				if isPeriodic {
-					s.finishPass(passStartTime)
 					periodicTime = time.Now().Add(s.computePeriodicDelay(interval, startTime, duration))
 				}
 			} else if ctx.Err() == nil {

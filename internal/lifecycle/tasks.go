@@ -32,6 +32,7 @@ type taskGroup struct {
 	kind record.Kind // KindPendingDelete or KindRestore
 	// mayAwaitSource selects the pending deletes whose version a source may still store. They can wait for a whole run.
 	mayAwaitSource bool
+	isExpiry       bool // selects the expiries of restored copies instead of the restores
 }
 
 // taskRunner polls one set's queued tasks of one group. It waits only while its own executor's queue is full.
@@ -74,8 +75,9 @@ func (s *Service) runTasks(ctx context.Context, set *catalogserver.Set) {
 	for isStarted := map[taskGroup]bool{}; ctx.Err() == nil; {
 		changed, groups := s.config.View.Changed(), []taskGroup{{}}
 		for name := range s.config.View.GetSettings().ListTiers() {
-			groups = append(groups, taskGroup{name, record.KindPendingDelete, false}, taskGroup{name, record.KindPendingDelete, true},
-				taskGroup{name, record.KindRestore, false})
+			groups = append(groups,
+				taskGroup{tier: name, kind: record.KindPendingDelete}, taskGroup{tier: name, kind: record.KindPendingDelete, mayAwaitSource: true},
+				taskGroup{tier: name, kind: record.KindRestore}, taskGroup{tier: name, kind: record.KindRestore, isExpiry: true})
 		}
 		for _, group := range groups {
 			if !isStarted[group] {
@@ -104,6 +106,9 @@ func (g taskGroup) newExecutorConfig(set clustermap.SetID) executorConfig {
 		}
 	case record.KindRestore:
 		config.work = g.tier + " restores"
+		if g.isExpiry {
+			config.work, config.permanentRetryDelay = "expiries of "+config.work, deniedRetryDelay
+		}
 	}
 	return config
 }
@@ -127,7 +132,7 @@ func (s *Service) pollTasks(ctx context.Context, set *catalogserver.Set, group t
 		readDuration, err := runner.submitDueTasks(ctx)
 		failures.recordResult(err)
 		if err == nil {
-			runner.jobs.finishPass(startTime)
+			runner.jobs.finishPass(startTime, nil)
 		} else if !hasFailed && ctx.Err() == nil {
 			s.config.Logger.Warn("reading the tiering tasks failed", "set", set.ID(), "error", err)
 		}
@@ -252,14 +257,14 @@ func (s *Service) endExpiredIntent(ctx context.Context, intent *catalog.Task) er
 }
 
 func (s *Service) selectGroup(task *catalog.Task) taskGroup {
-	if task.Kind == record.KindIntent || task.IsRestoreExpiry() || task.Remote.Tier == "" || !s.hasTier(task.Remote.Tier) {
+	if task.Kind == record.KindIntent || task.Remote.Tier == "" || !s.hasTier(task.Remote.Tier) {
 		return taskGroup{}
 	}
-	return taskGroup{tier: task.Remote.Tier, kind: task.Kind}
+	return taskGroup{tier: task.Remote.Tier, kind: task.Kind, isExpiry: task.IsRestoreExpiry()}
 }
 
 func (s *Service) newTaskJob(task *catalog.Task) job {
-	j, perform := job{name: "expire_restored_copy", target: task.Target, sequence: task.Sequence}, s.config.Objects.FinishTask
+	j, perform := job{name: "expire_restored_copy", target: task.Target, sequence: task.Sequence}, s.expireRestoredCopy
 	switch {
 	case task.Kind == record.KindIntent:
 		j.name, perform = "abandon_transition", s.endExpiredIntent

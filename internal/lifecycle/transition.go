@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -81,7 +80,12 @@ func (j *transitionJob) logIntent(ctx context.Context, withBody bool) (err error
 	if err != nil {
 		return err
 	}
-	intent.Remote.Object = j.client.NewObjectName(j.config.View.GetMap().ClusterID, j.version.GetStoredSize())
+	if j.version.IsTiered() && !hasRestoredCopy(j.version) { // A failed upload would cost an intent and two remote deletes.
+		if err := service.CheckRemoteObject(ctx, j.version); err != nil {
+			return &tier.SourceError{Cause: err}
+		}
+	}
+	intent.Remote.Object = j.newObjectName()
 	return j.writes.runCall(func() error {
 		startTime := time.Now()
 		j.timeout, j.owner = j.uploads.getTimeout(j.version.GetStoredSize()), j.getOwner()
@@ -92,6 +96,15 @@ func (j *transitionJob) logIntent(ctx context.Context, withBody bool) (err error
 		}
 		return err
 	})
+}
+
+// newObjectName selects block checksums unless a read of any range of the body is verified without them.
+func (j *transitionJob) newObjectName() string {
+	clusterMap, size := j.config.View.GetMap(), j.version.GetStoredSize()
+	if clusterMap.GetFormatVersion() < clustermap.FormatVersion6 || j.version.IsTransformed() || size <= tier.BlockBytes {
+		return j.client.NewObjectName(clusterMap.ClusterID, size)
+	}
+	return j.client.NewChecksummedObjectName(clusterMap.ClusterID, size)
 }
 
 func (j *transitionJob) getOwner() clustermap.SetID {
@@ -151,13 +164,10 @@ func (j *transitionJob) uploadAndCommit(ctx context.Context) error {
 	j.logTime = time.Time{} // From here on, only a commit or an abandonment may end the intent.
 	uploadCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	err := client.Upload(uploadCtx, intent.Remote.Object, tier.Source{
-		Size: version.GetStoredSize(), CRC: version.BodyCRC,
-		Open: func(offset, length int64) (io.ReadCloser, error) {
-			return service.OpenStoredBody(uploadCtx, version, offset, length)
-		},
-	})
-	j.uploads.recordUpload(version.GetStoredSize(), startTime, timeout, err)
+	err := client.Upload(uploadCtx, intent.Remote.Object, j.newUploadSource(uploadCtx, version))
+	if !isSourceError(err) {
+		j.uploads.recordUpload(version.GetStoredSize(), startTime, timeout, err)
+	}
 	if err != nil {
 		return errors.Join(err, j.abandonUpload(ctx, intent))
 	}

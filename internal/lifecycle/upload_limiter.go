@@ -9,7 +9,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
-// uploadLimiter adapts the transitions of one set to the bandwidth of one tier. An upload's timeout is fixed by its
+// uploadLimiter adapts the transitions of one set to the bandwidth of one route. An upload's timeout is fixed by its
 // intent, so too many uploads on one link would all be cancelled. The limiter lowers their concurrency and,
 // if a single one is still too slow, raises the timeout of the next.
 type uploadLimiter struct {
@@ -25,13 +25,13 @@ type uploadLimiter struct {
 }
 
 type uploadLimiterKey struct {
-	set  clustermap.SetID
-	tier string
+	set   clustermap.SetID
+	route transitionRoute
 }
 
 // getUploadLimiter returns the same limiter for every scan of a set.
-func (s *Service) getUploadLimiter(set clustermap.SetID, tierName string) *uploadLimiter {
-	limiter, _ := s.uploadLimiters.LoadOrStore(uploadLimiterKey{set, tierName}, newUploadLimiter())
+func (s *Service) getUploadLimiter(set clustermap.SetID, route transitionRoute) *uploadLimiter {
+	limiter, _ := s.uploadLimiters.LoadOrStore(uploadLimiterKey{set, route}, newUploadLimiter())
 	return limiter.(*uploadLimiter)
 }
 

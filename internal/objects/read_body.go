@@ -192,7 +192,7 @@ func (r *bodyReader) openStream() error {
 		r.settingsRevision = r.service.view.GetSettings().Revision
 		client, err := r.service.tiers.GetClient(version.Remote.Tier)
 		if err == nil {
-			r.stream, err = client.Open(r.ctx, version.Remote.Object, r.offset, length)
+			r.stream, err = r.openRemoteStream(client)
 		}
 		return err
 	case len(version.Location) == 0:
@@ -201,6 +201,28 @@ func (r *bodyReader) openStream() error {
 		r.stream = r.openPinnedReader()
 	}
 	return nil
+}
+
+// openRemoteStream reads all of a body of up to one block, so that the CRC of its upload verifies a range too.
+// The client verifies a larger one, if its object has block checksums, and the decrypter an encrypted one.
+func (r *bodyReader) openRemoteStream(client *tier.Client) (io.ReadCloser, error) {
+	object, size := r.version.Remote.Object, r.version.GetStoredSize()
+	if size > tier.BlockBytes || r.isWhole || r.version.IsTransformed() {
+		return client.Open(r.ctx, object, r.offset, r.end-r.offset)
+	}
+	stream, err := client.Open(r.ctx, object, 0, size)
+	if err != nil {
+		return nil, err
+	}
+	body := make([]byte, size)
+	_, err = io.ReadFull(stream, body)
+	if err = errors.Join(err, stream.Close()); err != nil {
+		return nil, err
+	}
+	if err := checkCRC(checksum.ComputeCRC64(body), r.version.BodyCRC); err != nil {
+		return nil, fmt.Errorf("%w: %w", tier.ErrObjectCorrupt, err)
+	}
+	return io.NopCloser(bytes.NewReader(body[r.offset:r.end])), nil
 }
 
 // prepareRetry looks the version up again after its stream has ended early because
@@ -277,6 +299,15 @@ func (r *bodyReader) classifyTierError(cause error) error {
 		return fmt.Errorf("%w: %v; the tier's settings are not confirmed: %v", ErrTierUnavailable, cause, err)
 	}
 	return fmt.Errorf("%w: %w", ErrRemoteObjectUnreadable, cause)
+}
+
+// CheckRemoteObject returns nil if the tier returns the last byte of a tiered version's remote object.
+func (s *Service) CheckRemoteObject(ctx context.Context, version *catalog.Version) error {
+	client, err := s.tiers.GetClient(version.Remote.Tier)
+	if err != nil {
+		return err
+	}
+	return client.CheckObject(ctx, version.Remote.Object, version.GetStoredSize())
 }
 
 // CheckSettingsRevision returns nil if a key's owner has no settings newer than revision. Only then

@@ -27,6 +27,8 @@ const defaultRegion = "us-east-1"
 var (
 	// ErrObjectLost means that a tier has answered that an object is missing or shorter than its version.
 	ErrObjectLost = errors.New("remote object is missing or truncated")
+	// ErrObjectCorrupt means that an object, or a block of it, does not match its checksum.
+	ErrObjectCorrupt = errors.New("remote object does not match its checksum")
 	// ErrObjectArchived means that the tier has moved an object to a class that cannot be read directly.
 	ErrObjectArchived = errors.New("remote object is archived")
 	// ErrAccessDenied means that the tier accepts the credentials and denies them this request.
@@ -35,7 +37,12 @@ var (
 
 // IsPermanent reports whether err lasts until an operator changes something at the tier.
 func IsPermanent(err error) bool {
-	return errors.Is(err, ErrObjectLost) || errors.Is(err, ErrObjectArchived) || errors.Is(err, ErrAccessDenied)
+	return IsDamaged(err) || errors.Is(err, ErrObjectArchived) || errors.Is(err, ErrAccessDenied)
+}
+
+// IsDamaged reports whether err means that the tier no longer has the bytes of an object.
+func IsDamaged(err error) bool {
+	return errors.Is(err, ErrObjectLost) || errors.Is(err, ErrObjectCorrupt)
 }
 
 // Client accesses the objects of one tier. Object names exclude the tier's prefix.
@@ -79,8 +86,15 @@ func omitAcceptEncoding(stack *middleware.Stack) error {
 	return err
 }
 
-// Open streams length bytes of an object from offset.
+// Open streams length bytes of an object's body from offset, which it verifies if the object HasBlockChecksums.
 func (c *Client) Open(ctx context.Context, object string, offset, length int64) (io.ReadCloser, error) {
+	if layout, hasChecksums := parseBlockLayout(object); hasChecksums && length > 0 {
+		return c.openBlocks(ctx, layout, offset, length)
+	}
+	return c.openRange(ctx, object, offset, length)
+}
+
+func (c *Client) openRange(ctx context.Context, object string, offset, length int64) (io.ReadCloser, error) {
 	if length == 0 {
 		return http.NoBody, nil
 	}
@@ -136,10 +150,11 @@ func (b responseBody) Close() error {
 	return b.closer.Close()
 }
 
-// CheckObject returns nil if an object of size bytes can be read. It fetches the last byte, because the answer
+// CheckObject returns nil if an object with bodyBytes can be read. It fetches the last byte, because the answer
 // to a HEAD request has no error code, and is a success for an archived object.
-func (c *Client) CheckObject(ctx context.Context, object string, size int64) error {
-	body, err := c.Open(ctx, object, max(size-1, 0), min(size, 1))
+func (c *Client) CheckObject(ctx context.Context, object string, bodyBytes int64) error {
+	size := computeObjectBytes(object, bodyBytes)
+	body, err := c.openRange(ctx, object, max(size-1, 0), min(size, 1))
 	if err != nil {
 		return err
 	}
@@ -176,6 +191,8 @@ func (c *Client) wrapError(action, object string, err error) error {
 	switch {
 	case errors.Is(err, ErrObjectLost) || hasCode(err, "NoSuchKey") || hasStatus(err, http.StatusRequestedRangeNotSatisfiable):
 		wrapped.cause = ErrObjectLost
+	case errors.Is(err, ErrObjectCorrupt):
+		wrapped.cause = ErrObjectCorrupt
 	case hasCode(err, "InvalidObjectState"):
 		wrapped.cause = ErrObjectArchived
 	case errors.Is(err, ErrUnresponsive):

@@ -16,10 +16,8 @@ import (
 // bucket, all its versions. It succeeds if the object does not exist.
 func (c *Client) Delete(ctx context.Context, object string) error {
 	key := c.formatKey(object)
-	if strings.HasSuffix(object, multipartSuffix) {
-		if err := c.abortUploads(ctx, key); err != nil && !isNotImplemented(err) {
-			return c.wrapError("abort uploads of", object, err)
-		}
+	if err := c.abortUploadsOf(ctx, object); err != nil {
+		return err
 	}
 	output, err := c.s3.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &c.config.Bucket, Key: key})
 	hasMarker := err == nil && aws.ToBool(output.DeleteMarker)
@@ -55,6 +53,16 @@ func (c *listingCursor) advanceTo(keyMarker, idMarker *string) error {
 		return fmt.Errorf("the listing is truncated, but does not advance past key marker %q", c.key)
 	}
 	*c = next
+	return nil
+}
+
+func (c *Client) abortUploadsOf(ctx context.Context, object string) error {
+	if !strings.HasSuffix(object, multipartSuffix) {
+		return nil
+	}
+	if err := c.abortUploads(ctx, c.formatKey(object)); !isNotImplemented(err) {
+		return c.wrapError("abort uploads of", object, err)
+	}
 	return nil
 }
 

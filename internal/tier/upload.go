@@ -2,12 +2,12 @@ package tier
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
@@ -25,6 +25,9 @@ const multipartSuffix = ".multipart"
 // errNoMultipart means that the store does not know CreateMultipartUpload.
 var errNoMultipart = errors.New("the store has no multipart uploads")
 
+// errRequestEnded stops the copy of a source to its request.
+var errRequestEnded = errors.New("the request has ended")
+
 // Source is a body to upload.
 type Source struct {
 	Size int64
@@ -32,31 +35,75 @@ type Source struct {
 	Open func(offset, length int64) (io.ReadCloser, error)
 }
 
+// SourceError is a failure to read the Source of an upload, which says nothing about the tier that receives it.
+type SourceError struct{ Cause error }
+
+func (e *SourceError) Error() string { return "read the body: " + e.Cause.Error() }
+func (e *SourceError) Unwrap() error { return e.Cause }
+
 // NewObjectName returns a random name for one attempt to upload size bytes.
 func (c *Client) NewObjectName(clusterID string, size int64) string {
-	name := clusterID + "/" + rand.Text()
-	if size > c.partBytes {
-		name += multipartSuffix
+	return c.addMultipartSuffix(clusterID+"/"+rand.Text(), size)
+}
+
+// NewChecksummedObjectName is NewObjectName for an object with block checksums, which needs format version 6.
+func (c *Client) NewChecksummedObjectName(clusterID string, size int64) string {
+	return c.addMultipartSuffix(fmt.Sprint(clusterID, "/", rand.Text(), checksumMarker, size), size)
+}
+
+func (c *Client) addMultipartSuffix(object string, bodyBytes int64) string {
+	if computeObjectBytes(object, bodyBytes) > c.partBytes {
+		return object + multipartSuffix
 	}
-	return name
+	return object
 }
 
 // Upload stores source as object, reads the object back and compares its CRC with source.CRC.
 func (c *Client) Upload(ctx context.Context, object string, source Source) error {
-	if err := c.sendObject(ctx, c.formatKey(object), source); err != nil {
+	sent := source
+	if layout, hasChecksums := parseBlockLayout(object); hasChecksums {
+		sent = layout.addChecksums(source)
+	}
+	err := c.sendObject(ctx, c.formatKey(object), sent)
+	if sourceErr, ok := errors.AsType[*SourceError](err); ok && ctx.Err() == nil {
+		return sourceErr
+	} else if err != nil {
 		return c.wrapError("write", object, err)
 	}
-	body, err := c.Open(ctx, object, 0, source.Size)
-	if err != nil {
+	if err = c.VerifyObject(ctx, object, source.Size, source.CRC); IsDamaged(err) { // Another upload can succeed, so this is not permanent.
+		return errors.New(err.Error())
+	}
+	return err
+}
+
+// ReplaceObject is Upload for a name that earlier attempts may have used. It aborts the uploads that they have left open.
+func (c *Client) ReplaceObject(ctx context.Context, object string, source Source) error {
+	if err := c.abortUploadsOf(ctx, object); err != nil {
 		return err
 	}
+	return c.Upload(ctx, object, source)
+}
+
+// VerifyObject reads the whole body of an object and compares its CRC64NVME with crc.
+// It continues an interrupted response for as long as each request makes progress.
+func (c *Client) VerifyObject(ctx context.Context, object string, bodyBytes int64, crc uint64) error {
 	digest := crc64nvme.New()
-	size, err := io.Copy(digest, body)
-	if err == nil && (size != source.Size || digest.Sum64() != source.CRC) {
-		err = fmt.Errorf("read back %d bytes with CRC %016x, expected %d bytes with CRC %016x",
-			size, digest.Sum64(), source.Size, source.CRC)
+	for offset := int64(0); offset < bodyBytes; {
+		body, err := c.Open(ctx, object, offset, bodyBytes-offset)
+		if err != nil {
+			return err
+		}
+		count, err := io.Copy(digest, body)
+		if err = errors.Join(err, body.Close()); count == 0 || IsDamaged(err) {
+			return c.wrapError("verify", object, cmp.Or(err, io.ErrUnexpectedEOF))
+		}
+		offset += count
 	}
-	return c.wrapError("verify", object, errors.Join(err, body.Close()))
+	if digest.Sum64() != crc {
+		return c.wrapError("verify", object, fmt.Errorf("%w: read back %d bytes with CRC %016x, expected CRC %016x",
+			ErrObjectCorrupt, bodyBytes, digest.Sum64(), crc))
+	}
+	return nil
 }
 
 func (c *Client) sendObject(ctx context.Context, key *string, source Source) error {
@@ -150,17 +197,21 @@ func (s Source) sendRange(offset, length int64, send func(io.Reader) error) erro
 	}
 	body, err := s.Open(offset, length)
 	if err != nil {
-		return err
+		return &SourceError{err}
 	}
 	reader, writer := io.Pipe()
 	closeResult := make(chan error, 1)
 	go func() {
 		_, err := io.Copy(writer, body)
 		writer.CloseWithError(err)
-		closeResult <- body.Close()
+		if err != nil && !errors.Is(err, errRequestEnded) {
+			closeResult <- &SourceError{errors.Join(err, body.Close())}
+		} else {
+			closeResult <- body.Close()
+		}
 	}()
 	// The SDK would send a bare *io.PipeReader without its Content-Length.
 	err = send(struct{ io.Reader }{reader})
-	reader.CloseWithError(http.ErrBodyReadAfterClose)
+	reader.CloseWithError(errRequestEnded)
 	return errors.Join(err, <-closeResult)
 }

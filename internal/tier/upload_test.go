@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
@@ -70,4 +71,34 @@ func TestThrottledCreationIsRetried(t *testing.T) {
 		_, _, err := store.uploadTwoParts(t)
 		require.NoError(t, err)
 	})
+}
+
+// readFaultStore passes each response to a GET through changeResponse.
+type readFaultStore struct {
+	*tiertest.Store
+	changeResponse func(*http.Response)
+}
+
+func (s readFaultStore) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := s.Store.RoundTrip(request)
+	if err == nil && request.Method == http.MethodGet {
+		s.changeResponse(response)
+	}
+	return response, err
+}
+
+func TestMissingReadBackIsNoPermanentError(t *testing.T) {
+	client := newClient(*tiertest.NewConfig("COLD"), readFaultStore{tiertest.NewStore(), func(response *http.Response) {
+		response.StatusCode, response.Body = http.StatusNotFound, io.NopCloser(strings.NewReader("<Error><Code>NoSuchKey</Code></Error>"))
+	}})
+	err := client.Upload(t.Context(), "object", newBytesSource(generateBytes(100)))
+	require.ErrorContains(t, err, "NoSuchKey")
+	require.False(t, IsPermanent(err))
+}
+
+func TestInterruptedReadBackContinues(t *testing.T) {
+	client := newClient(*tiertest.NewConfig("COLD"), readFaultStore{tiertest.NewStore(), func(response *http.Response) {
+		response.Body = io.NopCloser(io.MultiReader(io.LimitReader(response.Body, 30), iotest.ErrReader(io.ErrUnexpectedEOF)))
+	}})
+	require.NoError(t, client.Upload(t.Context(), "object", newBytesSource(generateBytes(100))))
 }
