@@ -29,13 +29,14 @@ type TierInfo struct {
 	Prefix       string `json:"prefix"`
 	AccessKey    string `json:"access_key"`
 	StorageClass string `json:"storage_class,omitempty"`
+	IsPaused     bool   `json:"paused,omitempty"`
 }
 
 func (h *Handler) listTiers(ctx context.Context, _ struct{}) ([]TierInfo, error) {
 	infos := []TierInfo{}
 	for name, remote := range h.config.Agent.GetSettings().ListTiers() {
 		infos = append(infos, TierInfo{Name: name, Endpoint: remote.GetRedactedEndpoint(), Region: remote.Region,
-			Bucket: remote.Bucket, Prefix: remote.Prefix, AccessKey: remote.AccessKey, StorageClass: remote.StorageClass})
+			Bucket: remote.Bucket, Prefix: remote.Prefix, AccessKey: remote.AccessKey, StorageClass: remote.StorageClass, IsPaused: remote.IsPaused})
 	}
 	return infos, h.checkNoChangePending(ctx, control.KindTierAdd)
 }
@@ -52,9 +53,12 @@ func (h *Handler) checkTier(ctx context.Context, config clustermap.Tier) (hasObj
 	old := current.GetTier(clustermap.NormalizeTierName(config.Name))
 	isNewURL := old == nil || old.Endpoint != config.Endpoint
 	var ownBucketErr error
-	err := tier.Check(ctx, config, func(key string) {
+	// isOldStoreActive means that the old URL leads to another store, in which the cluster still writes and deletes objects.
+	isOldStoreActive := false
+	err := tier.Check(ctx, config, func(object string) {
+		isOldStoreActive = old != nil && isNewURL && !old.IsPaused && tier.LacksObject(ctx, *old, object)
 		if bucket := current.GetBucket(config.Bucket); bucket != nil && isNewURL {
-			ownBucketErr = h.checkNotStored(ctx, bucket, key)
+			ownBucketErr = h.checkNotStored(ctx, bucket, config.FormatObjectKey(object))
 		}
 	})
 	if err != nil {
@@ -63,15 +67,29 @@ func (h *Handler) checkTier(ctx context.Context, config clustermap.Tier) (hasObj
 	if ownBucketErr != nil || old == nil || !isNewURL {
 		return false, ownBucketErr
 	}
-	clusterID := h.config.Agent.GetMap().ClusterID
-	hasObjects, err = tier.HasObjects(ctx, config, clusterID)
-	if hasObjects || err != nil {
+	return h.checkNewTierURL(ctx, config, old.Name, isOldStoreActive)
+}
+
+func (h *Handler) checkNewTierURL(ctx context.Context, config clustermap.Tier, name string, isOldStoreActive bool) (hasObjects bool, _ error) {
+	clusterMap, client := h.config.Agent.GetMap(), h.config.GetDataServices().Catalog
+	needsPause := isOldStoreActive && clusterMap.GetFormatVersion() >= clustermap.FormatVersion6
+	hasObjects, err := tier.HasObjects(ctx, config, clusterMap.ClusterID)
+	if hasObjects && !needsPause || err != nil {
 		return hasObjects, err
 	}
-	isInUse, err := h.config.GetDataServices().Catalog.IsTierInUse(ctx, old.Name)
-	if isInUse {
+	switch hasVersions, err := client.HasTierVersions(ctx, name); {
+	case err != nil:
+		return false, err
+	case hasVersions && !hasObjects:
 		return false, fmt.Errorf("tier %s holds versions, and %s has no object under %s/%s; copy the objects there first",
-			old.Name, config.Endpoint, config.Bucket, config.FormatObjectKey(clusterID+"/"))
+			name, config.Endpoint, config.Bucket, config.FormatObjectKey(clusterMap.ClusterID+"/"))
+	case !needsPause:
+		return false, nil
+	}
+	isInUse, err := client.IsTierInUse(ctx, name)
+	if isInUse {
+		return false, fmt.Errorf("%s is another store than that of tier %s, where transitions and remote deletes go on; "+
+			"run `poolstore tier pause %[2]s`, synchronize the two stores, and run this command again", config.Endpoint, name)
 	}
 	return false, err
 }

@@ -132,6 +132,8 @@ const (
 	OpListSealed
 	OpPeekExtents
 	OpListWithMajority
+	// OpCountTierVersions is OpCountTierRecords without the tasks. It needs format version 6.
+	OpCountTierVersions
 )
 
 // GetVoters returns the nodes that should vote in a set's catalog, the preferred leader first.

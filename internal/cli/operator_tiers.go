@@ -15,6 +15,7 @@ import (
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/display"
 	"github.com/poolstore/poolstore/internal/lifecycle"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 func newTierCommand() *cobra.Command {
@@ -30,6 +31,13 @@ func newTierCommand() *cobra.Command {
 					return []any{tier.Name, tier.Endpoint, tier.Region, tier.Bucket, tier.Prefix, tier.AccessKey}
 				})
 			})
+		}),
+		newOperatorCommand("pause NAME", "Stop a tier's transitions and remote deletes, to move it to another store", func(s *operatorSession) error {
+			return s.executeSettingsCommand(settings.PauseTier{Name: s.getArgument(0)},
+				"Paused tier {subject}. Next: synchronize its new store with the old one, and run `poolstore tier add` with the new URL.")
+		}),
+		newOperatorCommand("resume NAME", "Continue a paused tier's transitions and remote deletes", func(s *operatorSession) error {
+			return s.executeSettingsCommand(settings.ResumeTier{Name: s.getArgument(0)}, "Resumed tier {subject}.")
 		}),
 		newOperatorCommand("lost", "Name the versions whose remote objects a scrub could not read", listLostVersions),
 		newOperatorCommand("remove NAME", "Remove a tier that no rule or version uses", func(s *operatorSession) error {

@@ -22,6 +22,8 @@ type Tier struct {
 	SecretKey      string `json:"SecretKey"`
 	StorageClass   string `json:"StorageClass,omitempty"`   // of new remote objects; empty selects the remote bucket's default
 	CACertificates string `json:"CACertificates,omitempty"` // PEM; empty selects the system's
+	// IsPaused stops the transitions to the tier and its remote deletes, so that its store can be copied. It needs format version 6.
+	IsPaused bool `json:"IsPaused,omitempty"`
 }
 
 // FormatObjectKey returns the key of an object in the remote bucket.

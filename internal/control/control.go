@@ -123,6 +123,8 @@ type Services struct {
 	IsBucketEmpty func(context.Context, clustermap.BucketID) (bool, error)
 	// IsTierInUse reports whether any record refers to an object in the named tier.
 	IsTierInUse func(context.Context, string) (bool, error)
+	// HasTierVersions is IsTierInUse without the tasks.
+	HasTierVersions func(context.Context, string) (bool, error)
 	// FindScrubBlocker returns what a drained set has yet to pass on, as from its scrub of remote objects, or "".
 	FindScrubBlocker func(context.Context, clustermap.SetID) (string, error)
 	// WaitUntilArchived returns once a restore of the set would keep its present state.

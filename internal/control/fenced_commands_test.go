@@ -13,6 +13,7 @@ import (
 	"github.com/poolstore/poolstore/internal/iam"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/settings"
+	"github.com/poolstore/poolstore/internal/tier/tiertest"
 )
 
 func TestEveryCommandWaitsForASetThatIsCutOffUnlessItNeedNot(t *testing.T) {
@@ -49,6 +50,8 @@ func TestEveryCommandWaitsForASetThatIsCutOffUnlessItNeedNot(t *testing.T) {
 		{settings.RemoveTarget{Name: "old"}, "targets"},
 		{addTarget("old"), "targets"},
 		{settings.DropBacklog{Name: "old"}, "targets"},
+		{settings.PauseTier{Name: "old"}, "tiers"},
+		{settings.ResumeTier{Name: "old"}, "tiers"},
 		{settings.EndSession{ID: "session"}, ""},
 		{settings.SetQuota{Bucket: nodetest.BucketName, Bytes: 1 << 30}, ""},
 		{settings.SetPublicAccess{Bucket: nodetest.BucketName, IsAllowed: true}, ""},
@@ -69,6 +72,7 @@ func TestEveryCommandWaitsForASetThatIsCutOffUnlessItNeedNot(t *testing.T) {
 		limited := newKeyRequest("limited")
 		limited.Key.Permission = clustermap.PermissionRead
 		c.RequireApplied(limited)
+		c.RequireApplied(control.Request{Kind: control.KindTierAdd, Tier: *tiertest.NewConfig("OLD")})
 		for _, command := range []settings.Command{settings.CreateRole{RoleSpec: newRole("old")}, addProvider("old"), addSite("old"), addTarget("old")} {
 			c.RequireApplied(c.NewSettingsRequest(command))
 		}

@@ -95,7 +95,7 @@ func (c *settingsChanger) logSettingsChange(ctx context.Context, request control
 		checkErr = c.checkBucketUnused(request.Name)
 	case controlstate.KindTierAdd:
 		if needsUnusedTier(c.getState(), &request) { // spares a tier that is in use from the suspension
-			scan.Refusal = c.checkTierUnused(ctx, clustermap.NormalizeTierName(request.Tier.Name), relocationAdvice)
+			scan.Refusal = c.checkTierUnused(ctx, clustermap.NormalizeTierName(request.Tier.Name), c.agent.services.HasTierVersions, relocationAdvice)
 		}
 	}
 	if !c.settingsLock.lockBefore(ctx) {
@@ -166,7 +166,11 @@ func (c *settingsChanger) commitDecision(entry controlstate.Command, err error) 
 	return c.commitCommand(entry)
 }
 
-const relocationAdvice = "none of them was found at the new URL, so copy its objects there first, and run the command again"
+const (
+	relocationAdvice = "none of them was found at the new URL, so copy its objects there first, and run the command again"
+	removalAdvice    = "`poolstore bucket usage` counts its versions, which must go to another tier or be deleted. Its remote deletes " +
+		"need a store that answers, and no pause; if the store is gone, give the tier another URL with `poolstore tier add`"
+)
 
 // needsUnusedTier reports whether request gives a tier a URL at which the gateway has found none of its objects.
 func needsUnusedTier(s *controlstate.State, request *controlstate.LeaderRequest) bool {
@@ -181,7 +185,7 @@ func (c *settingsChanger) relocateUnusedTier(ctx context.Context, request contro
 	if err := c.commitDecision(policy.DecideTierSuspension(c.getState(), name)); err != nil {
 		return err
 	}
-	err := c.commitChange(request, policy.TierScan{Refusal: c.checkTierUnused(ctx, name, relocationAdvice)}, operation)
+	err := c.commitChange(request, policy.TierScan{Refusal: c.checkTierUnused(ctx, name, c.agent.services.HasTierVersions, relocationAdvice)}, operation)
 	return cmp.Or(c.commitDecision(policy.DecideUnfreeze(c.getState())), err)
 }
 
@@ -243,19 +247,19 @@ func (c *settingsChanger) scanTier(ctx context.Context, name string) policy.Tier
 	scan := policy.TierScan{Revision: s.Settings.Revision,
 		Refusal: settings.RemoveTier{Name: name}.Apply(s.Settings.BeginChange(s.GetFormatVersion()))}
 	if scan.Refusal == nil {
-		scan.Refusal = c.checkTierUnused(ctx, name, "delete those versions first")
+		scan.Refusal = c.checkTierUnused(ctx, name, c.agent.services.IsTierInUse, removalAdvice)
 	}
 	return scan
 }
 
 // checkTierUnused returns the reason, which ends with advice, to refuse a command that needs an unused tier.
-func (c *settingsChanger) checkTierUnused(ctx context.Context, name, advice string) error {
+func (c *settingsChanger) checkTierUnused(ctx context.Context, name string, isUsed func(context.Context, string) (bool, error), advice string) error {
 	// A set with older settings could begin a transition behind the scan.
 	isInUse, err := false, c.waitForSettings(true)
 	if err == nil {
 		ctx, cancel := context.WithTimeout(ctx, emptinessTimeout)
 		defer cancel()
-		if isInUse, err = c.agent.services.IsTierInUse(ctx, name); err == nil && !isInUse {
+		if isInUse, err = isUsed(ctx, name); err == nil && !isInUse {
 			err = c.waitUntilSetsArchived(ctx) // A restore must not bring back a version or a task of the tier.
 		}
 	}

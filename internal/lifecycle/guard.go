@@ -17,6 +17,8 @@ var (
 	errRulesChanged = fmt.Errorf("%w: the bucket's rules or versioning have changed", catalog.ErrPreconditionFailed)
 	// errTierChanged is a failure, so that the action is repeated soon.
 	errTierChanged = errors.New("the tier's settings have changed during the action")
+	// errTierPaused makes an action obsolete: the end of the pause starts a scan by itself.
+	errTierPaused = fmt.Errorf("%w: the tier is paused", catalog.ErrPreconditionFailed)
 )
 
 // decision is what an action was decided on, beyond the conditions of its version. A zero field is not checked.
@@ -31,10 +33,12 @@ func (d *decision) checkSettings(settings *settings.Settings) error {
 	if d.bucket != nil && !hasSameRules(d.bucket, settings) {
 		return errRulesChanged
 	}
-	if config := settings.GetTier(d.tier); d.tier != "" && (config == nil || !d.isSameTier(config)) {
-		return errTierChanged
+	if config := settings.GetTier(d.tier); d.tier == "" || config != nil && d.isSameTier(config) {
+		return nil
+	} else if settings.IsTierPaused(d.tier) {
+		return errTierPaused
 	}
-	return nil
+	return errTierChanged
 }
 
 // writeGuarded calls write with the revision of settings in which d holds. The owner refuses any revision but its

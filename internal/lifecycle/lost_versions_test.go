@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/settings"
 )
@@ -63,4 +64,12 @@ func TestReportOfLostObjectsEndsWithTheLastTier(t *testing.T) {
 			require.False(t, report.IsDataLost, report.Cause)
 		}
 	})
+}
+
+func TestScrubOfManyObjectsFitsInItsInterval(t *testing.T) {
+	const setCount, objectsPerSet = 48, 44_000_000
+	report := catalog.SetUsageReport{Buckets: []catalog.BucketUsage{{Tiers: []catalog.TierUsage{{Tier: testTier}}}}}
+	require.Equal(t, setCount*time.Second/scrubRequestsPerSecond, computeScrubSpacing(report, setCount))
+	report.Buckets[0].Tiers[0].Versions = objectsPerSet
+	require.Less(t, objectsPerSet*computeScrubSpacing(report, setCount), scrubInterval)
 }

@@ -54,6 +54,7 @@ type remoteScrub struct {
 	moves              scrubMoves
 	lastCheckpointTime time.Time
 	lastSetCheckTime   time.Time
+	requestSpacing     time.Duration
 }
 
 // runRemoteScrubs scrubs periodically and on request, while any tier is configured.
@@ -136,6 +137,7 @@ func (r *remoteScrub) scanTieredBuckets(ctx context.Context) error {
 	// The usage omits the set's revisions of a source's versions, also after the set has handed their slots off.
 	mayOmitRevisions := report.HasSources || catalog.SlotTable(r.set.GetSlotStates()).ComputeShare(catalog.SlotSealed) > 0
 	scanner := recordScanner{set: r.set}
+	r.requestSpacing = computeScrubSpacing(report, len(r.config.View.GetMap().ListLiveSets()))
 	for partition := range record.Partition(record.PartitionCount) {
 		prefixes := [][]byte{{byte(partition), byte(record.KindVersion)}}
 		if !mayOmitRevisions {
@@ -156,6 +158,19 @@ func (r *remoteScrub) scanTieredBuckets(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// computeScrubSpacing returns the time between two requests of the set of report, one of setCount.
+func computeScrubSpacing(report catalog.SetUsageReport, setCount int) time.Duration {
+	var tieredCount int64
+	for _, usage := range report.Buckets {
+		for _, counted := range usage.Tiers {
+			if counted.Tier != "" {
+				tieredCount += counted.Versions
+			}
+		}
+	}
+	return min(time.Duration(setCount)*time.Second/scrubRequestsPerSecond, scrubInterval/2/time.Duration(max(tieredCount, 1)))
 }
 
 // listTieredPrefixes returns a partition's key prefixes of the buckets for which report counts tiered versions.
@@ -209,7 +224,7 @@ func (r *remoteScrub) visitRecord(ctx context.Context, stored storedRecord) erro
 
 func (r *remoteScrub) checkVersion(ctx context.Context, version LostVersion, size int64) error {
 	clusterMap, settingsRevision := r.config.View.GetMap(), r.config.View.GetSettings().Revision
-	nextTime := time.Now().Add(time.Duration(len(clusterMap.ListLiveSets())) * time.Second / scrubRequestsPerSecond)
+	nextTime := time.Now().Add(r.requestSpacing)
 	client, err := r.config.Tiers.GetClient(version.Remote.Tier)
 	if err != nil || client.IsUnresponsive() {
 		r.state.SkippedCount++

@@ -26,7 +26,7 @@ func (s *Service) expireRestoredCopy(ctx context.Context, task *catalog.Task) er
 	if err != nil || !hasRestoredCopy(version) || time.UnixMilli(version.RestoreExpiry).UnixNano() != task.DueTime {
 		return s.config.Objects.FinishTask(ctx, task)
 	}
-	client, err := s.config.Tiers.GetClient(version.Remote.Tier)
+	client, err := s.getActiveClient(version.Remote.Tier)
 	if err != nil {
 		return err
 	}
@@ -37,7 +37,7 @@ func (s *Service) expireRestoredCopy(ctx context.Context, task *catalog.Task) er
 		return fmt.Errorf("the restored copy is kept: %w", err)
 	}
 	task.Remote = version.Remote
-	return s.finishRemoteTask(ctx, task, client.HasLocation)
+	return s.finishRemoteTask(ctx, task, client.IsActiveLocation)
 }
 
 // repairRemoteObject uploads a version's restored copy under the name of its remote object, which has failed with cause.

@@ -59,6 +59,9 @@ func (s *setScan) submitExpiration(j job) {
 }
 
 func (s *setScan) submitTransition(route transitionRoute, j job) (isDelayed bool) {
+	if s.config.View.GetSettings().IsTierPaused(route.target) {
+		return true
+	}
 	if s.backlog == nil {
 		return s.scanner.submitTransition(s.ctx, route, j)
 	} else if s.backlog.route == route {

@@ -205,6 +205,9 @@ func (s *taskRunner) submitDueTasks(ctx context.Context) (readDuration time.Dura
 // isDue reports whether task belongs to the runner's group, and the set's own state lets it run at now.
 func (s *taskRunner) isDue(task *catalog.Task, slots catalog.SlotTable, now int64) bool {
 	group := s.selectGroup(task)
+	if (group.kind == record.KindPendingDelete || group.isExpiry) && s.config.View.GetSettings().IsTierPaused(group.tier) {
+		return false
+	}
 	if task.Kind != record.KindPendingDelete {
 		return task.DueTime <= now && group == s.group
 	} else if group.tier != s.group.tier || group.kind != s.group.kind {
@@ -293,14 +296,22 @@ func (s *Service) deleteRemoteObject(ctx context.Context, task *catalog.Task) er
 	case verdict == catalog.RemoteDeleteCancelled:
 		return s.config.Objects.FinishTask(ctx, task)
 	}
-	client, err := s.config.Tiers.GetClient(task.Remote.Tier)
+	client, err := s.getActiveClient(task.Remote.Tier)
 	if err == nil {
 		err = client.Delete(ctx, task.Remote.Object)
 	}
 	if err != nil {
 		return err
 	}
-	return s.finishRemoteTask(ctx, task, client.HasLocation)
+	return s.finishRemoteTask(ctx, task, client.IsActiveLocation)
+}
+
+// getActiveClient spares a paused tier the requests whose results the key's owner would refuse.
+func (s *Service) getActiveClient(tierName string) (*tier.Client, error) {
+	if s.config.View.GetSettings().IsTierPaused(tierName) {
+		return nil, errTierPaused
+	}
+	return s.config.Tiers.GetClient(tierName)
 }
 
 // finishRemoteTask finishes a task on an answer of its tier, unless the owner has other settings of that tier.

@@ -71,7 +71,7 @@ func (j *transitionJob) logIntent(ctx context.Context, withBody bool) (err error
 		return err
 	}
 	intent, service := &j.Intent, j.config.Objects
-	if j.client, err = j.config.Tiers.GetClient(intent.Remote.Tier); err != nil {
+	if j.client, err = j.getActiveClient(intent.Remote.Tier); err != nil {
 		return err
 	}
 	j.version, err = service.GetVersion(ctx, &catalog.GetRequest{
@@ -115,7 +115,7 @@ func (j *transitionJob) getOwner() clustermap.SetID {
 // getTierDecision adds to decision that the tier is still the one of client.
 func (j *transitionJob) getTierDecision() decision {
 	d := j.decision
-	d.tier, d.isSameTier = j.Intent.Remote.Tier, j.client.HasLocation
+	d.tier, d.isSameTier = j.Intent.Remote.Tier, j.client.IsActiveLocation
 	return d
 }
 

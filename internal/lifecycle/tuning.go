@@ -81,7 +81,7 @@ const (
 
 // The scrub of remote objects.
 const (
-	// scrubRequestsPerSecond, for the whole cluster, checks 260 million objects in scrubInterval.
+	// scrubRequestsPerSecond, for the whole cluster, checks 130 million objects in half of scrubInterval. More objects raise it.
 	scrubRequestsPerSecond = 100
 	scrubInterval          = 30 * 24 * time.Hour
 	// incompleteScrubInterval follows a scrub that skipped versions because their tier was down.

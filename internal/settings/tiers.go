@@ -64,8 +64,55 @@ func (command AddTier) Apply(c *Change) error {
 	if old != nil && (old.Bucket != tier.Bucket || old.Prefix != tier.Prefix) && old.FormatObjectURL("") != tier.FormatObjectURL("") {
 		return fmt.Errorf("tier %s already exists with another bucket or prefix; choose another name", tier.Name)
 	}
+	tier.IsPaused = old != nil && old.IsPaused
 	c.PutTier(tier)
 	return nil
+}
+
+// PauseTier stops the transitions to a tier and its remote deletes. Once every set has applied it, no version begins
+// to name an object there, and no remote delete is finished.
+type PauseTier struct {
+	Name string `json:"name"`
+}
+
+// ResumeTier ends a PauseTier.
+type ResumeTier struct {
+	Name string `json:"name"`
+}
+
+func init() {
+	DefineCommand[PauseTier]("tier pause")
+	DefineCommand[ResumeTier]("tier resume")
+}
+
+// Apply implements Command.
+func (command PauseTier) Apply(c *Change) error { return c.setTierPaused(command.Name, true) }
+
+// Apply implements Command.
+func (command ResumeTier) Apply(c *Change) error {
+	if err := c.setTierPaused(command.Name, false); err != nil {
+		return err
+	}
+	return StartLifecycleScan{}.Apply(c)
+}
+
+func (c *Change) setTierPaused(name string, isPaused bool) error {
+	c.Subject = clustermap.NormalizeTierName(name)
+	tier := Tiers.GetOrZero(c.Settings, c.Subject)
+	if c.format < clustermap.FormatVersion6 {
+		return fmt.Errorf("the pause of a tier needs format version 6, and the cluster has %d; run `poolstore cluster upgrade`", c.format)
+	} else if tier.Name == "" {
+		return fmt.Errorf("tier %q does not exist; `poolstore tier list` shows the tiers", c.Subject)
+	}
+	tier.IsPaused = isPaused
+	c.PutTier(tier)
+	return nil
+}
+
+// IsTierPaused reports whether the named tier exists and is paused.
+func (s *Settings) IsTierPaused(name string) bool {
+	tier := s.GetTier(name)
+	return tier != nil && tier.IsPaused
 }
 
 // RemoveTier removes a tier that no lifecycle rule names.

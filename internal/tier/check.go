@@ -17,14 +17,14 @@ import (
 const checkDirectory = "access-check"
 
 // Check writes, reads and deletes a small object, whole and in parts, and reads a missing one, to prove that config gives the needed access.
-// It calls whileStored, unless that is nil, with the key of the small object in the remote bucket.
-func Check(ctx context.Context, config clustermap.Tier, whileStored func(key string)) error {
+// It calls whileStored, unless that is nil, with the name of the small object.
+func Check(ctx context.Context, config clustermap.Tier, whileStored func(object string)) error {
 	return useTemporaryClient(ctx, config, func(ctx context.Context, client *Client) error {
 		return client.checkAccess(ctx, whileStored)
 	})
 }
 
-func (c *Client) checkAccess(ctx context.Context, whileStored func(key string)) error {
+func (c *Client) checkAccess(ctx context.Context, whileStored func(object string)) error {
 	data := []byte("poolstore access check")
 	object := c.NewObjectName(checkDirectory, int64(len(data)))
 	uploadErr := c.Upload(ctx, object, newBytesSource(data))
@@ -32,7 +32,7 @@ func (c *Client) checkAccess(ctx context.Context, whileStored func(key string)) 
 		uploadErr = c.CheckObject(ctx, object, int64(len(data)))
 	}
 	if uploadErr == nil && whileStored != nil {
-		whileStored(*c.formatKey(object))
+		whileStored(object)
 	}
 	deleteErr := c.Delete(ctx, object)
 	if uploadErr != nil {
@@ -64,6 +64,13 @@ func (c *Client) checkMultipartAccess(ctx context.Context, source Source) error 
 		return fmt.Errorf("%w; the tier must list and abort multipart uploads, and its URL must not hold the bucket's name", deleteErr)
 	}
 	return c.wrapError("write", object, err)
+}
+
+// LacksObject reports whether the tier answers that it has no object of that name.
+func LacksObject(ctx context.Context, config clustermap.Tier, object string) bool {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	return IsDamaged(useTemporaryClient(ctx, config, func(ctx context.Context, client *Client) error { return client.CheckObject(ctx, object, 1) }))
 }
 
 // HasObjects reports whether the tier holds any object of a cluster.

@@ -74,9 +74,10 @@ func newClient(config clustermap.Tier, transport http.RoundTripper) *Client {
 	return &Client{config: config, s3: s3.New(options), httpClient: httpClient, partBytes: minPartBytes}
 }
 
-// HasLocation reports whether config names the objects that the client accesses, with whatever credentials.
-func (c *Client) HasLocation(config *clustermap.Tier) bool {
-	return c.config.Endpoint == config.Endpoint && c.config.Bucket == config.Bucket && c.config.Prefix == config.Prefix
+// IsActiveLocation reports whether config names the objects that the client accesses, with whatever credentials, and is not paused.
+// Otherwise what the client has written, deleted or verified may not hold for the store that the tier has from then on.
+func (c *Client) IsActiveLocation(config *clustermap.Tier) bool {
+	return !config.IsPaused && c.config.Endpoint == config.Endpoint && c.config.Bucket == config.Bucket && c.config.Prefix == config.Prefix
 }
 
 // omitAcceptEncoding keeps the SDK from signing a header that Google Cloud Storage and some

@@ -82,7 +82,8 @@ func (r *Registry) probeTiers(ctx context.Context) {
 	r.dropRemovedClients(settings)
 	isProber := r.config.IsProber != nil && r.config.IsProber()
 	var probes sync.WaitGroup
-	for name := range settings.ListTiers() {
+	for name, config := range settings.ListTiers() {
+		r.reportPause(name, isProber && config.IsPaused)
 		client, err := r.GetClient(name)
 		if err == nil && client.health.beginProbe(isProber) {
 			probes.Go(func() { r.reportProbe(client, client.Probe(ctx, r.config.View.GetMap().ClusterID)) })
@@ -98,9 +99,21 @@ func (r *Registry) dropRemovedClients(settings *settings.Settings) {
 		if settings.GetTier(name) == nil {
 			client.httpClient.CloseIdleConnections()
 			delete(r.clients, name)
+			r.reportPause(name, false)
 			r.config.Faults.ClearReport(fault.KindTierUnavailable, name)
 		}
 	}
+}
+
+func (r *Registry) reportPause(name string, isPaused bool) {
+	if !isPaused {
+		r.config.Faults.ClearReport(fault.KindTierPaused, name)
+		return
+	}
+	r.config.Faults.SetReport(fault.Report{
+		Kind: fault.KindTierPaused, Subject: name, Cause: "the transitions to tier " + name + " and its remote deletes wait",
+		Remedy: "Finish the move of its store, and run `poolstore tier resume " + name + "`.",
+	})
 }
 
 func (r *Registry) reportProbe(client *Client, err error) {

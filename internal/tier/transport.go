@@ -34,7 +34,7 @@ func NewHTTPClient(transport http.RoundTripper, caCertificates string, idleConne
 }
 
 func dialWithStallTimeout(ctx context.Context, network, address string) (net.Conn, error) {
-	connection, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
+	connection, err := (&net.Dialer{Timeout: dialTimeout, Control: limitUnsentBytes}).DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}

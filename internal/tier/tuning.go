@@ -11,6 +11,8 @@ const (
 	// stallTimeout ends a transfer that makes no progress. A transfer has no overall
 	// timeout, because an object may have any size.
 	stallTimeout = time.Minute
+	// maxUnsentBytes leave a socket within half of stallTimeout at 4 KiB/s. No call shows their progress.
+	maxUnsentBytes = 128 << 10
 	// maxIdleConnections covers the concurrent actions of one lifecycle pass.
 	maxIdleConnections = 64
 	// maxTrialRequests reads may wait for an unresponsive tier. The others fail at once.

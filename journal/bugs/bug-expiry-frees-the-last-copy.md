@@ -12,4 +12,6 @@ Making the version local again was the alternative. It needs a new log entry, an
 
 **Cost.** One more download for each restore. A copy outlasts its expiry by that download, and for as long as its tier is down or refuses the object.
 
+Another model read this change and the block checksums, and found no loss; it asked that the manual state that leak.
+
 **Tests.** `TestRestoredCopyOutlivesItsExpiryUntilTheTierHasItsBody`, `TestRepairOfARemoteObjectLeaksNothingIfItsVersionIsDeleted`.

@@ -76,7 +76,7 @@ func listMessageRows() []messageRow {
 	return []messageRow{
 		{directory: "catalog", names: "MethodSetOperation MethodKeyOperation", bound: "the rows of their opcodes"},
 		{directory: "catalog", bound: scalars, names: `MethodGetLeader
-			OpConfirmHold OpCheckRemoteDelete OpBeginWalk OpCancelRequest OpCatchUpSettings OpCheckEmpty OpCloseExtent OpConfirmWrite OpCountTierRecords OpCountTombstones
+			OpConfirmHold OpCheckRemoteDelete OpBeginWalk OpCancelRequest OpCatchUpSettings OpCheckEmpty OpCloseExtent OpConfirmWrite OpCountTierRecords OpCountTierVersions OpCountTombstones
 			OpDropCopies OpDropSegments OpDropSource OpEndDeferrals OpExpediteArchive OpFinishWalk OpGetSlotStates OpGetSummary OpGetUsage
 			OpGetVersion OpHasLostEntries OpKeepExtents OpList OpListBacklogs OpListBodilessVersions OpListCopies OpListEncryptionKeys
 			OpListDamagedExtents OpListExtents OpListLeases OpListProperties OpListSealed OpListSegments OpListWalkFailures OpListWithMajority OpOpenExtent

@@ -36,6 +36,18 @@ type remoteTier struct {
 func (a *archive) addTier() *remoteTier { return a.addNamedTier(tierName) }
 
 func (a *archive) addNamedTier(name string) *remoteTier {
+	remote := a.startRemoteStore()
+	result := a.runTierAdd(name, remote)
+	require.Zero(a.t, result.ExitCode, result.Stderr)
+	return remote
+}
+
+func (a *archive) runTierAdd(name string, remote *remoteTier) harness.Result {
+	return harness.RunCLI(a.t, append(a.GetCLIEnvironment(), "POOLSTORE_TIER_SECRET_KEY="+remote.SecretKey),
+		"tier", "add", name, "--url", remote.url, "--bucket", bucketName, "--access-key", remote.AccessKey)
+}
+
+func (a *archive) startRemoteStore() *remoteTier {
 	remote := &remoteTier{archive: startArchive(a.t)}
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: remote.Nodes[0].Endpoint})
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -49,9 +61,6 @@ func (a *archive) addNamedTier(name string) *remoteTier {
 	}))
 	a.t.Cleanup(server.Close)
 	remote.url = server.URL
-	result := harness.RunCLI(a.t, append(a.GetCLIEnvironment(), "POOLSTORE_TIER_SECRET_KEY="+remote.SecretKey),
-		"tier", "add", name, "--url", server.URL, "--bucket", bucketName, "--access-key", remote.AccessKey)
-	require.Zero(a.t, result.ExitCode, result.Stderr)
 	return remote
 }
 

@@ -77,6 +77,18 @@ func (c *ControlClient) DropReleasedSource(ctx context.Context, fence catalog.Fe
 // answer false stays true while no lifecycle rule names the tier, because the sets
 // then refuse new transitions to it.
 func (c *ControlClient) IsTierInUse(ctx context.Context, tier string) (bool, error) {
+	return c.hasTierRecords(ctx, catalog.OpCountTierRecords, tier)
+}
+
+// HasTierVersions is IsTierInUse without the tasks, which any store can serve. Before format version 6 it includes them.
+func (c *ControlClient) HasTierVersions(ctx context.Context, tier string) (bool, error) {
+	if c.view.GetMap().GetFormatVersion() < clustermap.FormatVersion6 {
+		return c.IsTierInUse(ctx, tier)
+	}
+	return c.hasTierRecords(ctx, catalog.OpCountTierVersions, tier)
+}
+
+func (c *ControlClient) hasTierRecords(ctx context.Context, op catalog.Opcode, tier string) (bool, error) {
 	var isInUse atomic.Bool
 	// One pass can miss a record that moves during it. Without a handoff, it moves only once.
 	for epoch, passCount := clustermap.Epoch(0), 0; !isInUse.Load(); passCount++ {
@@ -90,7 +102,7 @@ func (c *ControlClient) IsTierInUse(ctx context.Context, tier string) (bool, err
 		group, groupCtx := errgroup.WithContext(ctx)
 		for _, set := range clusterMap.ListLiveSets() {
 			group.Go(func() error {
-				recordCount, err := callSetJSON[int64](groupCtx, c.router, set, catalog.OpCountTierRecords, tier)
+				recordCount, err := callSetJSON[int64](groupCtx, c.router, set, op, tier)
 				isInUse.CompareAndSwap(false, recordCount != 0)
 				return err
 			})

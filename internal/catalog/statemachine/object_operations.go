@@ -40,6 +40,8 @@ func getObjectsOperation(op catalog.Opcode) operation {
 		return operation{keyWrite: newEntryHandler(decodeTask, evaluateFinishTask), ignoresBucket: true}
 	case catalog.OpCountTierRecords:
 		return operation{query: newJSONQuery(serveCountTierRecords)}
+	case catalog.OpCountTierVersions:
+		return operation{query: newJSONQuery(serveCountTierVersions)}
 	}
 	return operation{}
 }

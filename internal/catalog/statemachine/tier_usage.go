@@ -1,16 +1,27 @@
 package statemachine
 
-import "github.com/poolstore/poolstore/internal/record"
+import (
+	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/record"
+)
 
 // serveCountTierRecords counts the records that need a tier. The expiry of a restored copy names one without
 // needing it, and stays queued although its version is deleted, has moved to another tier or has got another expiry.
-func serveCountTierRecords(s *Store, tier string) (recordCount int64, err error) {
+func serveCountTierRecords(s *Store, tier string) (int64, error) {
+	return countTierRecordsExcept(s, tier, record.KindRestore, (*catalog.Task).IsRestoreExpiry)
+}
+
+func serveCountTierVersions(s *Store, tier string) (int64, error) {
+	return countTierRecordsExcept(s, tier, record.KindIntent, func(*catalog.Task) bool { return true })
+}
+
+// countTierRecordsExcept omits the tasks, of the kinds from firstKind on, that isOmitted accepts.
+func countTierRecordsExcept(s *Store, tier string, firstKind record.Kind, isOmitted func(*catalog.Task) bool) (recordCount int64, err error) {
 	err = s.readView(func(view *reader) error {
 		recordCount = view.getTierCount(tier)
 		for partition := byte(0); partition < record.PartitionCount && recordCount > 0; partition++ {
-			prefix := []byte{partition, byte(record.KindRestore)}
-			view.scanStored(prefix, record.GetPrefixEnd(prefix), func(key record.Key, value record.Value) bool {
-				if task := decodeStoredTask(key, value); task != nil && task.IsRestoreExpiry() && task.Remote.Tier == tier {
+			view.scanStored([]byte{partition, byte(firstKind)}, []byte{partition, byte(record.KindRestore) + 1}, func(key record.Key, value record.Value) bool {
+				if task := decodeStoredTask(key, value); task != nil && isOmitted(task) && task.Remote.Tier == tier {
 					recordCount--
 				}
 				return true

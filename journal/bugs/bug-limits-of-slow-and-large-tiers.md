@@ -1,0 +1,13 @@
+# Two limits of a tier did not hold
+
+**Found by** a model that read the code.
+
+| Promise | Cause | Fix | Test |
+|---|---|---|---|
+| A scrub every 30 days | At 100 requests a second, 2.1 billion objects took 243 days. | A set spaces its requests so that they fit in 15 days. It still sends one at a time, so at 50 ms each it checks 52 million objects in 30 days. | `TestScrubOfManyObjectsFitsInItsInterval` |
+| Transitions at 4 KiB/s | The kernel accepted up to 4 MiB of a body at once. Sending that showed no progress, so the stall timeout of a minute ended the request. | `TCP_NOTSENT_LOWAT` limits the unsent bytes to 128 KiB. | `TestConnectionQueuesFewUnsentBytes` |
+
+A proxy that buffers a body for over a minute still looks like a stalled tier.
+
+**Not changed.** A store that keeps the versions of a deleted object without adding a marker leaks them. Finding those would cost a listing for each delete.
+After a restore, a remote delete can name a tier that has been removed since; it fails until the tier is added again. It cannot be a version, because remote deletes wait for the archive.
