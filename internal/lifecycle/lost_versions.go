@@ -64,18 +64,20 @@ func (l *lostList) refreshIfDue(ctx context.Context) error {
 	}
 	defer l.updateFault()
 	// An entry from another set or term is checked at once, because a scrub may have found its object in the meantime.
-	failingTiers := map[string]bool{}
+	failingTiers, confirmedCount := map[string]bool{}, 0
 	maps.DeleteFunc(l.checkTimes, func(object string, _ time.Time) bool { return !l.names[lostPropertyPrefix+object] })
 	slices.SortStableFunc(versions, func(a, b LostVersion) int {
 		return l.checkTimes[a.Remote.Object].Compare(l.checkTimes[b.Remote.Object])
 	})
-	for index, version := range versions {
+	for _, version := range versions {
 		current, isLost, err := l.findVersion(ctx, version)
-		isCheckDue := l.checkTimes[version.Remote.Object].IsZero() || index < lostChecksPerRefresh
+		isCheckDue := l.checkTimes[version.Remote.Object].IsZero() || confirmedCount < lostChecksPerRefresh
 		if current != nil && isCheckDue && !failingTiers[version.Remote.Tier] {
 			checkErr := l.config.Objects.CheckRemoteObject(ctx, current)
-			if failingTiers[version.Remote.Tier] = checkErr != nil && !tier.IsPermanent(checkErr); !failingTiers[version.Remote.Tier] {
-				isLost, l.checkTimes[version.Remote.Object] = checkErr != nil, time.Now()
+			if isLost = checkErr != nil; tier.IsPermanent(checkErr) {
+				l.checkTimes[version.Remote.Object], confirmedCount = time.Now(), confirmedCount+1
+			} else if isLost {
+				failingTiers[version.Remote.Tier] = true
 			}
 		}
 		_, owner := l.config.Objects.GetOwner(version.Bucket, version.Key)

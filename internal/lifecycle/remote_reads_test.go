@@ -93,6 +93,7 @@ func TestScrubThatOverlapsAMoveChecksEveryVersion(t *testing.T) {
 			c.putObject(fmt.Sprint(index))
 		}
 		c.putTieredObject("last")
+		intactObjects := c.stores[oldHost].GetObjects()
 		c.stores[oldHost].SetObjects(map[string][]byte{})
 		c.startScrub()
 		time.Sleep(3 * time.Second) // the empty set 2 has finished, and set 1 has not
@@ -110,6 +111,10 @@ func TestScrubThatOverlapsAMoveChecksEveryVersion(t *testing.T) {
 		require.True(t, hasEnded)
 		require.Equal(t, keyCount, lostCount)
 
+		c.stores[oldHost].SetObjects(intactObjects) // The list of lost versions requests its objects until they are back.
+		time.Sleep(2 * scrubCheckpointInterval)
+		lostCount, _ = c.getScrubResult()
+		require.Zero(t, lostCount)
 		c.beforeRequest.Store(new(func(request *http.Request) { t.Errorf("request %s follows the scrub's end", request.URL) }))
 		c.HandOff(catalogtest.GetAllSlots(), 1)
 		c.SetRun(2)

@@ -93,7 +93,7 @@ const (
 	scrubCheckpointInterval = 10 * time.Second
 	// scrubSetCheckInterval is how soon a scrub notices a move or newer settings. A check sums the slots' counters.
 	scrubSetCheckInterval = time.Second
-	// lostChecksPerRefresh remote objects of a set's lost versions are requested again in each scrubCheckpointInterval.
+	// In each scrubCheckpointInterval, a set requests the objects of its lost versions in turn, until lostChecksPerRefresh are still lost.
 	lostChecksPerRefresh = 10
 	// maxLostVersions bounds a set's list to about 1 MiB. Further ones are counted, and named in the log.
 	maxLostVersions = 1000
