@@ -18,17 +18,17 @@ import (
 )
 
 // pacedArchive stands for package archive on hard disks. It stores nothing.
-type pacedArchive struct{}
+type pacedArchive struct{ writeTime time.Duration }
 
 // RunSet implements catalogtest.SetService.
-func (pacedArchive) RunSet(ctx context.Context, set *catalogserver.Set) {
-	const blockInterval, writeTime = 3 * time.Second, 50 * time.Millisecond
+func (a pacedArchive) RunSet(ctx context.Context, set *catalogserver.Set) {
+	const blockInterval = 3 * time.Second
 	for ctx.Err() == nil {
 		set.WaitForArchiveDemand(ctx, 15*time.Second)
-		if point, _, err := set.ReadArchiveTarget(ctx); err == nil && wait.Sleep(ctx, writeTime) == nil {
+		if point, _, err := set.ReadArchiveTarget(ctx); err == nil && wait.Sleep(ctx, a.writeTime) == nil {
 			set.PublishArchive(point)
 		}
-		_ = wait.Sleep(ctx, blockInterval-writeTime) // The loop ends with ctx.
+		_ = wait.Sleep(ctx, blockInterval-a.writeTime) // The loop ends with ctx.
 	}
 }
 
@@ -44,7 +44,7 @@ func runWithArchives(t *testing.T, test func(*testing.T, *testCluster)) {
 }
 
 func (c *testCluster) extendArchive(set clustermap.SetID) {
-	c.StartService(pacedArchive{}, c.WaitForLeader(set).Set)
+	c.StartService(pacedArchive{50 * time.Millisecond}, c.WaitForLeader(set).Set)
 }
 
 // countTasks omits the intents that only repeat a remote delete after an hour.
@@ -84,6 +84,14 @@ func TestUploadWaitsUntilItsOwnerHasArchivedItsIntent(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSlowArchiveOnlyDelaysSmallTransitions(t *testing.T) {
+	runWithArchives(t, func(t *testing.T, c *testCluster) {
+		c.StartService(pacedArchive{40 * time.Second}, c.WaitForLeader(1).Set)
+		c.startTransitions(1)
+		c.measureTransitions(1)
+	})
 }
 
 func TestSetWhoseArchiveIsSuspendedFreesSpaceByTransitions(t *testing.T) {

@@ -3,6 +3,7 @@ package lifecycle
 import (
 	"math"
 	"math/bits"
+	"slices"
 	"time"
 )
 
@@ -96,6 +97,9 @@ func (q *jobQueue) selectJob(maxWeight int64) *submittedJob {
 		if oldest == nil || jobs[0].index < oldest.index {
 			oldest = jobs[0]
 		}
+	}
+	if oldest != nil && q.classWeights[oldest.class] == 0 && slices.Max(q.classWeights[:]) <= maxWeight/classWeightDivisor {
+		return oldest // Under a low limit, the other classes would refill their shares for as long as they have jobs.
 	}
 	if jobs := q.waiting[classTimedOut]; oldest == nil && len(jobs) > 0 {
 		oldest = jobs[0]

@@ -53,3 +53,13 @@ func TestLowestWeightLimitRunsOneJobAtATimeInOrder(t *testing.T) {
 		queue.releaseWeight(started[0])
 	}
 }
+
+func TestLargeJobStartsInItsTurnUnderALowWeightLimit(t *testing.T) {
+	const maxWeight = maxActionWeight
+	var queue jobQueue
+	pushJobs(&queue, 2, 1<<30)
+	pushJobs(&queue, 100, 1000)
+	started := popAllJobs(&queue, maxWeight)
+	require.Len(t, started, maxWeight/classWeightDivisor+1)
+	require.Equal(t, classifySize(1<<30), started[len(started)-1].class)
+}

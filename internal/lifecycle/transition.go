@@ -39,11 +39,12 @@ type transitionJob struct {
 	writes   serialQueue
 
 	// logIntent sets these. logTime is zero unless the intent is logged, and nothing is uploaded for it.
-	logTime time.Time
-	timeout time.Duration
-	owner   clustermap.SetID
-	client  *tier.Client
-	version *catalog.Version
+	logTime      time.Time
+	timeout      time.Duration
+	archiveDelay time.Duration
+	owner        clustermap.SetID
+	client       *tier.Client
+	version      *catalog.Version
 }
 
 // run logs an intent, uploads and verifies the body, and commits the remote pointer.
@@ -89,7 +90,8 @@ func (j *transitionJob) logIntent(ctx context.Context, withBody bool) (err error
 	return j.writes.runCall(func() error {
 		startTime := time.Now()
 		j.timeout, j.owner = j.uploads.getTimeout(j.version.GetStoredSize()), j.getOwner()
-		intent.DueTime = j.config.Now().Add(j.timeout + intentGracePeriod).UnixNano()
+		j.archiveDelay = j.uploads.getArchiveDelay()
+		intent.DueTime = j.config.Now().Add(j.archiveDelay + j.timeout + intentGracePeriod).UnixNano()
 		err := j.writeGuarded(ctx, j.getTierDecision(), func(guard catalog.Guard) error { return service.BeginTransition(ctx, &j.Transition, guard) })
 		if err == nil {
 			j.logTime = startTime
@@ -137,7 +139,9 @@ func (j *transitionJob) discardIntent(ctx context.Context) {
 }
 
 // getDeadline returns when the upload must have ended.
-func (j *transitionJob) getDeadline() time.Time { return j.logTime.Add(maxIntentAge + j.timeout) }
+func (j *transitionJob) getDeadline() time.Time {
+	return j.logTime.Add(maxIntentAge + j.archiveDelay + j.timeout)
+}
 
 // waitUntilIntentIsArchived must precede the upload. After a restore that lost the intent, no record would name the remote object.
 func (j *transitionJob) waitUntilIntentIsArchived(ctx context.Context) (err error) {
@@ -152,6 +156,7 @@ func (j *transitionJob) waitUntilIntentIsArchived(ctx context.Context) (err erro
 	} else {
 		err = j.config.Reports.WaitUntilPositionArchived(ctx, j.owner, position)
 	}
+	j.uploads.recordArchiveWait(time.Since(j.logTime))
 	if err != nil {
 		return fmt.Errorf("wait until set %d has archived the intent: %w", j.owner, err)
 	}

@@ -49,6 +49,9 @@ const (
 	intentGracePeriod       = 10 * time.Second
 	// maxIntentAge is the part of intentGracePeriod that may pass before the upload without shortening its timeout.
 	maxIntentAge = 8 * time.Second
+	// After a longer wait for the archive, intents last up to maxArchiveDelay more. Each shorter wait takes a fraction of that off.
+	maxArchiveDelay          = 10 * time.Minute
+	archiveDelayDecayDivisor = 16
 	// An executor prepares as many waiting jobs as it has finished in preparationTime, which exceeds the 3 s between
 	// two blocks of an archive on hard disks. maxPreparedJobs then allows 1,300 transitions a second.
 	preparationTime = maxIntentAge / 2

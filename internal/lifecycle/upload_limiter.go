@@ -22,6 +22,8 @@ type uploadLimiter struct {
 	failedSize    int64     // of the upload that caused it
 	// fastStartTimes has the start of the latest fast upload, by bits.Len64 of its size.
 	fastStartTimes [64]time.Time
+	// archiveDelay extends each intent while the archive is too slow for maxIntentAge.
+	archiveDelay time.Duration
 }
 
 type uploadLimiterKey struct {
@@ -64,6 +66,23 @@ func (l *uploadLimiter) getTimeout(size int64) time.Duration {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return uploadBaseTimeout + l.timeoutFactor*time.Duration(size/minUploadBytesPerSecond)*time.Second
+}
+
+func (l *uploadLimiter) getArchiveDelay() time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.archiveDelay
+}
+
+// recordArchiveWait takes the age of an intent at the end of its wait for the archive, whether or not that has succeeded.
+func (l *uploadLimiter) recordArchiveWait(intentAge time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if intentAge > maxIntentAge {
+		l.archiveDelay = min(max(l.archiveDelay, 2*intentAge), maxArchiveDelay)
+	} else {
+		l.archiveDelay -= l.archiveDelay / archiveDelayDecayDivisor
+	}
 }
 
 // recordUpload adapts the limits to an upload of size bytes that has just ended with err.

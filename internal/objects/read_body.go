@@ -70,7 +70,11 @@ func (s *Service) OpenStoredBody(ctx context.Context, version *catalog.Version, 
 	if offset < 0 || length < 0 || length > size-offset {
 		return nil, newRangeError(offset, length, size)
 	}
-	return &bodyReader{service: s, ctx: ctx, version: version, offset: offset, end: offset + length, isWhole: length == size}, nil
+	reader := &bodyReader{service: s, ctx: ctx, version: version, offset: offset, end: offset + length, isWhole: length == size}
+	if !reader.isWhole {
+		reader.parts = newPartVerifier(version, offset)
+	}
+	return reader, nil
 }
 
 func newRangeError(offset, length, size int64) error {
@@ -85,6 +89,7 @@ type bodyReader struct {
 	offset, end  int64
 	isWhole      bool
 	crc          uint64
+	parts        *partVerifier
 	failureCount int
 	// avoidedBodySet is the set whose body has failed maxReadFailures times, or zero.
 	avoidedBodySet clustermap.SetID
@@ -169,7 +174,7 @@ func (r *bodyReader) advanceOffset(data []byte) error {
 			return checkCRC(r.crc, r.version.BodyCRC)
 		}
 	}
-	return nil
+	return r.parts.verifyNext(data)
 }
 
 func (r *bodyReader) isRemote() bool {

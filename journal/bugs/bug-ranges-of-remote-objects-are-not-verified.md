@@ -18,7 +18,7 @@
 
 **Cost.** 4 bytes for each 64 KiB, up to 64 KiB more at each end of a range, and a buffer of that size. The remote object is no longer identical to the body, so only a copy of the object can be put back, and not the original file.
 
-**What stays open.** An older object has no checksum but that of its whole body. Reading all of it for each range would multiply a download of 100 GB by 12,500, and rewriting every object would download and upload the whole tier unasked.
+**What stays open.** A range of an older object is compared with the checksums of the whole parts in it, if their upload had any. That covers the aws CLI on its defaults. Any other range has only the CRC of the whole body. Reading all of it for each range would multiply a download of 100 GB by 12,500, and rewriting every object would download and upload the whole tier unasked.
 A transition to another tier, or a copy, does that on request.
 
-**Tests.** `TestRangeOfACorruptRemoteObjectFails`, `FuzzBlocks`, `TestBlockOfAnotherOffsetOrObjectIsCorrupt`; expected to fail: `TestKnownIssueRangeOfARemoteObjectWithoutBlockChecksumsIsNotVerified`.
+**Tests.** `TestRangeOfACorruptRemoteObjectFails`, `TestRangeOfAnOlderRemoteObjectIsComparedWithItsParts`, `FuzzBlocks`, `TestBlockOfAnotherOffsetOrObjectIsCorrupt`; expected to fail: `TestKnownIssueRangeOfARemoteObjectWithoutBlockChecksumsIsNotVerified`.
