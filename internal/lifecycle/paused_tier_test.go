@@ -38,6 +38,9 @@ func TestPausedTierCanBeCopiedBesideRequestsInFlight(t *testing.T) {
 				close(released)
 				time.Sleep(time.Minute)
 				require.False(t, c.getLatest("uploaded").IsTiered())
+				if !isStale {
+					require.Empty(t, c.stores[oldHost].ListKeys())
+				}
 
 				config := tiertest.NewConfig(testTier)
 				config.Endpoint = "http://" + newHost

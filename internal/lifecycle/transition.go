@@ -184,7 +184,7 @@ func (j *transitionJob) uploadAndCommit(ctx context.Context) error {
 	}
 	// This is safe after a commit with an unknown outcome: the two exclude each other at apply.
 	abandonErr := service.AbandonTransition(ctx, intent, 0)
-	if abandonErr == nil && (errors.Is(err, errTierChanged) || errors.Is(err, catalog.ErrSettingsChanged)) {
+	if abandonErr == nil && (errors.Is(err, errTierChanged) || errors.Is(err, errTierPaused) || errors.Is(err, catalog.ErrSettingsChanged)) {
 		abandonErr = j.deleteAbandonedUpload(uploadCtx, client, intent)
 	}
 	return errors.Join(err, abandonErr)

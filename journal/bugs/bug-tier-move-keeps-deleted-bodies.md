@@ -12,4 +12,6 @@ An upload in flight is abandoned, and its delete waits. `tier add` refuses anoth
 
 **Cost.** Two commands, a field of the tier, and no transitions or remote deletes during the last synchronization. A cluster at format version 5 cannot pause.
 
+Another model read this change and that for a dead tier. It found that an upload which ended during the pause kept its object in the old store, which is fixed.
+
 **Tests.** `TestTierMovesToAnotherStoreUnderTraffic` follows the manual; `TestPausedTierCanBeCopiedBesideRequestsInFlight`.

@@ -8,4 +8,4 @@
 | `status` reported lost data after the last tier was removed. | Without a tier, the list was never refreshed. | The report ends with the last tier. | `TestReportOfLostObjectsEndsWithTheLastTier` |
 | `lifecycle scan` kept the warning of a deleted rule. | Only a periodic scan forgot failures. | Every scan forgets those of the buckets that it has covered, and of buckets without rules. | `TestFailuresOfTransitionsEndWithTheirRule` |
 
-**Cost.** One request a second for each set while it lists a lost version.
+**Cost.** One request a second for each set while it lists a lost version. `TestScrubThatOverlapsAMoveChecksEveryVersion` forbade any request after a scrub, and now puts the objects back first; another model found it as strict.
