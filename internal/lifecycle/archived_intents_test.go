@@ -87,7 +87,7 @@ func TestUploadWaitsUntilItsOwnerHasArchivedItsIntent(t *testing.T) {
 }
 
 func TestSlowArchiveOnlyDelaysSmallTransitions(t *testing.T) {
-	runWithArchives(t, func(t *testing.T, c *testCluster) {
+	runWithArchives(t, func(_ *testing.T, c *testCluster) {
 		c.StartService(pacedArchive{40 * time.Second}, c.WaitForLeader(1).Set)
 		c.startTransitions(1)
 		c.measureTransitions(1)

@@ -12,4 +12,3 @@
 A proxy that buffers a body for over a minute still looks like a stalled tier.
 
 **Not changed.** A store that keeps the versions of a deleted object without adding a marker leaks them. Finding those would cost a listing for each delete.
-After a restore, a remote delete can name a tier that has been removed since; it fails until the tier is added again. It cannot be a version, because remote deletes wait for the archive.

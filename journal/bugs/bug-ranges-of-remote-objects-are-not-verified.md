@@ -21,4 +21,6 @@
 **What stays open.** A range of an older object is compared with the checksums of the whole parts in it, if their upload had any. That covers the aws CLI on its defaults. Any other range has only the CRC of the whole body. Reading all of it for each range would multiply a download of 100 GB by 12,500, and rewriting every object would download and upload the whole tier unasked.
 A transition to another tier, or a copy, does that on request.
 
+The independent check paired remote objects with versions by their ETags, and now verifies and removes the checksums first. Another model read that and the fix; it found that an object without its checksums would have passed, which is fixed.
+
 **Tests.** `TestRangeOfACorruptRemoteObjectFails`, `TestRangeOfAnOlderRemoteObjectIsComparedWithItsParts`, `FuzzBlocks`, `TestBlockOfAnotherOffsetOrObjectIsCorrupt`; expected to fail: `TestKnownIssueRangeOfARemoteObjectWithoutBlockChecksumsIsNotVerified`.

@@ -1,13 +1,17 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/md5"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"log"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -24,7 +28,7 @@ func runTierAudit(o options, c *client) error {
 	if o.tierEndpoint == "" {
 		return errors.New("--tier is required")
 	}
-	remote, bodyETags := c.connectToTier(o.tierEndpoint), map[string]string{} // by multipart ETag
+	remote, bodyETags := c.connectToTier(o.tierEndpoint), map[string]string{} // by multipart ETag, and by the name of an object with checksums
 	for startTime := time.Now(); ; time.Sleep(2 * time.Second) {
 		var tiered []listedVersion
 		for _, bucket := range buckets {
@@ -51,6 +55,8 @@ func runTierAudit(o options, c *client) error {
 		}
 		if o.isEncrypted {
 			pairBySize(tiered, objects)
+		} else if err := remote.removeBlockChecksums(objects, bodyETags); err != nil {
+			return err
 		}
 		if len(tiered) == 0 {
 			return fmt.Errorf("no version under the prefix %s is tiered", tieredPrefix)
@@ -82,7 +88,36 @@ func pairBySize(tiered, objects []listedVersion) {
 	}
 }
 
-// computeBodyETag returns the ETag of a single PUT of a version's body, which its remote object has.
+// removeBlockChecksums gives each object with block checksums the ETag of its body. See docs/internals/formats/record.md.
+// One whose checksums are wrong, or that is deleted meanwhile, pairs with no version.
+func (c *client) removeBlockChecksums(objects []listedVersion, bodyETags map[string]string) error {
+	const blockBytes, checksumBytes = 64 << 10, 4
+	for index, object := range objects {
+		if strings.Contains(object.Key, ".crc-") && bodyETags[object.Key] == "" {
+			result, err := c.requireSuccess(buildVersionRequest(http.MethodGet, remoteBucket+"/"+object.Key, "", "", ""))
+			if result.status == http.StatusNotFound {
+				continue
+			} else if err != nil {
+				return err
+			}
+			var body []byte
+			for frame := range slices.Chunk(result.body, blockBytes+checksumBytes) {
+				block := frame[:max(len(frame)-checksumBytes, 0)]
+				covered := slices.Concat(binary.BigEndian.AppendUint64([]byte(object.Key), uint64(len(body)/blockBytes)), block)
+				if !bytes.Equal(frame[len(block):], binary.BigEndian.AppendUint32(nil, crc32.Checksum(covered, crc32.MakeTable(crc32.Castagnoli)))) {
+					body = []byte("wrong checksum in " + object.Key)
+					break
+				}
+				body = append(body, block...)
+			}
+			bodyETags[object.Key] = fmt.Sprintf(`"%x"`, md5.Sum(body))
+		}
+		objects[index].ETag = cmp.Or(bodyETags[object.Key], object.ETag)
+	}
+	return nil
+}
+
+// computeBodyETag returns the ETag of a single PUT of a version's body.
 func (c *client) computeBodyETag(v listedVersion) (string, error) {
 	result, err := c.requireSuccess(buildVersionRequest(http.MethodGet, v.Key, v.VersionID, "", ""))
 	return fmt.Sprintf(`"%x"`, md5.Sum(result.body)), err
