@@ -14,7 +14,6 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -37,6 +36,7 @@ var embedded embed.FS
 type Config struct {
 	GetSettings func() *settings.Settings
 	// These are those of control.Agent.
+	GetMap          func() *clustermap.Map
 	Sync            func(context.Context) error
 	ConfirmKey      func(ctx context.Context, keyID string, timeout time.Duration) error
 	FetchUnknownKey func(ctx context.Context, keyID string) error
@@ -48,7 +48,7 @@ type Config struct {
 	// GetScrubStatuses and ListBacklogs are those of admin.Handler.
 	GetScrubStatuses func(context.Context, []clustermap.SetID) []admin.ScrubStatus
 	ListBacklogs     func(context.Context) (backlogs []admin.QueueBacklog, unknownSets []clustermap.SetID)
-	// EndSession makes Settings.IsSessionEnded true for a session, on every node.
+	// EndSession executes settings.EndSession.
 	EndSession func(ctx context.Context, keyID, sessionID string) error
 	// SampleLatency describes the cluster's S3 requests since its previous call.
 	SampleLatency func(context.Context) (requestCount int64, p99 time.Duration)
@@ -59,8 +59,6 @@ type Config struct {
 type console struct {
 	Config
 	timeline timeline
-	// pendingLoginCount counts the sign-ins in progress.
-	pendingLoginCount atomic.Int64
 	// logoutSlot lets one sign-out proceed at a time, so that concurrent ones cannot pass maxLogoutsPerKey.
 	logoutSlot *semaphore.Weighted
 }

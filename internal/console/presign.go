@@ -49,6 +49,7 @@ func parseS3Request(arguments url.Values) (s3Request, error) {
 		parsed.key = arguments.Get("key")
 		parsed.query.Set("response-content-type", "application/octet-stream")
 		parsed.query.Set("response-content-disposition", mime.FormatMediaType("attachment", map[string]string{"filename": path.Base(parsed.key)}))
+		parsed.query.Set("response-content-encoding", "identity") // The browser must save the stored bytes, and not decode them.
 		copyArguments("versionId")
 	case "DeleteMarker":
 		// The key's set tests the condition when it applies the delete, and only a marker meets it.

@@ -16,6 +16,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/encryption"
+	"github.com/poolstore/poolstore/internal/httpserver"
 	"github.com/poolstore/poolstore/internal/settings"
 )
 
@@ -65,11 +66,12 @@ func (c *console) requireSession(writer http.ResponseWriter, request *http.Reque
 	}
 	key, _ := auth.FindKey(current, s.keyID, c.Now())
 	isSigned := err == nil && key != nil && c.Now().Unix() < s.expiry && hmac.Equal([]byte(header), []byte("Bearer "+signToken(key, s)))
-	if isSigned && !current.IsSessionEnded(s.id) {
+	endID := current.FindSessionEnd(s.id)
+	if isSigned && endID == "" {
 		return s, key
 	}
 	if isSigned && request.Method == http.MethodDelete { // A repeated sign-out must not report one that some set lacks.
-		if err := c.ConfirmChanges(request.Context(), control.KindSessionEnd, s.id); err != nil {
+		if err := c.ConfirmChanges(request.Context(), control.KindSessionEnd, endID); err != nil {
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 			return s, nil
 		}
@@ -105,7 +107,8 @@ func (c *console) serveSession(writer http.ResponseWriter, request *http.Request
 	}
 }
 
-// maxLogoutsPerKey bounds what any key can add to the settings and the history of operations within settings.SessionLifetime.
+// maxLogoutsPerKey bounds what any key can add to the settings within settings.SessionLifetime.
+// A further sign-out ends all sessions of the key, which takes one entry however often it happens.
 const maxLogoutsPerKey = 32
 
 func (c *console) serveLogout(writer http.ResponseWriter, request *http.Request) {
@@ -115,15 +118,19 @@ func (c *console) serveLogout(writer http.ResponseWriter, request *http.Request)
 	}
 	defer c.logoutSlot.Release(1)
 	err := c.Sync(request.Context())
-	if err == nil && c.GetSettings().CountEndedSessions(formatSessionPrefix(key), c.Now().Add(-settings.SessionLifetime)) >= maxLogoutsPerKey {
-		http.Error(writer, fmt.Sprintf("Access key %s has signed out %d times in %.0f hours, which is the limit.",
+	current, prefix := c.GetSettings(), settings.FormatSessionPrefix(key.ID)
+	switch endID := current.FindSessionEnd(s.id); {
+	case err != nil:
+	case endID != "":
+		err = c.ConfirmChanges(request.Context(), control.KindSessionEnd, endID)
+	case current.CountEndedSessions(prefix, c.Now().Add(-settings.SessionLifetime)) < maxLogoutsPerKey:
+		err = c.EndSession(request.Context(), s.keyID, s.id)
+	case c.GetMap().GetFormatVersion() >= clustermap.FormatVersion6:
+		err = c.EndSession(request.Context(), s.keyID, prefix)
+	default:
+		http.Error(writer, fmt.Sprintf("Access key %s has signed out %d times in %.0f hours, which is the limit below format version 6.",
 			key.ID, maxLogoutsPerKey, settings.SessionLifetime.Hours()), http.StatusTooManyRequests)
 		return
-	}
-	if err == nil && c.GetSettings().IsSessionEnded(s.id) {
-		err = c.ConfirmChanges(request.Context(), control.KindSessionEnd, s.id)
-	} else if err == nil {
-		err = c.EndSession(request.Context(), s.keyID, s.id)
 	}
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
@@ -133,36 +140,25 @@ func (c *console) serveLogout(writer http.ResponseWriter, request *http.Request)
 	writeJSON(writer, struct{}{})
 }
 
-// formatSessionPrefix returns the start of the ID of each of key's sessions. No key's ID has a slash.
-func formatSessionPrefix(key *clustermap.AccessKey) string { return key.ID + "/" }
-
 func (c *console) auditRequest(request *http.Request, operation, keyID, result string) {
 	entry := audit.NewRequestEntry(request, operation)
 	entry.AccessKey, entry.Result = auth.RedactKeyID(c.GetSettings(), keyID), result
 	c.AuditLog.WriteEntry(entry)
 }
 
-// A sign-in needs no credential, so slow ones must not take the connections of S3 clients.
-const (
-	maxPendingLogins = 32
-	loginReadTimeout = 10 * time.Second
-)
+const loginReadTimeout = 10 * time.Second
 
 func (c *console) serveLogin(writer http.ResponseWriter, request *http.Request) {
-	controller := http.NewResponseController(writer) // A writer without deadlines has no connection to hold.
-	defer c.pendingLoginCount.Add(-1)
-	if c.pendingLoginCount.Add(1) > maxPendingLogins {
-		_ = controller.SetReadDeadline(time.Now())
-		writer.Header().Set("Connection", "close")
-		http.Error(writer, "Too many sign-ins are in progress; try again.", http.StatusServiceUnavailable)
-		return
-	}
-	_ = controller.SetReadDeadline(time.Now().Add(loginReadTimeout))
+	_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(loginReadTimeout)) // A writer without deadlines has no connection to hold.
 	var login struct {
 		AccessKey string `json:"access_key"`
 		SecretKey string `json:"secret_key"`
 	}
-	err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxLoginBytes)).Decode(&login)
+	// A sign-in needs no credential, so a slow one must not keep its connection from another client.
+	body, err := httpserver.ReadAsHead(request, http.MaxBytesReader(writer, request.Body, maxLoginBytes))
+	if err == nil {
+		err = json.Unmarshal(body, &login)
+	}
 	fetchErr := c.FetchUnknownKey(request.Context(), login.AccessKey)
 	key, keyErr := auth.VerifySecret(c.GetSettings(), login.AccessKey, login.SecretKey, c.Now())
 	if keyErr = cmp.Or(fetchErr, keyErr); err == nil && keyErr == nil {
@@ -180,7 +176,7 @@ func (c *console) serveLogin(writer http.ResponseWriter, request *http.Request) 
 	case keyErr != nil:
 		http.Error(writer, "The access key or the secret key is wrong, or the key has expired.", http.StatusUnauthorized)
 	default:
-		created := session{key.ID, formatSessionPrefix(key) + rand.Text(), c.Now().Add(settings.SessionLifetime).Unix()}
+		created := session{key.ID, c.GetSettings().FormatSessionID(key.ID, rand.Text()), c.Now().Add(settings.SessionLifetime).Unix()}
 		writeJSON(writer, map[string]string{"token": signToken(key, created)})
 		result = audit.ResultOK
 	}

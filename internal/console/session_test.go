@@ -27,6 +27,9 @@ type testConsole struct {
 	settings *settings.Settings
 	run      control.RunStatus
 	onSync   func()
+	format   clustermap.FormatVersion
+	problem  control.Problem
+	backlog  admin.QueueBacklog
 }
 
 const failedKey = "masters/unreleased.mov"
@@ -40,6 +43,7 @@ func newTestConsole(t *testing.T) *testConsole {
 	)}
 	c.Handler = NewHandler(Config{
 		GetSettings:     func() *settings.Settings { return c.settings },
+		GetMap:          func() *clustermap.Map { return &clustermap.Map{FormatVersion: c.format} },
 		Sync:            func(context.Context) error { c.onSync(); return nil },
 		FetchUnknownKey: func(context.Context, string) error { return nil },
 		ConfirmChanges:  func(context.Context, control.OperationKind, string) error { return nil },
@@ -49,7 +53,9 @@ func newTestConsole(t *testing.T) *testConsole {
 			c.updateSettings(settingstest.ApplyCommand(settings.EndSession{ID: id}))
 			return nil
 		},
-		GetStatus: func(context.Context) (control.ClusterStatus, error) { return control.ClusterStatus{Run: &c.run}, nil },
+		GetStatus: func(context.Context) (control.ClusterStatus, error) {
+			return control.ClusterStatus{Run: &c.run, ProblemDetails: []control.Problem{c.problem}}, nil
+		},
 		ListRuns: func(context.Context, control.RunQuery) ([]control.RunStatus, error) {
 			return []control.RunStatus{c.run}, nil
 		},
@@ -57,9 +63,11 @@ func newTestConsole(t *testing.T) *testConsole {
 			return admin.FailurePage{Failures: []admin.Failure{{Key: failedKey}}}, nil
 		},
 		GetScrubStatuses: func(context.Context, []clustermap.SetID) []admin.ScrubStatus { return nil },
-		ListBacklogs:     func(context.Context) ([]admin.QueueBacklog, []clustermap.SetID) { return nil, nil },
-		SampleLatency:    func(context.Context) (int64, time.Duration) { return 0, 0 },
-		Now:              func() time.Time { return c.now },
+		ListBacklogs: func(context.Context) ([]admin.QueueBacklog, []clustermap.SetID) {
+			return []admin.QueueBacklog{c.backlog}, nil
+		},
+		SampleLatency: func(context.Context) (int64, time.Duration) { return 0, 0 },
+		Now:           func() time.Time { return c.now },
 	})
 	return c
 }
@@ -119,10 +127,13 @@ func TestEveryRouteNeedsAValidSession(t *testing.T) {
 func TestViewerSeesTheClusterWithoutItsObjects(t *testing.T) {
 	c := newTestConsole(t)
 	require.NoError(t, json.Unmarshal(fmt.Appendf(nil, `{"failed_versions": 1, "lost_bodies": {"version_count": 1, "versions": [{"key": %q}]}}`, failedKey), &c.run))
-	for key, expectedCount := range map[string]int{"admin": 2, "viewer": 0} {
+	c.backlog.LastError = fmt.Sprintf("key %q: HTTP status 503", `a"b\`+failedKey)
+	c.problem.Cause = "the last request failed: " + fmt.Sprintf("key %q", failedKey+"/cut here")[:len(failedKey)+8]
+	for key, expectedCount := range map[string]int{"admin": 4, "viewer": 0} {
 		response := c.sendRequest(http.MethodGet, "state", c.createToken(key), "")
 		require.Equal(t, http.StatusOK, response.Code)
 		require.Equal(t, expectedCount, strings.Count(response.Body.String(), failedKey), key)
+		require.Contains(t, response.Body.String(), "HTTP status 503")
 	}
 	require.Equal(t, http.StatusForbidden, c.sendRequest(http.MethodGet, "state", c.createToken("scoped"), "").Code)
 }
@@ -137,4 +148,20 @@ func TestOneKeyCannotFillTheSettingsWithSignOuts(t *testing.T) {
 	require.Equal(t, http.StatusOK, sendLogout("admin"))
 	c.now = c.now.Add(settings.SessionLifetime)
 	require.Equal(t, http.StatusOK, sendLogout("scoped"))
+}
+
+func TestSignOutBeyondTheLimitEndsAllSessionsOfItsKey(t *testing.T) {
+	c := newTestConsole(t)
+	c.format = clustermap.FormatVersion6
+	getStatus := func(token string) int { return c.sendRequest(http.MethodGet, "session", token, "").Code }
+	older, ofOtherKey := c.createToken("scoped"), c.createToken("admin")
+	for index := range 2 * maxLogoutsPerKey {
+		token := c.createToken("scoped")
+		require.Equal(t, http.StatusOK, getStatus(token))
+		require.Equal(t, http.StatusOK, c.sendRequest(http.MethodDelete, "session", token, "").Code)
+		require.Equal(t, http.StatusUnauthorized, getStatus(token))
+		require.Equal(t, index < maxLogoutsPerKey, getStatus(older) == http.StatusOK)
+	}
+	require.Equal(t, http.StatusOK, getStatus(ofOtherKey))
+	require.Equal(t, maxLogoutsPerKey+1, c.settings.CountEndedSessions("", time.Time{}))
 }

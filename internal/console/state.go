@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"regexp"
 	"slices"
 	"strconv"
 	"sync"
@@ -70,6 +71,7 @@ type history struct {
 	ReportedRun clustermap.RunID   `json:"reported_run"`
 	HasOlder    bool               `json:"has_older"`
 	Report      *display.RunReport `json:"report"`
+	ReportNote  string             `json:"report_note"` // why Report is nil although a run was selected
 }
 
 // nodeGroup is the nodes of one pool.
@@ -118,14 +120,48 @@ func (c *console) serveState(writer http.ResponseWriter, request *http.Request) 
 	readers.Go(func() { current.Failures = c.readFailures(ctx, status.Run, showsObjectKeys) })
 	readers.Go(func() { current.Sets, current.Rebuilds = c.readSets(ctx, status) })
 	readers.Go(func() { current.Backlogs = c.readBacklogs(ctx) })
-	selectedRun, _ := strconv.ParseUint(request.FormValue("run"), 10, 64) // zero selects the last run
-	current.History, err = c.readHistory(ctx, clustermap.RunID(selectedRun), request.FormValue("runs") == "all", showsObjectKeys)
+	current.History, err = c.readHistory(ctx, request.FormValue("run"), request.FormValue("runs") == "all", showsObjectKeys)
 	readers.Wait()
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
+	if !showsObjectKeys {
+		current.redactQuotedText()
+	}
 	writeJSON(writer, current)
+}
+
+// quotedText matches the output of %q, with which every error names an object. An error may have been cut within it.
+var quotedText = regexp.MustCompile(`(?s)"(\\.?|[^"\\])*("|$)`)
+
+// redactQuotedText removes the names of objects from each text of s that can include an error.
+func (s *state) redactQuotedText() {
+	redact := func(text *string) { *text = quotedText.ReplaceAllString(*text, `"…"`) }
+	s.Problems = slices.Clone(s.Problems) // The status may be shared.
+	for index := range s.Problems {
+		redact(&s.Problems[index].Cause)
+	}
+	for _, group := range s.NodeGroups {
+		for index := range group.Nodes {
+			redact(&group.Nodes[index].Problem)
+		}
+	}
+	if s.Run != nil {
+		redact(&s.Run.Message)
+	}
+	rows := slices.Concat(s.Pools.Rows, s.Sets.Rows, s.Drives.Rows, s.History.Rows)
+	if s.Backlogs != nil {
+		rows = append(rows, s.Backlogs.Rows...)
+	}
+	if s.History.Report != nil {
+		rows = append(rows, s.History.Report.Verdict)
+	}
+	for _, row := range rows {
+		for index := range row {
+			redact(&row[index])
+		}
+	}
 }
 
 func describeStatus(status control.ClusterStatus) state {
@@ -219,7 +255,8 @@ func (c *console) readFailures(ctx context.Context, run *control.RunStatus, show
 	return shown
 }
 
-func (c *console) readHistory(ctx context.Context, selectedRun clustermap.RunID, isWhole, showsObjectKeys bool) (history, error) {
+// readHistory reports the run with the ID selection, or the last run if selection is empty.
+func (c *console) readHistory(ctx context.Context, selection string, isWhole, showsObjectKeys bool) (history, error) {
 	query := control.RunQuery{Limit: recentRunCount + 1}
 	if isWhole {
 		query.Limit = 0
@@ -233,8 +270,14 @@ func (c *console) readHistory(ctx context.Context, selectedRun clustermap.RunID,
 	for _, run := range runs {
 		shown.RunIDs = append(shown.RunIDs, run.RunID)
 	}
-	if slices.Index(shown.RunIDs, selectedRun) > 0 { // only the first result of a query includes its earlier runs
-		runs, err = c.ListRuns(ctx, control.RunQuery{ID: selectedRun})
+	if err == nil && selection != "" { // only the first result of a query includes its earlier runs
+		runs = nil
+		if id, parseErr := strconv.ParseUint(selection, 10, 32); parseErr == nil && id != 0 {
+			runs, err = c.ListRuns(ctx, control.RunQuery{ID: clustermap.RunID(id)})
+		}
+		if len(runs) == 0 {
+			shown.ReportNote = fmt.Sprintf("The history has no run %.32q.", selection)
+		}
 	}
 	if len(runs) > 0 {
 		if !showsObjectKeys {

@@ -5,6 +5,7 @@ package httpserver
 import (
 	"context"
 	"crypto/tls"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -117,4 +118,15 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 	}
 	removeImpliedCacheControl(request.Header)
 	s.config.Handler.ServeHTTP(writer, request)
+}
+
+// ReadAsHead reads body, the small body of a request that nobody has authenticated yet. Meanwhile
+// its connection can be evicted and is charged for its bytes, like one whose head is incomplete.
+func ReadAsHead(request *http.Request, body io.Reader) ([]byte, error) {
+	if conn, isServed := request.Context().Value(connectionKey{}).(*connection); isServed {
+		conn.markIdle()
+		conn.resetHead(maxHeadBytes) // The parsed head stays in memory.
+		defer conn.markActive()
+	}
+	return io.ReadAll(body)
 }

@@ -170,3 +170,13 @@ func TestNodeSendsOnlyABrowserFromItsRootToTheConsole(t *testing.T) {
 		require.Contains(t, c.Servers[0].SendS3Request(http.MethodGet, "/", nil, "Accept", accepted).Body.String(), "ListAllMyBucketsResult")
 	})
 }
+
+func TestConsoleIsRefusedAtTheOriginOfABucket(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		for path, method := range map[string]string{"": http.MethodGet, "api/session": http.MethodPost} {
+			response := sendAsBrowser(c.Servers[0], method, "http://archive.localhost"+console.PathPrefix+path, "")
+			require.Equal(t, http.StatusForbidden, response.Code)
+			require.Contains(t, response.Body.String(), "addresses a bucket")
+		}
+	})
+}

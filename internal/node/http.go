@@ -44,6 +44,9 @@ func (n *Node) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Connection", "close")
 	}
 	switch {
+	case isConsoleAtBucketHost(request, services):
+		http.Error(writer, "This host name addresses a bucket, whose pages could read the console's session. "+
+			"Open the console at a host name that takes path-style requests.", http.StatusForbidden)
 	case isManagementPath(request) && !isS3Request(request, services):
 		n.management.ServeHTTP(writer, request)
 	case isBrowserAtRoot(request, services):
@@ -68,6 +71,11 @@ func isBrowserAtRoot(request *http.Request, services *Services) bool {
 	return request.URL.Path == "/" && request.URL.RawQuery == "" && request.Method == http.MethodGet &&
 		request.Header.Get("Authorization") == "" && strings.Contains(request.Header.Get("Accept"), "text/html") &&
 		(services == nil || !services.s3.IsBucketHost(request.Host))
+}
+
+func isConsoleAtBucketHost(request *http.Request, services *Services) bool {
+	return strings.HasPrefix(request.URL.Path, console.PathPrefix) && services != nil &&
+		services.s3.IsBucketHost(request.Host) && !isS3Request(request, services)
 }
 
 func isManagementPath(request *http.Request) bool {
@@ -99,8 +107,8 @@ func (n *Node) newManagementHandler() http.Handler {
 	mux.HandleFunc(replication.PathPrefix, n.serveSite)
 	mux.Handle(console.PathPrefix, console.NewHandler(console.Config{
 		Sync: n.agent.Sync, ConfirmKey: n.agent.ConfirmKey, FetchUnknownKey: n.agent.FetchUnknownKey,
-		ConfirmChanges: n.agent.ConfirmChanges,
-		GetSettings:    n.agent.GetSettings, GetStatus: n.agent.GetStatus, ListRuns: n.agent.ListRuns,
+		ConfirmChanges: n.agent.ConfirmChanges, GetMap: n.agent.GetMap,
+		GetSettings: n.agent.GetSettings, GetStatus: n.agent.GetStatus, ListRuns: n.agent.ListRuns,
 		ListFailures: adminHandler.ListFailures, GetUsage: adminHandler.GetUsage, EndSession: n.agent.EndSession,
 		GetScrubStatuses: adminHandler.GetScrubStatuses, ListBacklogs: adminHandler.ListBacklogs,
 		SampleLatency: sampler.TakeSample, AuditLog: n.auditLog, Now: n.config.Now,

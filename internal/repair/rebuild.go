@@ -171,7 +171,7 @@ func (w *setWorker) runBatch(ctx context.Context, batch repairBatch, nodeIndex i
 }
 
 func (w *setWorker) applyReply(attempt *repairAttempt, reply repairReply) error {
-	w.repairedBytes.Add(reply.WrittenBytes)
+	w.addRepairedBytes(reply.WrittenBytes)
 	if reply.Failure == nil {
 		return nil
 	}

@@ -339,6 +339,17 @@ func TestReadOfACorruptShardTriggersItsRepair(t *testing.T) {
 	})
 }
 
+func TestRepairedBytesOmitEarlierRebuilds(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.putObjects("key", 1, 2<<20)
+		for range 2 {
+			f.corruptFirstShard("key0")
+			f.requireBodies()
+			require.EqualValues(t, 4096, f.getStatusAfter(settleTime).RepairedBytes)
+		}
+	})
+}
+
 // Eviction and replacement are refused if too many members are incomplete.
 func TestRebuiltDriveIsCompleteWhileAnotherRepairIsPending(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {

@@ -36,10 +36,15 @@ type Status struct {
 	UnsalvagedCount int `json:"UnsalvagedCount,omitempty"`
 	// HasRetainedExtents is set from an override or a rollback until the operator releases its extents.
 	HasRetainedExtents bool `json:"HasKeptExtents"`
-	// RepairedBytes counts the shard bytes rewritten under the current leader.
+	// RepairedBytes counts the shard bytes that the current leader has rewritten in the current rebuild, or else in the last one.
 	RepairedBytes int64        `json:"RepairedBytes"`
 	Extents       ExtentTotals `json:"Extents"`
 	Scrub         ScrubStatus  `json:"Scrub"`
+}
+
+// hasRepairWork ignores the extents that wait for an offline member or cannot be recovered.
+func (s *Status) hasRepairWork() bool {
+	return s.IsChecking || s.PendingExtents > s.BlockedExtents+s.UnrecoverableCount
 }
 
 // ExtentTotals sums a set's extent table. Sizes are logical.

@@ -46,6 +46,8 @@ type setWorker struct {
 	hasHardDisks  atomic.Bool
 	hasFullDrive  atomic.Bool
 	repairedBytes atomic.Int64
+	// hasRebuildEnded is set if repairedBytes belongs to a rebuild that has ended.
+	hasRebuildEnded atomic.Bool
 	// needsFullListing makes the next inventory list all pages.
 	needsFullListing atomic.Bool
 	// repairedRetainedIDs has the kept extents whose remaining pieces no record of this catalog needs.
@@ -98,7 +100,7 @@ func (w *setWorker) logFailure(ctx context.Context, step string, err error) {
 }
 
 func (w *setWorker) getStatus() Status {
-	status := Status{RepairedBytes: w.repairedBytes.Load(), Scrub: w.scrubber.getCheckpoint().ScrubStatus}
+	status := Status{Scrub: w.scrubber.getCheckpoint().ScrubStatus}
 	status.Extents, status.HasRetainedExtents = w.getTotals(), len(w.set.GetRetainedExtents().Unknown) > 0
 	// An inventory queues a member's damage before it marks the member as checked, so the members are read first.
 	w.mutex.Lock()
@@ -130,7 +132,20 @@ func (w *setWorker) getStatus() Status {
 		}
 	}
 	status.IncompleteMembers, status.UncheckedMembers = (incomplete | unchecked).ListMembers(), (unchecked &^ incomplete).ListMembers()
+	if !w.hasRebuildEnded.Load() || !status.hasRepairWork() {
+		status.RepairedBytes = w.repairedBytes.Load()
+	}
 	return status
+}
+
+// addRepairedBytes starts from zero with the first bytes of a rebuild.
+func (w *setWorker) addRepairedBytes(byteCount int64) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if byteCount > 0 && w.hasRebuildEnded.Swap(false) {
+		w.repairedBytes.Store(0)
+	}
+	w.repairedBytes.Add(byteCount)
 }
 
 // getTotals returns zeros if the catalog cannot be read, which also ends its leadership.
@@ -176,7 +191,11 @@ func (w *setWorker) runPolls(ctx context.Context) {
 		default:
 		}
 		w.reportRetainedExtents()
-		w.service.metrics.recordStatus(w.set.ID(), w.getStatus())
+		status := w.getStatus()
+		if !status.hasRepairWork() {
+			w.hasRebuildEnded.Store(true)
+		}
+		w.service.metrics.recordStatus(w.set.ID(), status)
 	}
 }
 

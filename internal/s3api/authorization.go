@@ -48,6 +48,8 @@ type authorization struct {
 	isLookup bool
 	// isListing is set while the right to list object is evaluated.
 	isListing bool
+	// trustsPeer is set while the request is evaluated with the address that its peer has forwarded.
+	trustsPeer bool
 
 	settings *settings.Settings // of decision; nil after a denial
 	decision auth.Decision
@@ -122,9 +124,23 @@ func (a *authorization) evaluate(current *settings.Settings) (err error) {
 	return nil
 }
 
+// evaluateAction allows a request from an unlisted proxy only if both the proxy and the client that it names are allowed.
+// The peer's claim therefore grants nothing, and the proxy's address does not admit everyone who reaches it.
 func (a *authorization) evaluateAction(current *settings.Settings, required auth.Action) (auth.Decision, error) {
-	return auth.Authorize(current, &auth.Request{Principal: a.request.identity.Principal, Action: required,
-		Bucket: a.bucketName, Object: a.object, Context: a})
+	request := auth.Request{Principal: a.request.identity.Principal, Action: required, Bucket: a.bucketName, Object: a.object, Context: a}
+	decision, err := auth.Authorize(current, &request)
+	if err != nil || !a.handler.isFromUnlistedProxy(a.request) {
+		return decision, err
+	}
+	a.trustsPeer = true
+	forwarded, err := auth.Authorize(current, &request)
+	a.trustsPeer = false
+	if err != nil {
+		return forwarded, fmt.Errorf("%w, for the client in X-Forwarded-For; if the request's sender is a proxy, add it to trusted-proxies", err)
+	}
+	decision.IsUndetermined = decision.IsUndetermined || forwarded.IsUndetermined
+	decision.IsAppendOnly = decision.IsAppendOnly || forwarded.IsAppendOnly
+	return decision, nil
 }
 
 func (a *authorization) evaluatePrimary(current *settings.Settings) (auth.Decision, error) {

@@ -43,7 +43,7 @@ func (a *authorization) GetConditionValue(key iam.Key, argument string) iam.Valu
 		isUploadStep := r.route.selector == "uploads" || r.query.Has("partNumber")
 		return iam.Value{Text: strconv.FormatBool(!isUploadStep), IsPresent: a.action.Name == iam.PutObject}
 	}
-	return iam.NewValue(a.handler.getConnectionValue(r, key))
+	return iam.NewValue(a.handler.getConnectionValue(r, key, a.trustsPeer))
 }
 
 // getWriteConditions returns what the owner of the key will decide, if the request writes or deletes an object.
@@ -132,10 +132,10 @@ func (r *request) formatCopySource() string {
 }
 
 // getConnectionValue returns "" for an absent key.
-func (h *Handler) getConnectionValue(r *request, key iam.Key) string {
+func (h *Handler) getConnectionValue(r *request, key iam.Key, trustsPeer bool) string {
 	switch key {
 	case iam.KeySourceIP, iam.KeySecureTransport, iam.KeyTLSVersion:
-		return h.describeClient(r).getValue(key)
+		return h.describeClient(r, trustsPeer && key == iam.KeySourceIP).getValue(key)
 	case iam.KeyCurrentTime:
 		return r.startTime.UTC().Format(time.RFC3339Nano)
 	case iam.KeyEpochTime:
@@ -181,9 +181,20 @@ type clientConnection struct {
 	tlsVersion uint16 // zero if unknown
 }
 
-func (h *Handler) describeClient(r *request) (client clientConnection) {
+// isFromUnlistedProxy reports whether r names another client, and comes from an internal address that is not a trusted proxy.
+// The forward proxy of a remote office has a public address, which is the one that policies name.
+func (h *Handler) isFromUnlistedProxy(r *request) bool {
+	if r.original.Header["X-Forwarded-For"] == nil {
+		return false
+	}
+	peer := parseClientAddress(r.RemoteAddr)
+	return (peer.IsPrivate() || peer.IsLoopback() || peer.IsLinkLocalUnicast()) && !h.isTrustedProxy(peer)
+}
+
+// describeClient takes the peer as a trusted proxy if trustsPeer is set.
+func (h *Handler) describeClient(r *request, trustsPeer bool) (client clientConnection) {
 	header := r.original.Header // A form's fields replace r.Header.
-	if client.address = parseClientAddress(r.RemoteAddr); !h.isTrustedProxy(client.address) ||
+	if client.address = parseClientAddress(r.RemoteAddr); !trustsPeer && !h.isTrustedProxy(client.address) ||
 		header["X-Forwarded-For"] == nil && header["X-Forwarded-Proto"] == nil {
 		if r.TLS != nil {
 			client.isSecure, client.tlsVersion = true, r.TLS.Version

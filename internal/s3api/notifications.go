@@ -178,7 +178,7 @@ func (h *Handler) attachOrigin(r *request) {
 	}
 	origin := &catalog.Origin{EventType: eventType}
 	if hasRules {
-		origin.ClientAddress = h.describeClient(r).getValue(iam.KeySourceIP)
+		origin.ClientAddress = h.describeClient(r, false).getValue(iam.KeySourceIP)
 		origin.RequestID = r.id
 	}
 	r.Request = r.WithContext(catalog.WithOrigin(r.Request.Context(), origin))

@@ -284,6 +284,26 @@ func TestOnlyTrustedProxiesDescribeTheClient(t *testing.T) {
 	}
 }
 
+func TestUnlistedProxyAdmitsOnlyTheClientsThatThePolicyAdmits(t *testing.T) {
+	gateway := newTestGateway(Config{})
+	gateway.commitPolicy(t, allowEveryone+`'Action':'s3:GetBucketLocation','Condition':{'IpAddress':{'aws:SourceIp':'10.0.0.0/8'},
+		'Bool':{'aws:SecureTransport':true}}`)
+	for _, test := range []struct {
+		peer, forwardedFor string
+		expectedStatus     int
+	}{
+		{"10.0.0.1:1", "10.1.1.1", http.StatusOK},
+		{"10.0.0.1:1", "203.0.113.1", http.StatusForbidden},
+		{"10.0.0.1:1", "10.1.1.1, 203.0.113.1", http.StatusForbidden},
+		{"192.168.0.1:1", "10.1.1.1", http.StatusForbidden},
+	} {
+		httpRequest := newTestRequest(http.MethodGet, "/videos?location", "", "X-Forwarded-For", test.forwardedFor)
+		httpRequest.RemoteAddr, httpRequest.TLS = test.peer, &tls.ConnectionState{Version: tls.VersionTLS13}
+		response := gateway.sendRequest(httpRequest)
+		require.Equal(t, test.expectedStatus, response.Code, "%+v: %s", test, response.Body)
+	}
+}
+
 func TestPublicAccessBlockAndOwnershipControls(t *testing.T) {
 	g := newTestGateway(Config{})
 	policy := parseTestPolicy(t, allowEveryone+`'Action':'s3:GetBucketLocation'`).GetText()

@@ -68,5 +68,5 @@ func TestSignOutForgetsOnlyExpiredSessions(t *testing.T) {
 			require.NoError(t, EndSession{fmt.Sprint(index)}.Apply(c))
 		})
 	}
-	require.Equal(t, []bool{false, true, true}, []bool{s.IsSessionEnded("0"), s.IsSessionEnded("1"), s.IsSessionEnded("2")})
+	require.Equal(t, []bool{false, true, true}, []bool{s.FindSessionEnd("0") != "", s.FindSessionEnd("1") != "", s.FindSessionEnd("2") != ""})
 }

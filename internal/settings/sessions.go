@@ -1,6 +1,8 @@
 package settings
 
 import (
+	"fmt"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -15,8 +17,28 @@ const (
 // endedSessions has the time at which each console session signed out, while its token could still be valid.
 var endedSessions = DefineKind[time.Time](Definition{Number: 10, Name: "ended console session"}, nil)
 
-// IsSessionEnded reports whether the console session with the given ID has signed out.
-func (s *Settings) IsSessionEnded(id string) bool { return endedSessions.Get(s, id) != nil }
+// FormatSessionPrefix returns the start of the ID of each session of an access key. No key's ID has a slash.
+// As the ID of an EndSession, it ends all sessions of the key that have begun. That needs format version 6.
+func FormatSessionPrefix(keyID string) string { return keyID + "/" }
+
+// FormatSessionID returns the ID of a session that begins at the revision of s.
+func (s *Settings) FormatSessionID(keyID, nonce string) string {
+	return fmt.Sprintf("%s%d/%s", FormatSessionPrefix(keyID), s.Revision, nonce)
+}
+
+// FindSessionEnd returns the ID of the EndSession that has ended the console session id, or "" if there is none.
+func (s *Settings) FindSessionEnd(id string) string {
+	if endedSessions.Get(s, id) != nil {
+		return id
+	}
+	keyID, suffix, _ := strings.Cut(id, "/")
+	revisionText, _, _ := strings.Cut(suffix, "/")
+	startRevision, _ := strconv.ParseUint(revisionText, 10, 64) // An earlier release's ID has none.
+	if prefix := FormatSessionPrefix(keyID); endedSessions.GetRevision(s, prefix) > startRevision {
+		return prefix
+	}
+	return ""
+}
 
 // CountEndedSessions counts the sessions whose ID starts with idPrefix, and that have signed out after startTime.
 func (s *Settings) CountEndedSessions(idPrefix string, startTime time.Time) (count int) {

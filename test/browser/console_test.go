@@ -187,7 +187,8 @@ const markupKey = `<b id="injected">a & b</b><img src=x>`
 // While isLeaderLost is true, the status fails as it does without a control quorum.
 func openLargeConsole(t *testing.T, isLeaderLost *atomic.Bool, buckets ...admin.BucketUsage) *browser {
 	b := startBrowser(t)
-	keys := settingstest.BuildWithKeys(clustermap.AccessKey{ID: "admin", Secret: "secret", Permission: clustermap.PermissionAdmin})
+	keys := settingstest.BuildWithKeys(clustermap.AccessKey{ID: "admin", Secret: "secret", Permission: clustermap.PermissionAdmin},
+		clustermap.AccessKey{ID: "viewer", Secret: "secret", Permission: clustermap.PermissionMetrics})
 	server := httptest.NewTLSServer(console.NewHandler(console.Config{
 		Sync:            func(context.Context) error { return nil },
 		FetchUnknownKey: func(context.Context, string) error { return nil },
@@ -201,7 +202,9 @@ func openLargeConsole(t *testing.T, isLeaderLost *atomic.Bool, buckets ...admin.
 			return buildLargeStatus(), nil
 		},
 		ListRuns: func(_ context.Context, query control.RunQuery) (runs []control.RunStatus, _ error) {
-			if query.ID != 0 {
+			if query.ID > 500 {
+				return nil, nil
+			} else if query.ID != 0 {
 				return []control.RunStatus{{RunID: query.ID, Kind: clustermap.RunDecommission, Pool: "pool-1", State: control.RunFailed}}, nil
 			}
 			for index := range cmp.Or(query.Limit, 500) {

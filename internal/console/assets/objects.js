@@ -1,11 +1,12 @@
 // The object browser: the buckets, the objects under a prefix, or the versions of one object.
 import { formatRoute } from "./api.js";
 import { createBadge, createElement, createNote, createTable, formatBytes, formatKey, getElement, patchChildren } from "./elements.js";
-import { listBuckets, listLatestVersions, listObjects, listVersions, prepareDownload, undeleteObject } from "./s3.js";
+import { checkPrefixes, listBuckets, listLatestVersions, listObjects, listVersions, prepareDownload, undeleteObject } from "./s3.js";
 
 // Undefined while the view is hidden. A reply for any earlier view is ignored.
 // Its fields are route, session, entries, cursor, isLoading and outcome.
 let view;
+let nextOutcome; // explains the view that an action navigates to
 
 const formatTime = (time) => time?.replace(/\.\d+Z$/, "Z") ?? "";
 const getDirectory = (path) => path.slice(0, path.lastIndexOf("/") + 1);
@@ -29,7 +30,7 @@ async function fetchPage({ route: { bucket, prefix = "", key, deleted }, session
   }
   if (key) return listVersions(bucket, key, cursor);
   const ownPrefixes = listOwnPrefixes(session, prefix);
-  if (ownPrefixes.length > 0) return { entries: ownPrefixes };
+  if (ownPrefixes.length > 0) return checkPrefixes(bucket, ownPrefixes.map((entry) => entry.prefix)).then(() => ({ entries: ownPrefixes }));
   return (deleted ? listLatestVersions : listObjects)(bucket, prefix, cursor);
 }
 
@@ -109,7 +110,8 @@ function renderView() {
 }
 
 export function showObjects(route, session) {
-  view = { route, session, entries: [] };
+  view = { route, session, entries: [], outcome: nextOutcome };
+  nextOutcome = undefined;
   getElement("path").value = route.bucket ? `${route.bucket}/${route.key ?? route.prefix ?? ""}` : "";
   getElement("show-deleted").checked = Boolean(route.deleted);
   getElement("deleted-option").hidden = !route.bucket || Boolean(route.key);
@@ -122,28 +124,44 @@ export function hideObjects() {
   renderView();
 }
 
+const reloadEntries = (acted) => loadPage(Object.assign(acted, { entries: [], cursor: undefined }));
+
 const ACTIONS = {
   more: loadPage,
-  async download({ route }, { key, versionId }) {
-    createElement("a", { href: await prepareDownload(route.bucket, key, versionId), download: "" }).click();
+  async download({ route }, entry) {
+    createElement("a", { href: await prepareDownload(route.bucket, entry), download: "" }).click();
   },
-  async undelete(acted, { key }) {
-    const count = await undeleteObject(acted.route.bucket, key);
-    acted.outcome = { tone: "good", text: `${key} is readable again. Removed ${count} delete marker${count === 1 ? "" : "s"}.` };
-    acted.cursor = undefined;
-    await loadPage(acted);
+  async undelete(acted, entry) {
+    const { bucket } = acted.route, { key } = entry;
+    const result = await undeleteObject(bucket, key, acted.entries.filter((shown) => shown.key === key));
+    if (!result) {
+      const text = `${key} has more delete markers than the page showed. Nothing was removed. Show all of them, and undelete it here.`;
+      if (acted.route.key) return void (acted.outcome = { tone: "warning", text });
+      if (acted !== view) return;
+      nextOutcome = { tone: "warning", text };
+      return navigateTo({ bucket, key });
+    }
+    const { markerCount, version } = result;
+    acted.outcome = { tone: "good", text: `${key} is readable again. Removed ${markerCount} delete marker${markerCount === 1 ? "" : "s"}.` };
+    if (acted.route.key) await reloadEntries(acted);
+    else acted.entries[acted.entries.indexOf(entry)] = version; // The other rows keep their positions.
   },
 };
 
-getElement("listing").addEventListener("click", async ({ target: { dataset } }) => {
+// The second click of a double click would act on whatever the first has put under the pointer.
+getElement("listing").addEventListener("click", async ({ target: { dataset }, detail: clickCount }) => {
   const acted = view;
-  if (!dataset.action || acted.isLoading) return;
+  if (!dataset.action || acted.isLoading || clickCount > 1) return;
   Object.assign(acted, { outcome: undefined, isLoading: true });
   renderView();
-  await ACTIONS[dataset.action](acted, acted.entries[dataset.index]).catch((error) => (acted.outcome = { tone: "bad", text: error.message }));
+  try {
+    await ACTIONS[dataset.action](acted, acted.entries[dataset.index]);
+  } catch (error) {
+    acted.outcome = { tone: "bad", text: error.message };
+    if (error.isStale) await reloadEntries(acted);
+  }
   acted.isLoading = false;
   renderView();
-  if (acted.outcome) getElement("outcome").scrollIntoView({ block: "nearest" });
 });
 
 // Shows the location again if the page is at it already.

@@ -17,8 +17,8 @@ export function renderFailures({ failures }) {
   return createNotedTable("Failed or waiting versions", { ...failures, rows });
 }
 
-export function renderReport({ history: { report } }) {
-  if (!report) return [];
+export function renderReport({ history: { report, report_note: note } }) {
+  if (!report) return note ? [createHeading("Report"), createNotice("warning", formatKey(note))] : [];
   return [
     createHeading("Report", createNote(report.title)),
     createTable("Account", report.account),

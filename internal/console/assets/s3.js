@@ -11,7 +11,7 @@ const readText = (element, name) => listChildren(element, name)[0]?.textContent 
 // Listings use encoding-type=url, because XML cannot hold every key.
 const readKey = (element, name) => decodeURIComponent(readText(element, name));
 
-// Resolves to the root element of the response, if it has one. XMLHttpRequest parses XML without a Trusted Types policy.
+// Resolves to the completed XMLHttpRequest, which parses XML without a Trusted Types policy.
 function sendRequest({ method, url }, headers = {}) {
   return new Promise((resolve, reject) => {
     const request = new XMLHttpRequest();
@@ -21,7 +21,7 @@ function sendRequest({ method, url }, headers = {}) {
     request.onerror = request.ontimeout = () => reject(createNetworkError());
     request.onload = () => {
       const root = request.responseXML?.documentElement;
-      if (request.status < 300) return resolve(root);
+      if (request.status < 300) return resolve(request);
       const reason = root?.localName === "Error" ? `${readText(root, "Code")}: ${readText(root, "Message")}` : `HTTP status ${request.status}`;
       reject(Object.assign(new Error(reason), { status: request.status }));
     };
@@ -29,11 +29,11 @@ function sendRequest({ method, url }, headers = {}) {
   });
 }
 
-const callS3 = async (operation, parameters) => sendRequest(await presignRequest(operation, parameters));
+const callS3 = async (operation, parameters) => (await sendRequest(await presignRequest(operation, parameters))).responseXML?.documentElement;
 
 const parseEntry = (element) => ({
   key: readKey(element, "Key"), versionId: readText(element, "VersionId"), time: readText(element, "LastModified"),
-  size: Number(readText(element, "Size")), storageClass: readText(element, "StorageClass"),
+  etag: readText(element, "ETag"), size: Number(readText(element, "Size")), storageClass: readText(element, "StorageClass"),
   isMarker: element.localName === "DeleteMarker", isLatest: readText(element, "IsLatest") !== "false",
 });
 
@@ -73,24 +73,56 @@ export async function listVersions(bucket, key, cursor) {
   return { entries, cursor: hasMore ? { "key-marker": key, "version-id-marker": readText(root, "NextVersionIdMarker") } : undefined };
 }
 
+// Rejects unless the session may list one of prefixes in an existing bucket.
+export const checkPrefixes = (bucket, prefixes) =>
+  Promise.any(prefixes.map((prefix) => callS3("ListObjectsV2", { bucket, prefix, delimiter: "/", "max-keys": 1 })))
+    .catch(({ errors }) => Promise.reject(errors[0]));
+
+const createChangeError = (key, consequence) =>
+  Object.assign(new Error(`${key} has changed since the page listed it. ${consequence} The list is now up to date.`), { isStale: true });
+
 // Resolves to a URL that the browser saves as a file. It reads one byte first, because a failed download shows no reason.
-export async function prepareDownload(bucket, key, versionId) {
+// That read compares the ETag, which a URL cannot, and finds the version of an entry that was listed without its ID.
+export async function prepareDownload(bucket, { key, versionId, etag }) {
   const request = await presignRequest("GetObject", { bucket, key, versionId });
-  await sendRequest(request, { Range: "bytes=0-0" }).catch((error) => error.status === 416 || Promise.reject(error)); // 416: it is empty
-  return request.url;
+  const response = await sendRequest(request, { Range: "bytes=0-0", "If-Match": etag }).catch((error) => {
+    if ([404, 412].includes(error.status)) throw createChangeError(key, "Nothing was downloaded.");
+    if (error.status !== 416) throw error; // 416: it is empty
+    return sendRequest(request, { "If-Match": etag });
+  });
+  const foundId = response.getResponseHeader("x-amz-version-id");
+  if (versionId || !foundId) return request.url;
+  // A policy may allow reading only the current version.
+  return prepareDownload(bucket, { key, versionId: foundId, etag }).catch((error) => (error.status === 403 ? request.url : Promise.reject(error)));
 }
 
-// Removes the delete markers that are newer than the key's newest version, and resolves to their count.
-// The newest goes last, so that after a failure the object is still deleted at the same time.
-export async function undeleteObject(bucket, key) {
-  const markers = [];
+const isSameVersion = (left, right) => ["versionId", "time", "etag", "isMarker"].every((name) => left[name] === right?.[name]);
+
+// Resolves to the key's entries down to its newest version with data. It stops at the first page that has more than minCount.
+async function listTopVersions(bucket, key, minCount) {
+  const entries = [];
   for (let cursor; ;) {
     const page = await listVersions(bucket, key, cursor);
-    const versionIndex = page.entries.findIndex((entry) => !entry.isMarker);
-    markers.push(...(versionIndex < 0 ? page.entries : page.entries.slice(0, versionIndex)));
-    if (versionIndex >= 0) break;
-    if (!(cursor = page.cursor)) throw new Error("The object has no version with data.");
+    entries.push(...page.entries);
+    const versionIndex = entries.findIndex((entry) => !entry.isMarker);
+    if (versionIndex >= 0) return entries.slice(0, versionIndex + 1);
+    if (!(cursor = page.cursor) || entries.length > minCount) return entries;
   }
+}
+
+// Removes the delete markers above the key's newest version, if shown, the key's entries on the page, has all of them.
+// It resolves to their count and that version, or to undefined if it has removed nothing because shown lacks a marker.
+// The newest goes last, so that after a failure the object is still deleted at the same time.
+export async function undeleteObject(bucket, key, shown) {
+  const current = await listTopVersions(bucket, key, shown.length);
+  if (current.length === 0 || !current.slice(0, shown.length).every((entry, index) => isSameVersion(entry, shown[index]))) {
+    throw createChangeError(key, "Nothing was removed.");
+  }
+  const markers = current.filter((entry) => entry.isMarker), version = current.at(-1);
+  if (markers.length > shown.length) return undefined;
+  if (version.isMarker) throw new Error("The object has no version with data.");
   for (const { versionId } of markers.reverse()) await callS3("DeleteMarker", { bucket, key, versionId });
-  return markers.length;
+  const [latest] = (await listVersions(bucket, key)).entries;
+  if (!isSameVersion(version, latest)) throw createChangeError(key, "Its listed delete markers were removed, but another client has written or deleted it.");
+  return { markerCount: markers.length, version: latest };
 }

@@ -242,6 +242,12 @@ func (s *State) recordOperation(operation Operation) {
 		s.BucketRetries.recordAttempt(operation.Attempt, operation.Time)
 	}
 	others := slices.DeleteFunc(slices.Clone(*list), func(other Operation) bool { return other.ID == operation.ID })
+	// Any access key can sign out without limit, which must not displace the commands of operators.
+	if len(others) == maxOperations && s.Map != nil && s.Map.GetFormatVersion() >= clustermap.FormatVersion6 {
+		if index := slices.IndexFunc(others, func(other Operation) bool { return other.Kind == KindSessionEnd && !other.IsUnconfirmed() }); index >= 0 {
+			others = slices.Delete(others, index, index+1)
+		}
+	}
 	*list = appendBounded(others, operation, maxOperations)
 }
 
