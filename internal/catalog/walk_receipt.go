@@ -58,6 +58,11 @@ func (r *Receipt) CheckCovers(source *WalkEntry) error {
 	return nil
 }
 
+// Supersedes reports whether the owner has a later revision of a source's entry, and needs no body for it.
+func (r *Receipt) Supersedes(source *WalkEntry) bool {
+	return r.status == receiptLive && !r.needsBody && r.CheckCovers(source) == nil && r.revision.Compare(source.Value.Revision()) > 0
+}
+
 // AppendReceipt appends the receipt for stored, which the owner holds under key.
 func AppendReceipt(dst []byte, key record.Key, stored record.Value) []byte {
 	switch {

@@ -60,6 +60,22 @@ func TestReceiptCoversOnlyAnEquivalentRecord(t *testing.T) {
 	}
 }
 
+func TestOnlyALaterRevisionWithoutABodySupersedesARecord(t *testing.T) {
+	key := (&record.Identity{Kind: record.KindVersion, Bucket: 1, Key: "key"}).AppendKey(nil)
+	encodeTiered := func(position uint64, modTime int64) record.Value {
+		return encodeChanged(func(r *record.Record) {
+			r.Revision.Position, r.Remote, r.Location, r.ModTime = position, record.Remote{Tier: "COLD", Object: "object"}, nil, modTime
+		})
+	}
+	mayRemove := func(target record.Value) bool {
+		receipt := ReadReceipt(codec.NewReader(AppendReceipt(nil, key, target)))
+		return EncodeRemove(Fence{}, []WalkEntry{{key, encodeTiered(6, 0)}}, []Receipt{receipt}) != nil
+	}
+	require.True(t, mayRemove(encodeTiered(7, 0)))
+	require.False(t, mayRemove(encodeTiered(6, 0)))
+	require.False(t, mayRemove(encodeTiered(7, 1)))
+}
+
 func TestAbbreviatedReceiptOfARecordThatChangedOnItsWayIsRefused(t *testing.T) {
 	key := (&record.Identity{Kind: record.KindVersion, Bucket: 1, Key: "key"}).AppendKey(nil)
 	sent, received := encodeChanged(func(*record.Record) {}), encodeChanged(func(r *record.Record) { r.Location[0].Offset++ })

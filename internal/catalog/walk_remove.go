@@ -48,7 +48,7 @@ func EncodeRemove(fence Fence, entries []WalkEntry, receipts []Receipt) []byte {
 		switch receipt := &receipts[i]; {
 		case receipt.IsTombstone():
 			outcomes[i], removesAny = OutcomeDeleted, true
-		case fence.Run != 0 && receipt.CheckCovers(&entries[i]) == nil:
+		case fence.Run != 0 && receipt.CheckCovers(&entries[i]) == nil || receipt.Supersedes(&entries[i]):
 			outcomes[i], removesAny = OutcomeMoved, true
 			targetDigest += receipt.digest
 		}

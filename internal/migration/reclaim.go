@@ -13,10 +13,11 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/settings"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
-// reclaimer removes the sealed records that clients have deleted at their owner, in the slots
+// reclaimer removes the sealed records that their owner has deleted, or superseded by a tiered revision, in the slots
 // that no walk is about to empty. It moves only tombstones, whose versions may take space at
 // the owner, as after a reversed decommission, or on another source.
 type reclaimer struct {
@@ -126,7 +127,9 @@ func (r *reclaimer) runPass(ctx context.Context, pass *ownerPass, ranges []catal
 		}
 		if err == nil {
 			counts[fence] = count
-		} else {
+			err = r.removeSuperseded(ctx, fence)
+		}
+		if err != nil {
 			isAvailable = !errors.Is(err, catalog.ErrUnavailable)
 			r.config.Logger.Debug("reclaiming deleted versions failed", "set", r.set.ID(), "owner", fence.Target, "error", err)
 		}
@@ -153,13 +156,19 @@ func (r *reclaimer) reclaimRange(ctx context.Context, fence catalog.Fence) error
 		if err := r.moveTombstones(ctx, fence, slices.DeleteFunc(entries, func(e catalog.WalkEntry) bool { return e.Value.IsLive() })); err != nil {
 			return err
 		}
-		if err := wait.Sleep(ctx, reclaimEntryDelay); err != nil {
+		if err := r.waitBetweenEntries(ctx, fence); err != nil {
 			return err
 		}
-		if after = b.last; r.isInterrupted != nil && r.isInterrupted(fence) {
-			return errLeftToWalk
-		}
+		after = b.last
 	}
+}
+
+func (r *reclaimer) waitBetweenEntries(ctx context.Context, fence catalog.Fence) error {
+	err := wait.Sleep(ctx, reclaimEntryDelay)
+	if err == nil && r.isInterrupted != nil && r.isInterrupted(fence) {
+		return errLeftToWalk
+	}
+	return err
 }
 
 // removeDeleted removes those of the consecutive entries that are live, and have a tombstone at the owner.
@@ -172,11 +181,82 @@ func (r *reclaimer) removeDeleted(ctx context.Context, fence catalog.Fence, entr
 	for index := range receipts {
 		if !receipts[index].IsTombstone() || !entries[index].Value.IsLive() {
 			receipts[index] = catalog.Receipt{}
-		} else if err := r.dropSegments(ctx, fence, entries[index]); err != nil {
+		} else if err := r.dropSegments(ctx, fence, entries[index], entries[index].Value.Location().Size()); err != nil {
 			return err
 		}
 	}
 	return r.config.Catalog.Remove(ctx, fence, entries, receipts)
+}
+
+// removeSuperseded removes the records whose versions the owner has tiered, and so frees their bodies and their former tiers.
+func (r *reclaimer) removeSuperseded(ctx context.Context, fence catalog.Fence) error {
+	if r.config.View.GetMap().GetFormatVersion() < clustermap.FormatVersion6 || settings.Tiers.Count(r.config.View.GetSettings()) == 0 {
+		return nil
+	}
+	for query := (catalog.RevisionQuery{Fence: fence}); !r.isArchiveLate; {
+		page, err := r.config.Catalog.ListRevisions(ctx, query)
+		if err == nil && len(page.Entries) > 0 {
+			err = r.removeSupersededPage(ctx, fence, page)
+		}
+		if query.After = page.After; err != nil || len(page.After) == 0 {
+			return err
+		}
+		if err := r.waitBetweenEntries(ctx, fence); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// removeSupersededPage then imports the owner's own revisions, which makes it count their versions and end their listing.
+// After an interruption between the two steps, it does so only if no other source can be counting them.
+func (r *reclaimer) removeSupersededPage(ctx context.Context, fence catalog.Fence, page catalog.RevisionPage) error {
+	keys := make([]record.Key, len(page.Entries))
+	for index, revision := range page.Entries {
+		keys[index] = revision.Key
+	}
+	var entries []catalog.WalkEntry
+	type sealedRecord struct {
+		isCounted, isRemoved bool
+		bodyBytes            int64
+	}
+	sealed := map[string]*sealedRecord{}
+	err := r.set.VisitCountedRecords(keys, func(key record.Key, value record.Value, isCounted bool) {
+		entries = append(entries, catalog.WalkEntry{Key: key, Value: value.WithoutLocation().Clone()})
+		sealed[string(key)] = &sealedRecord{isCounted: isCounted, bodyBytes: value.Location().Size()}
+	})
+	if err != nil {
+		return err
+	}
+	receipts, err := r.config.Catalog.ReadReceipts(ctx, fence, entries)
+	for index := 0; index < len(entries) && err == nil; index++ {
+		stored := sealed[string(entries[index].Key)]
+		if stored.isRemoved = receipts[index].Supersedes(&entries[index]); stored.isRemoved {
+			err = r.dropSegments(ctx, fence, entries[index], stored.bodyBytes)
+		} else {
+			receipts[index] = catalog.Receipt{}
+		}
+	}
+	if err == nil {
+		err = r.removeUnlessArchiveIsLate(ctx, fence, entries, receipts)
+	}
+	revisions := slices.DeleteFunc(page.Entries, func(revision catalog.WalkEntry) bool {
+		stored := sealed[string(revision.Key)]
+		return stored == nil && !page.HasOneSource || stored != nil && !(stored.isRemoved && stored.isCounted)
+	})
+	if err == nil && len(revisions) > 0 {
+		_, err = r.config.Catalog.Import(ctx, fence, revisions)
+	}
+	return err
+}
+
+// removeUnlessArchiveIsLate is RemoveScattered with a timeout, after which it sets isArchiveLate.
+func (r *reclaimer) removeUnlessArchiveIsLate(ctx context.Context, fence catalog.Fence, entries []catalog.WalkEntry, receipts []catalog.Receipt) error {
+	removeCtx, cancel := context.WithTimeout(ctx, reclaimArchiveTimeout)
+	defer cancel()
+	err := r.config.Catalog.RemoveScattered(removeCtx, fence, entries, receipts)
+	r.isArchiveLate = err != nil && removeCtx.Err() != nil
+	return err
 }
 
 // moveTombstones leaves the source's tombstones to a later pass if the owner is full, or does not archive them.
@@ -190,19 +270,17 @@ func (r *reclaimer) moveTombstones(ctx context.Context, fence catalog.Fence, tom
 	} else if err != nil {
 		return err
 	}
-	removeCtx, cancel := context.WithTimeout(ctx, reclaimArchiveTimeout)
-	defer cancel()
-	if err = r.config.Catalog.RemoveScattered(removeCtx, fence, tombstones, receipts); err != nil && removeCtx.Err() != nil {
-		r.isArchiveLate, err = true, nil
+	if err = r.removeUnlessArchiveIsLate(ctx, fence, tombstones, receipts); r.isArchiveLate {
+		return nil
 	}
 	return err
 }
 
-// dropSegments frees what a stopped run has copied of a deleted version. It precedes the removal
+// dropSegments frees what a stopped run has copied of a version. It precedes the removal
 // of the record, after which nothing names those segments. A body that fits any batch has none.
-func (r *reclaimer) dropSegments(ctx context.Context, fence catalog.Fence, deleted catalog.WalkEntry) error {
-	if deleted.Value.Location().Size() <= min(r.limits.BatchShardBytes, minBatchBytes) {
+func (r *reclaimer) dropSegments(ctx context.Context, fence catalog.Fence, removed catalog.WalkEntry, bodyBytes int64) error {
+	if bodyBytes <= min(r.limits.BatchShardBytes, minBatchBytes) {
 		return nil
 	}
-	return r.config.Catalog.DropSegments(ctx, fence, catalog.GetBodyID(deleted))
+	return r.config.Catalog.DropSegments(ctx, fence, catalog.GetBodyID(removed))
 }

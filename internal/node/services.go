@@ -94,7 +94,9 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	s.Meter = usage.NewMeter(usage.MeterConfig{Transport: transport, View: view, RecordTraffic: view.RecordTraffic})
 	registry.MustRegister(s.Meter)
 	n.workers.Go(func() { s.Meter.RunFlushes(n.ctx) })
-	quotas := usage.NewQuotas(usage.QuotaConfig{Transport: transport, View: view, ListBucketUsage: s.Catalog.ListBucketUsage})
+	quotas := usage.NewQuotas(usage.QuotaConfig{
+		Transport: transport, View: view, ListBucketUsage: s.Catalog.ListBucketUsage, CountDeletedBytes: s.Catalog.CountDeletedBytes,
+	})
 	s.Replication = replication.New(replication.Config{
 		Agent: view, Objects: s.Objects, Catalog: s.Catalog.GetReplicationClient(), Outbox: s.Catalog.GetOutboxClient(), Reports: s.Catalog.ReportClient,
 		ListLosses: func(ctx context.Context, query archive.LossQuery) (archive.LossPage, error) {

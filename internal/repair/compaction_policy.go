@@ -136,6 +136,8 @@ type compactionPolicy struct {
 	table      extentTable
 	candidates map[record.ExtentID]*candidate
 	deferrals  map[record.ExtentID]deferral
+	// movingSlots has the slots of the extents that the last plan skipped for a run, so that each is read only once.
+	movingSlots map[record.ExtentID]clustermap.SlotRange
 	// idSamples tell the age of an extent from its ID. The first is the newest that is mergeDelay old.
 	idSamples []idSample
 	// mergeCursor is where the next look at the inefficient extents begins.
@@ -262,12 +264,13 @@ func (p *compactionPolicy) selectRequired(
 			due = append(due, descriptor)
 		}
 	}
-	// Deferred extents stay at the front of their list, and must not hide the others.
-	maxCount := maxCandidates + len(p.deferrals)
+	// Deferred and moving extents stay at the front of their list, and must not hide the others.
+	maxCount, isMoving := maxCandidates+len(p.deferrals), p.newMovingFilter(conditions)
 	for _, span := range []indexRange{
 		{class: catalog.ExtentsWithGarbage, lastRank: int((1 - garbageLimit) * catalog.LiveRankCount), maxCount: maxCount},
 		{class: catalog.ExtentsByWidth, lastRank: conditions.writableCount - 1, maxCount: maxCount},
 	} {
+		span.isExcluded = isMoving
 		if _, err := visitIndexed(p.table, span, visit); err != nil {
 			return nil, err
 		}
@@ -281,6 +284,26 @@ func (p *compactionPolicy) selectRequired(
 	}
 	sortEmptiestFirst(due)
 	return due, nil
+}
+
+// newMovingFilter returns an indexRange.isExcluded for the extents that a run is emptying.
+func (p *compactionPolicy) newMovingFilter(conditions compactionConditions) func(record.ExtentID) bool {
+	previous := p.movingSlots
+	if p.movingSlots = make(map[record.ExtentID]clustermap.SlotRange); !conditions.isRunActive {
+		return nil
+	}
+	return func(id record.ExtentID) bool {
+		slots, isKnown := previous[id]
+		if !isKnown {
+			descriptor, exists, _ := findExtent(p.table, id) // visitIndexed repeats the read, and returns its error
+			slots, isKnown = descriptor.Layout.Slots, exists
+		}
+		if !isKnown || !conditions.isMoving(slots) {
+			return false
+		}
+		p.movingSlots[id] = slots
+		return true
+	}
 }
 
 func (p *compactionPolicy) isAvailable(descriptor extent.Descriptor, conditions compactionConditions) bool {

@@ -36,6 +36,8 @@ type indexRange struct {
 	first    catalog.ExtentIndexEntry
 	lastRank int
 	maxCount int
+	// isExcluded, unless nil, selects entries that are neither visited nor counted.
+	isExcluded func(record.ExtentID) bool
 }
 
 func newWholeRange(class catalog.ExtentClass) indexRange {
@@ -57,13 +59,17 @@ func visitIndexed(
 			} else if count == span.maxCount {
 				return entry, nil
 			}
+			next = catalog.ExtentIndexEntry{Rank: entry.Rank, ID: entry.ID + 1}
+			if span.isExcluded != nil && span.isExcluded(entry.ID) {
+				continue
+			}
 			descriptor, exists, err := findExtent(table, entry.ID)
 			if err != nil {
 				return catalog.ExtentIndexEntry{}, err
 			} else if exists {
 				visit(descriptor)
 			}
-			next, count = catalog.ExtentIndexEntry{Rank: entry.Rank, ID: entry.ID + 1}, count+1
+			count++
 		}
 		if len(entries) < indexPageSize {
 			return catalog.ExtentIndexEntry{}, err

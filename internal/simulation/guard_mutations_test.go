@@ -180,6 +180,8 @@ func listGuardGroups() []guardGroup {
 			{"case !stored.IsIntact():", "case false:"},
 			{"storedDigest != digest", "false"},
 			{"fence.Run != 0 && receipt", "receipt"},
+			{"!r.needsBody && r.CheckCovers(source) == nil", "r.CheckCovers(source) == nil"},
+			{"r.CheckCovers(source) == nil && r.revision", "r.revision"},
 			{"receipt.CheckCovers(&entries[i]) == nil", "true"},
 		}},
 		{

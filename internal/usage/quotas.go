@@ -42,8 +42,8 @@ const (
 	claimLifetime = 15 * time.Second
 	// settleTimeout is how long a claim that fits only without other claims waits for their outcome.
 	settleTimeout = 2 * time.Second
-	// arbiterTimeout covers that and one more reading. A node that exceeds it is avoided for arbiterPenalty.
-	arbiterTimeout, arbiterPenalty = settleTimeout + 2*setTimeout, 10 * time.Second
+	// arbiterTimeout covers that and one more reading, with its count of deleted bytes. A node that exceeds it is avoided for arbiterPenalty.
+	arbiterTimeout, arbiterPenalty = settleTimeout + 3*setTimeout, 10 * time.Second
 )
 
 // ErrQuotaExceeded refuses a write.
@@ -55,13 +55,17 @@ type QuotaConfig struct {
 	View      clustermap.View
 	// ListBucketUsage reads a set's counters linearizably.
 	ListBucketUsage func(context.Context, clustermap.SetID, ...clustermap.BucketID) (catalog.SetUsageReport, error)
+	// CountDeletedBytes returns what a set's sources still count of the versions that it has deleted.
+	CountDeletedBytes func(context.Context, clustermap.SetID, clustermap.BucketID) (int64, error)
 }
 
 // Quotas admits a node's writes to buckets with a quota, and is the arbiter of some buckets. It works only while such writes arrive.
 type Quotas struct {
-	config          QuotaConfig
-	readings        wait.SharedCall[struct{}]
-	lastReadingTime time.Time // belongs to readCounters
+	config   QuotaConfig
+	readings wait.SharedCall[struct{}]
+	// These belong to readCounters.
+	lastReadingTime   time.Time
+	lastCountDuration time.Duration
 
 	mutex        sync.Mutex
 	ledgers      map[clustermap.BucketID]*ledger
@@ -227,11 +231,15 @@ func (q *Quotas) arbitrate(ctx context.Context, request claimRequest) error {
 		if isGranted && request.ID != 0 {
 			l.addClaim(request.ID, request.Bytes)
 		}
+		if !isGranted {
+			l.lastFullTime = time.Now()
+		}
+		mayCountDeleted := l.mayCountDeleted
 		q.mutex.Unlock()
 		if isGranted {
 			return nil
 		}
-		if request.Bytes > roomBytes || time.Now().After(deadline) {
+		if request.Bytes > roomBytes && !mayCountDeleted || time.Now().After(deadline) {
 			return fmt.Errorf("%w: it is %s (%d bytes), the versions and open uploads have %d, and this write has %d",
 				ErrQuotaExceeded, humanize.IBytes(uint64(request.QuotaBytes)), request.QuotaBytes, storedBytes, request.Bytes)
 		}

@@ -224,3 +224,25 @@ func TestQuotaHoldsThroughADecommission(t *testing.T) {
 		require.False(t, putObject(t, c.Servers[5], "excess"))
 	})
 }
+
+func TestDeleteOfAnUnmovedVersionMakesRoomAtOnce(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		const objectCount = 40
+		createLimitedBucket(c, objectCount)
+		for index := range objectCount {
+			require.True(t, putObject(t, c.GetGateway(), index))
+		}
+		c.RequireApplied(control.Request{Kind: control.KindPause})
+		start := c.ExecuteCommand(control.Request{Kind: control.KindDecommissionStart, Name: "pool-1"})
+		require.Equal(t, control.OperationApplied, start.State)
+		// The source's reclaimer runs between some of the rounds.
+		for index := range objectCount / 2 {
+			gateway := c.Servers[index%len(c.Servers)]
+			require.True(t, isAdmitted(t, gateway.SendS3Request(http.MethodDelete, fmt.Sprint("/limited/", index), nil)))
+			require.True(t, putObject(t, gateway, objectCount/2+index), "an overwrite")
+			require.True(t, putObject(t, gateway, fmt.Sprint("new-", index)))
+			require.False(t, putObject(t, gateway, "excess"))
+			time.Sleep(time.Second)
+		}
+	})
+}

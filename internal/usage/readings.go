@@ -28,6 +28,11 @@ type ledger struct {
 	// readBytes is the sum of the sets' counters in a reading that began at readTime, which is zero before the first.
 	readBytes int64
 	readTime  time.Time
+	// During a move, a source counts the versions that were deleted at their owner until it removes them. A reading
+	// subtracts those only within maxReadingAge of lastFullTime, when a write last lacked room, because that takes a scan.
+	// mayCountDeleted means that the last reading has omitted the subtraction.
+	lastFullTime    time.Time
+	mayCountDeleted bool
 	// claims has the writes that are being committed. claimedBytes is their sum.
 	claims       map[uint64]claim
 	claimedBytes int64
@@ -59,7 +64,8 @@ func (l *ledger) releaseClaim(id uint64, mayBeApplied bool) {
 
 // setCounters are the last that a set has reported.
 type setCounters struct {
-	bytes map[clustermap.BucketID]int64
+	bytes      map[clustermap.BucketID]int64
+	hasSources bool
 	// isCalled means that a call is in progress. isLate means that the last one has failed or exceeded setTimeout.
 	isCalled, isLate bool
 }
@@ -87,26 +93,73 @@ func (q *Quotas) waitForReading(ctx context.Context) error {
 // readCounters runs one call at a time. A set that does not answer accepts no writes either, so its previous counters stand in.
 func (q *Quotas) readCounters() {
 	sets := q.config.View.GetMap().ListLiveSets()
-	time.Sleep(time.Until(q.lastReadingTime.Add(minReadingInterval + time.Duration(len(sets))*time.Millisecond)))
+	// The sets scan for deleted versions for at most half of the time.
+	time.Sleep(time.Until(q.lastReadingTime.Add(minReadingInterval + time.Duration(len(sets))*time.Millisecond + 2*q.lastCountDuration)))
 	q.lastReadingTime = time.Now()
 	releasedBytes, answered := q.beginReading(sets)
 	select {
 	case <-answered:
 	case <-time.After(setTimeout):
 	}
+	storedBytes, owners, fullBuckets := q.sumCounters(releasedBytes)
+	countStartTime := time.Now()
+	deletedBytes := q.countDeletedBytes(owners, fullBuckets)
+	q.lastCountDuration = time.Since(countStartTime)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for _, counters := range q.sets {
-		counters.isLate = counters.isLate || counters.isCalled
-	}
 	for bucket, includedBytes := range releasedBytes {
 		l := q.ledgers[bucket]
-		l.readBytes, l.readTime, l.includedBytes = 0, q.lastReadingTime, includedBytes
-		for _, counters := range q.sets {
-			l.readBytes += counters.bytes[bucket]
-		}
+		l.readBytes, l.readTime, l.includedBytes = storedBytes[bucket]-deletedBytes[bucket], q.lastReadingTime, includedBytes
+		l.mayCountDeleted = len(owners) > 0 && !slices.Contains(fullBuckets, bucket)
 	}
 	q.isRefreshing = false
+}
+
+// sumCounters ends the calls of a reading of the keys of buckets. owners are the sets that have sources, and have answered.
+func (q *Quotas) sumCounters(buckets map[clustermap.BucketID]int64) (
+	storedBytes map[clustermap.BucketID]int64, owners []clustermap.SetID, fullBuckets []clustermap.BucketID,
+) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	storedBytes = map[clustermap.BucketID]int64{}
+	for set, counters := range q.sets {
+		counters.isLate = counters.isLate || counters.isCalled
+		if counters.hasSources && !counters.isLate && q.config.View.GetMap().GetFormatVersion() >= clustermap.FormatVersion6 {
+			owners = append(owners, set)
+		}
+		for bucket := range buckets {
+			storedBytes[bucket] += counters.bytes[bucket]
+		}
+	}
+	for bucket := range buckets {
+		if time.Since(q.ledgers[bucket].lastFullTime) < maxReadingAge {
+			fullBuckets = append(fullBuckets, bucket)
+		}
+	}
+	return storedBytes, owners, fullBuckets
+}
+
+// countDeletedBytes must follow the reading of the counters: a source gains no record, so they include all that it finds.
+// An owner that fails or is late counts as zero.
+func (q *Quotas) countDeletedBytes(owners []clustermap.SetID, buckets []clustermap.BucketID) map[clustermap.BucketID]int64 {
+	ctx, cancel := context.WithTimeout(context.Background(), setTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	var mutex sync.Mutex
+	deletedBytes := map[clustermap.BucketID]int64{}
+	for _, owner := range owners {
+		calls.Go(func() {
+			for _, bucket := range buckets {
+				if byteCount, err := q.config.CountDeletedBytes(ctx, owner, bucket); err == nil {
+					mutex.Lock()
+					deletedBytes[bucket] += byteCount
+					mutex.Unlock()
+				}
+			}
+		})
+	}
+	calls.Wait()
+	return deletedBytes
 }
 
 // beginReading calls sets, and returns the releasedBytes of each ledger. The channel is closed when those that are not late have answered.
@@ -160,7 +213,7 @@ func (q *Quotas) readSet(set clustermap.SetID, buckets []clustermap.BucketID, co
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if counters.isCalled, counters.isLate = false, err != nil || time.Since(startTime) > setTimeout; err == nil {
-		counters.bytes = map[clustermap.BucketID]int64{}
+		counters.bytes, counters.hasSources = map[clustermap.BucketID]int64{}, report.HasSources
 		for _, counted := range report.Buckets {
 			counters.bytes[counted.Bucket] = counted.CountBytes()
 		}

@@ -1,20 +1,17 @@
-# Open: a quota counts deleted versions until a move reaches them
+# A quota counted deleted versions until a move reached them
 
 **Found by** reading while quotas were written, and then by a model's test on real processes.
 
-**How it shows.** During a move, clients deleted and wrote in a bucket at its quota of 30 MiB. It ended with 10.4 MB listed and 31.2 MB counted, and every PUT got `QuotaExceeded`.
-Nothing is lost. The room returns as the move reaches the deleted versions, and a higher quota helps at once.
+**How it showed.** During a move, clients deleted and wrote in a bucket at its quota of 30 MiB. It ended with 10.4 MB listed and 31.2 MB counted, and every PUT got `QuotaExceeded`.
 
 **Cause.** A delete of a version that has not moved is a tombstone at the new owner. The sealed source counts the version until it removes it, and the quota is compared with the sum of all sets.
 
-**Not fixed.** The owner would have to subtract the version's size from its tombstone until the source has removed the record. That needs the size in each tombstone, which changes the record format,
-and a counter that survives a second handoff of the tombstone.
+**Fix.** From format version 6, a node that finds no room asks each owner for its deleted bytes. The owner scans the bucket for tombstones, and its sources measure the records that they still have.
+That follows the reading of the counters, and a source gains no record, so nothing is subtracted twice. Nothing is stored.
 
-**Test.** `TestKnownIssueQuotaCountsDeletedVersionsUntilAMoveReachesThem`, an expected failure.
+**Rejected.** A size in each tombstone, or in their index: a source removes a deleted record against a read-only receipt, so the owner would never learn when to stop subtracting it.
 
-**Two more designs, rejected by reading.**
+**Cost.** At its quota during a move, a bucket's writes wait for up to 0.3 s more, and its owners' leaders scan for up to half of the time.
+A scan that ends early subtracts too little, and the rest counts until the [source removes it](bug-source-keeps-deleted-versions.md). `bucket usage` subtracts nothing.
 
-| Design | Why not |
-|---|---|
-| The owner keeps the size in its index of tombstones, and subtracts it | A source removes a deleted record against a read-only receipt, so the owner never learns when to stop. The bucket would count too little for the rest of the run. It needs one more log entry at the target for each batch with a deleted version. |
-| The reclaimer also works in the slots of a run | It rescans a whole range, at 20,000 records a second, whenever the range has a new tombstone. Its removals would also void the walk's spans. |
+**Test.** `TestDeleteOfAnUnmovedVersionMakesRoomAtOnce`.

@@ -1,19 +1,21 @@
-# Open: tiering frees no space on a set that has diverted its writes
+# Tiering freed no space on a sealed source, and an empty tier could not be removed
 
-**Found by** a model testing tiers, on real processes.
+**Found by** models testing tiers, on real processes.
 
-**How it shows.** A full pool diverts its writes, and a rule then tiers its versions. They are listed in the tier, but the pool stays full. Nothing is lost, and a delete frees the space.
+**How it showed.** A full pool diverted its writes, and a rule then tiered its versions. The pool stayed full.
+After a stopped decommission, all versions went from WARM to COLD, and `tier remove WARM` was still refused.
 
-**Cause.** The transition is a revision at the new owner. The sealed source keeps its record and body, because its reclaimer removes only what has a tombstone.
+**Cause.** The transition is a revision at the new owner. The sealed source kept its record, with the body or the former tier, because its reclaimer removed only what has a tombstone.
 
-**Not fixed.** The owner's revision covers the source's record, but is counted only once that record is imported, so removing it on the receipt alone would falsify the counts.
-The reclaimer would have to take the walk's steps outside a run, and learn of transitions, which no count shows it. That adds a path that removes live records, and was not attempted.
+**Fix.** From format version 6, the reclaimer asks the owner for its index of uncounted revisions. It removes each record for which the owner's receipt shows a later revision that needs no body.
+It then imports the owner's own revision, which makes the owner count the version and drop it from the index. So the work follows the number of transitions, and needs no scan and no new log entry.
 
-Two designs were rejected by reading, without a run:
+An earlier design was rejected because records would move after a stop, and a tier scrub could miss them. Here the owner already holds the record, and its scrub visits it.
 
-| Design | Why not |
-|---|---|
-| The reclaimer imports the record without its location, and removes it against the receipt | Records would move after a stop and without a command. A tier scrub repeats itself only after a run or a handoff, so it could miss such a version. |
-| The source keeps the record and drops its location | It needs a new log entry, and the walk takes no locks only because a sealed record keeps its body. |
+**Cost.** One query for each sealed range every 5 s, while a tier exists. A version is counted by no set between the two steps.
+If the source's leader fails between them and the slot has a second source, that lasts until a run ends both.
 
-**Test.** `TestKnownIssueSealedSourceKeepsTheBodyOfATieredVersion`, an expected failure.
+**Left.** A record stays until a run if its revision lies on another source, after a second handoff. So does a former owner's revision, if the first source was reclaimed before it.
+
+**Tests.** `TestSourceRemovesTheRecordsThatTheOwnerHasTiered`, `TestOwnerCountsARevisionWhoseReclaimWasInterrupted`, `TestVersionOfTwoSourcesIsCountedOnceWhileTheyReclaimIt`,
+and `TestOnlyALaterRevisionWithoutABodySupersedesARecord` with two mutations.

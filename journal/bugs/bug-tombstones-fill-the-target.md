@@ -26,5 +26,8 @@ Admitting every import into slots with tombstones: one delete in each range woul
 **Cost.** A target that new versions have filled refuses deletes of unmoved versions with 507, until versions that it holds are deleted or it has more room. Markers are refused earlier than before.
 After a range with long deleted keys has moved, the leader scans its partition once.
 
+**Left.** In a harsher test, clients also purged the full target's own versions during the move. In 2 of 3 runs a replica stopped, and no request got 503.
+The one that I traced was a follower that needed a second snapshot while its former tables were still pinned. It reopened within a second.
+
 **Tests.** `TestDeletesOfUnmovedVersionsLeaveAFullOwnerItsReserve`, `TestRunCompletesIfTombstonesHaveFilledItsTarget`, `TestFullTargetTakesNoMoreRecordsThanItsTombstonesFree`, `TestFullOwnerTakesTheTombstonesOfItsOwnRecords`,
 `TestTombstonesOfLongKeysAreListedInsteadOfIndexed` with two mutations, `TestLevelIsCriticalBeforeTheRoomForACopyIsGone` and `TestPinnedTablesAreNoRoomForWrites`.

@@ -72,3 +72,13 @@ func (c *PeerClient) DropSource(ctx context.Context, fence catalog.Fence) error 
 func (c *PeerClient) ReadVersion(ctx context.Context, request *catalog.GetRequest) (*catalog.Version, error) {
 	return (&ObjectClient{router: c.router}).GetVersion(ctx, request)
 }
+
+// MeasureRecords sends catalog.OpMeasureRecords.
+func (c *PeerClient) MeasureRecords(ctx context.Context, source clustermap.SetID, keys []byte) (int64, error) {
+	reply, err := c.callSet(ctx, source, rpc.ClassInteractive, catalog.OpMeasureRecords, keys)
+	if err != nil {
+		return 0, err
+	}
+	r := codec.NewReader(reply)
+	return r.Size(), r.Finish()
+}

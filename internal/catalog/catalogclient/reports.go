@@ -16,6 +16,11 @@ func (c *ReportClient) ListBucketUsage(ctx context.Context, set clustermap.SetID
 	return callSetJSON[catalog.SetUsageReport](ctx, c.router, set, catalog.OpListBucketUsage, catalog.UsageRequest{Buckets: buckets})
 }
 
+// CountDeletedBytes sends catalog.OpCountDeletedBytes, which needs format version 6.
+func (c *ReportClient) CountDeletedBytes(ctx context.Context, set clustermap.SetID, bucket clustermap.BucketID) (int64, error) {
+	return callSetJSON[int64](ctx, c.router, set, catalog.OpCountDeletedBytes, bucket)
+}
+
 // HasLostEntries reports linearizably whether a set may have lost log entries, and has not released its kept extents since.
 func (c *ReportClient) HasLostEntries(ctx context.Context, set clustermap.SetID) (bool, error) {
 	return callSetJSON[bool](ctx, c.router, set, catalog.OpHasLostEntries, struct{}{})

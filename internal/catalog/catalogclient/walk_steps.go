@@ -2,6 +2,7 @@ package catalogclient
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"slices"
 
@@ -90,6 +91,19 @@ func (c *WalkClient) CountTombstones(
 	ctx context.Context, set clustermap.SetID, slots clustermap.SlotRange,
 ) (int64, error) {
 	return callSetJSON[int64](ctx, c.router, set, catalog.OpCountTombstones, slots)
+}
+
+// ListRevisions sends catalog.OpListRevisions, which needs format version 6.
+func (c *WalkClient) ListRevisions(ctx context.Context, query catalog.RevisionQuery) (catalog.RevisionPage, error) {
+	payload, err := json.Marshal(query)
+	if err != nil {
+		return catalog.RevisionPage{}, err
+	}
+	reply, err := c.callSet(ctx, query.Fence.Target, rpc.ClassBulk, catalog.OpListRevisions, payload)
+	if err != nil {
+		return catalog.RevisionPage{}, err
+	}
+	return catalog.DecodeRevisionPage(reply)
 }
 
 // Remove removes from the source, in one log entry, exactly those entries that their

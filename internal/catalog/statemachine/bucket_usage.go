@@ -199,3 +199,17 @@ func serveListBucketUsage(s *Store, request catalog.UsageRequest) (report catalo
 	})
 	return report, err
 }
+
+func serveMeasureRecords(s *Store, payload []byte) ([]byte, error) {
+	keys, err := catalog.DecodeKeys(payload)
+	if err != nil {
+		return nil, err
+	}
+	var usage catalog.BucketUsage
+	err = s.GetLocalReader().VisitCountedRecords(keys, func(key record.Key, value record.Value, isCounted bool) {
+		if isCounted || key.Kind() == record.KindPart {
+			addRecordUsage(&usage, key.Kind(), value, value.VersionCounts(key.Kind()), 1)
+		}
+	})
+	return codec.AppendUvarint(nil, usage.CountBytes()), err
+}

@@ -37,6 +37,7 @@ func FuzzDecodeMessages(f *testing.F) {
 	f.Add((&progress{formatVersion: clustermap.BaseFormatVersion, appliedIndex: 1}).encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		requireRoundTrip(t, data, decodeProgress, (*progress).encode)
+		_, _ = catalog.DecodeRevisionPage(data)
 		if fence, entries, err := catalog.DecodeWalkRequest(data); err == nil {
 			for _, entry := range entries {
 				require.True(t, fence.Slots.Contains(entry.Value.Slot()))

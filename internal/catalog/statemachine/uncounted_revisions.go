@@ -2,14 +2,23 @@ package statemachine
 
 import (
 	"bytes"
+	"slices"
 
+	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
 // A version is counted by one set. The owner's revision of a version that is still on a source shows this by its lack of a
 // location, unless the version is empty or tiered. From format version 4, an index lists those revisions until the
-// walk imports the source's record. The index affects only the counters.
+// walk or the source's reclaimer imports the version. The index affects only the counters, and what the reclaimer looks at.
+
+// A page of revisions ends after maxRevisionPageKeys of the index, or with records of maxRevisionPageBytes.
+const (
+	maxRevisionPageKeys  = 1024
+	maxRevisionPageBytes = 1 << 20
+)
 
 func encodeUncountedKey(key record.Key) []byte { return append([]byte{prefixUncountedIndex}, key...) }
 
@@ -65,4 +74,50 @@ func (a *applyContext) countRevisionsWithoutSources(slots clustermap.SlotRange) 
 			a.setUncounted(key, value, false)
 		}
 	}
+}
+
+func serveListRevisions(s *Store, payload []byte) ([]byte, error) {
+	var query catalog.RevisionQuery
+	if err := codec.DecodeJSON(payload, &query); err != nil {
+		return nil, err
+	}
+	fence, page := query.Fence, catalog.RevisionPage{}
+	err := s.readView(func(view *reader) error {
+		if err := view.state.checkTargetFence(fence, nil); err != nil {
+			return err
+		}
+		page.HasOneSource = !slices.ContainsFunc(view.state.Slots.GetStates(fence.Slots), func(state catalog.SlotState) bool {
+			return !slices.Equal(state.Sources, []clustermap.Source{fence.Source})
+		})
+		partition := byte(record.GetPartition(fence.Slots.First))
+		lower := []byte{prefixUncountedIndex, partition}
+		if len(query.After) > 0 {
+			lower = encodeUncountedKey(record.GetSuccessor(query.After))
+		}
+		keyCount, byteCount := 0, 0
+		view.scan(lower, []byte{prefixUncountedIndex, partition + 1}, func(indexKey, _ []byte) bool {
+			key := record.Key(bytes.Clone(indexKey[1:]))
+			if value := view.getStored(key); value.IsLive() && value.IsIntact() && fence.Slots.Contains(value.Slot()) {
+				page.Entries = append(page.Entries, catalog.WalkEntry{Key: key, Value: value.WithoutLocation()})
+				byteCount += len(key) + len(value.Bytes())
+			}
+			if keyCount++; keyCount == maxRevisionPageKeys || byteCount >= maxRevisionPageBytes {
+				page.After = key
+			}
+			return page.After == nil
+		})
+		return nil
+	})
+	return page.Encode(fence), err
+}
+
+// VisitCountedRecords is VisitRecords, but visit may keep key. isCounted is false for a revision of a version that another set counts.
+func (s LocalReader) VisitCountedRecords(keys []record.Key, visit func(key record.Key, value record.Value, isCounted bool)) error {
+	return s.store.readView(func(view *reader) error {
+		view.visitStored(keys, func(key record.Key, value record.Value) bool {
+			visit(bytes.Clone(key), value, value.VersionCounts(key.Kind()).Versions > 0 && !view.isListedAsUncounted(key, value))
+			return true
+		})
+		return nil
+	})
 }

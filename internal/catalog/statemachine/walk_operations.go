@@ -15,6 +15,10 @@ func getWalkOperation(op catalog.Opcode) operation {
 		}
 	case catalog.OpReadReceipts:
 		return operation{query: serveReadReceipts}
+	case catalog.OpListRevisions:
+		return operation{query: serveListRevisions}
+	case catalog.OpMeasureRecords:
+		return operation{query: serveMeasureRecords}
 	case catalog.OpCountTombstones:
 		return operation{leaderQuery: newJSONQuery(serveCountTombstones)}
 	case catalog.OpRemove:

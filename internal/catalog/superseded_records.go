@@ -1,0 +1,45 @@
+package catalog
+
+import (
+	"github.com/poolstore/poolstore/internal/codec"
+	"github.com/poolstore/poolstore/internal/record"
+)
+
+// The queries about the records of a source that their owner has deleted or superseded. They need format version 6.
+const (
+	// OpListRevisions takes a RevisionQuery, and replies with a RevisionPage.
+	OpListRevisions Opcode = 130 + iota
+	// OpCountDeletedBytes takes a bucket's ID. It replies with the bytes that the set's sources count for the bucket, and
+	// for which the set has tombstones. The count is a lower bound, because the set stops it after a timeout.
+	OpCountDeletedBytes
+	// OpMeasureRecords takes the sorted input of DecodeKeys, and replies with what those records add to BucketUsage.CountBytes.
+	OpMeasureRecords
+)
+
+// RevisionQuery asks an owner for its tiered or empty revisions of versions that a source still counts.
+type RevisionQuery struct {
+	Fence Fence      `json:"Fence"`
+	After record.Key `json:"After"`
+}
+
+// RevisionPage has the owner's records without their locations.
+type RevisionPage struct {
+	Entries []WalkEntry
+	// After continues the query. It is empty at the end.
+	After record.Key
+	// HasOneSource means that the slots of the fence have no source but the fence's.
+	HasOneSource bool
+}
+
+// Encode returns the reply to a query with fence.
+func (p *RevisionPage) Encode(fence Fence) []byte {
+	return append(codec.AppendBool(codec.AppendBytes(nil, p.After), p.HasOneSource), EncodeWalkRequest(fence, p.Entries)...)
+}
+
+// DecodeRevisionPage reads what RevisionPage.Encode wrote. The result aliases reply.
+func DecodeRevisionPage(reply []byte) (RevisionPage, error) {
+	r := codec.NewReader(reply)
+	page := RevisionPage{After: r.Bytes(), HasOneSource: r.Bool()}
+	page.Entries = ReadWalkEntries(r, ReadFence(r))
+	return page, r.Finish()
+}
