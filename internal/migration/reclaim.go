@@ -241,8 +241,10 @@ func (r *reclaimer) removeSupersededPage(ctx context.Context, fence catalog.Fenc
 		err = r.removeUnlessArchiveIsLate(ctx, fence, entries, receipts)
 	}
 	revisions := slices.DeleteFunc(page.Entries, func(revision catalog.WalkEntry) bool {
-		stored := sealed[string(revision.Key)]
-		return stored == nil && !page.HasOneSource || stored != nil && !(stored.isRemoved && stored.isCounted)
+		if stored := sealed[string(revision.Key)]; stored != nil {
+			return !stored.isRemoved || !stored.isCounted
+		}
+		return !page.HasOneSource
 	})
 	if err == nil && len(revisions) > 0 {
 		_, err = r.config.Catalog.Import(ctx, fence, revisions)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -220,7 +221,7 @@ func (q *Quotas) arbitrate(ctx context.Context, request claimRequest) error {
 	q.mutex.Lock()
 	l := q.getLedger(request.Bucket)
 	q.mutex.Unlock()
-	for deadline := time.Now().Add(settleTimeout); ; {
+	for deadline, previousBytes := time.Now().Add(settleTimeout), int64(math.MaxInt64); ; {
 		if err := q.waitForReading(ctx); err != nil {
 			return err
 		}
@@ -234,12 +235,16 @@ func (q *Quotas) arbitrate(ctx context.Context, request claimRequest) error {
 		if !isGranted {
 			l.lastFullTime = time.Now()
 		}
-		mayCountDeleted := l.mayCountDeleted
+		// In a move, a reading can count a version that a source is just removing. So a refusal needs a next one that is no lower.
+		mayBeTooHigh := l.hasSources && (!l.hasSubtractedDeleted || storedBytes < previousBytes)
+		if l.hasSubtractedDeleted {
+			previousBytes = storedBytes
+		}
 		q.mutex.Unlock()
 		if isGranted {
 			return nil
 		}
-		if request.Bytes > roomBytes && !mayCountDeleted || time.Now().After(deadline) {
+		if request.Bytes > roomBytes && !mayBeTooHigh || time.Now().After(deadline) {
 			return fmt.Errorf("%w: it is %s (%d bytes), the versions and open uploads have %d, and this write has %d",
 				ErrQuotaExceeded, humanize.IBytes(uint64(request.QuotaBytes)), request.QuotaBytes, storedBytes, request.Bytes)
 		}

@@ -30,9 +30,8 @@ type ledger struct {
 	readTime  time.Time
 	// During a move, a source counts the versions that were deleted at their owner until it removes them. A reading
 	// subtracts those only within maxReadingAge of lastFullTime, when a write last lacked room, because that takes a scan.
-	// mayCountDeleted means that the last reading has omitted the subtraction.
-	lastFullTime    time.Time
-	mayCountDeleted bool
+	lastFullTime                     time.Time
+	hasSources, hasSubtractedDeleted bool // as of the last reading
 	// claims has the writes that are being committed. claimedBytes is their sum.
 	claims       map[uint64]claim
 	claimedBytes int64
@@ -109,8 +108,8 @@ func (q *Quotas) readCounters() {
 	defer q.mutex.Unlock()
 	for bucket, includedBytes := range releasedBytes {
 		l := q.ledgers[bucket]
-		l.readBytes, l.readTime, l.includedBytes = storedBytes[bucket]-deletedBytes[bucket], q.lastReadingTime, includedBytes
-		l.mayCountDeleted = len(owners) > 0 && !slices.Contains(fullBuckets, bucket)
+		l.readBytes, l.readTime, l.includedBytes = max(storedBytes[bucket]-deletedBytes[bucket], 0), q.lastReadingTime, includedBytes
+		l.hasSources, l.hasSubtractedDeleted = len(owners) > 0, slices.Contains(fullBuckets, bucket)
 	}
 	q.isRefreshing = false
 }

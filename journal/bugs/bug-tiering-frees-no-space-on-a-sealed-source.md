@@ -17,5 +17,7 @@ If the source's leader fails between them and the slot has a second source, that
 
 **Left.** A record stays until a run if its revision lies on another source, after a second handoff. So does a former owner's revision, if the first source was reclaimed before it.
 
+**Review.** Another model read the change, and found no fault.
+
 **Tests.** `TestSourceRemovesTheRecordsThatTheOwnerHasTiered`, `TestOwnerCountsARevisionWhoseReclaimWasInterrupted`, `TestVersionOfTwoSourcesIsCountedOnceWhileTheyReclaimIt`,
 and `TestOnlyALaterRevisionWithoutABodySupersedesARecord` with two mutations.
