@@ -33,12 +33,13 @@ func (d *decision) checkSettings(settings *settings.Settings) error {
 	if d.bucket != nil && !hasSameRules(d.bucket, settings) {
 		return errRulesChanged
 	}
-	if config := settings.GetTier(d.tier); d.tier == "" || config != nil && d.isSameTier(config) {
-		return nil
-	} else if settings.IsTierPaused(d.tier) {
-		return errTierPaused
+	if config := settings.GetTier(d.tier); d.tier != "" && (config == nil || !d.isSameTier(config)) {
+		if settings.IsTierPaused(d.tier) {
+			return errTierPaused
+		}
+		return errTierChanged
 	}
-	return errTierChanged
+	return nil
 }
 
 // writeGuarded calls write with the revision of settings in which d holds. The owner refuses any revision but its
