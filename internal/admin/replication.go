@@ -118,6 +118,7 @@ func (c *Client) RepairReplication(ctx context.Context, bucket string) error {
 // CompareSites compares all keys of a bucket at both sites. It calls observe with the sum so far after each range.
 func (c *Client) CompareSites(ctx context.Context, bucket string, observe func(replication.Comparison)) (sum replication.Comparison, _ error) {
 	sum.Differences = []replication.Difference{}
+	var damage *replication.DamageCursor
 	for isFirst := true; isFirst || sum.Next != ""; isFirst = false {
 		part, err := queryRoute[replication.Comparison](ctx, c, routeReplicationCompare, replication.CompareRequest{Bucket: bucket, After: sum.Next})
 		if err != nil {
@@ -127,8 +128,32 @@ func (c *Client) CompareSites(ctx context.Context, bucket string, observe func(r
 		sum.PendingKeyCount, sum.DifferingKeyCount = sum.PendingKeyCount+part.PendingKeyCount, sum.DifferingKeyCount+part.DifferingKeyCount
 		sum.Differences = append(sum.Differences, part.Differences[:min(len(part.Differences), maxListedDifferences-len(sum.Differences))]...)
 		observe(sum)
+		damage = part.NextDamage
+	}
+	for damage != nil {
+		part, err := queryRoute[replication.Comparison](ctx, c, routeReplicationCompare, replication.CompareRequest{Bucket: bucket, Damage: damage})
+		if damage = part.NextDamage; err != nil {
+			return sum, err
+		}
+		for _, difference := range part.Differences {
+			addDamagedVersion(&sum, difference)
+		}
 	}
 	return sum, nil
+}
+
+// addDamagedVersion adds a difference that names one version, unless sum has it already.
+func addDamagedVersion(sum *replication.Comparison, damaged replication.Difference) {
+	index := slices.IndexFunc(sum.Differences, func(listed replication.Difference) bool { return listed.Key == damaged.Key })
+	if index < 0 {
+		sum.DifferingKeyCount, sum.VersionCount = sum.DifferingKeyCount+1, max(0, sum.VersionCount-1)
+		if len(sum.Differences) < maxListedDifferences {
+			sum.Differences = append(sum.Differences, damaged)
+		}
+	} else if listed := &sum.Differences[index]; len(listed.Changed) < replication.MaxNamedVersions &&
+		!slices.Contains(slices.Concat(listed.OnlyAtPrimary, listed.OnlyAtReplica, listed.Changed), damaged.Changed[0]) {
+		listed.Changed = append(listed.Changed, damaged.Changed[0])
+	}
 }
 
 // PromotionOptions are the flags of `replication promote`.

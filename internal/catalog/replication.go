@@ -23,6 +23,8 @@ const (
 	OpMirrorDeletes
 	// OpDropMirroredBody marks a replica's body as lost. Its payload is the link(8) and the version's sequence.
 	OpDropMirroredBody
+	// OpDeleteQuarantined deletes the replica's version that a quarantine has a copy of, from format version 6. It has the same payload.
+	OpDeleteQuarantined
 )
 
 const (
@@ -115,6 +117,7 @@ type PendingChanges struct {
 	DeletedIDs      []string          `json:"deleted_ids"`
 	CreatedVersions []record.Sequence `json:"created_versions,omitempty"`
 	IsTruncated     bool              `json:"is_truncated,omitempty"`
+	HasResync       bool              `json:"has_resync,omitempty"`
 }
 
 // MirrorVersions makes Versions follow Anchor in a replica's history, in that order and with these tags and locks. It deletes no other version.

@@ -47,6 +47,8 @@ type Bucket struct {
 	Replication   *Replication       `json:"Replication,omitempty"`   // likewise
 	Mirror        *Mirror            `json:"Mirror,omitempty"`        // likewise
 	Access        BucketAccess       `json:"Access,omitzero"`
+
+	ReplicationHistory ReplicationHistory `json:"ReplicationHistory,omitzero"` // from format version 6
 }
 
 // ObjectLock is a bucket's Object Lock configuration.

@@ -1,17 +1,29 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"slices"
+
+	"github.com/poolstore/poolstore/internal/archive"
+	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
-// maxNamedVersions bounds the IDs in one Difference.
-const maxNamedVersions = 10
+// MaxNamedVersions bounds the IDs in one Difference.
+const MaxNamedVersions = 10
 
 // CompareRequest asks for the comparison of the keys after After.
 type CompareRequest struct {
 	Bucket string `json:"bucket"`
 	After  string `json:"after"`
+	// Damage, from format version 6, asks for the comparison of listed losses instead.
+	Damage *DamageCursor `json:"damage,omitempty"`
+}
+
+// DamageCursor names a page of the versions that one site lists as lost.
+type DamageCursor struct {
+	IsAtReplica bool              `json:"is_at_replica"`
+	Page        archive.LossQuery `json:"page"`
 }
 
 // Comparison is the result for a range of keys.
@@ -23,6 +35,8 @@ type Comparison struct {
 	DifferingKeyCount int64        `json:"differing_keys"`
 	Differences       []Difference `json:"differences"`
 	Next              string       `json:"next,omitempty"` // the After of the next range
+	// NextDamage is the Damage of the next request, from the last range on. Those requests can name a key again.
+	NextDamage *DamageCursor `json:"next_damage,omitempty"`
 }
 
 // Difference describes a key that differs although no change of it is pending. If it names no version, only their order differs.
@@ -30,7 +44,7 @@ type Difference struct {
 	Key           string   `json:"key"`
 	OnlyAtPrimary []string `json:"only_at_primary,omitempty"`
 	OnlyAtReplica []string `json:"only_at_replica,omitempty"`
-	Changed       []string `json:"changed,omitempty"` // in their tags, lock, metadata or checksum, or by a body that the replica has lost
+	Changed       []string `json:"changed,omitempty"` // in their tags, lock, metadata or checksum, or by a body that one site has lost
 }
 
 // Compare compares a range of a bucket's keys at both sites. It changes nothing, and runs at either.
@@ -43,6 +57,9 @@ func (s *Service) Compare(ctx context.Context, request CompareRequest) (Comparis
 	if err != nil {
 		return Comparison{}, err
 	}
+	if request.Damage != nil {
+		return s.compareDamage(ctx, bucket, pair, *request.Damage)
+	}
 	compared, err := pair.compareKeyRange(ctx, request.After)
 	if err != nil {
 		return Comparison{}, err
@@ -54,12 +71,49 @@ func (s *Service) Compare(ctx context.Context, request CompareRequest) (Comparis
 		return err
 	})
 	result := Comparison{KeyCount: compared.keyCount, VersionCount: compared.versionCount, Next: compared.next}
+	if result.Next == "" && s.hasFormat6() {
+		result.NextDamage = &DamageCursor{Page: archive.LossQuery{Set: 1}}
+	}
 	for index, difference := range differences {
 		if arePending[index] {
 			result.PendingKeyCount++
 		} else if difference != nil {
 			result.DifferingKeyCount, result.Differences = result.DifferingKeyCount+1, append(result.Differences, *difference)
 		}
+	}
+	return result, err
+}
+
+// compareDamage names the versions of one page whose bodies are damaged at only one site. A site below format version 6 reports no damage.
+func (s *Service) compareDamage(ctx context.Context, bucket *clustermap.Bucket, pair *bucketPair, cursor DamageCursor) (result Comparison, _ error) {
+	peer, err := callSite[description](ctx, cmp.Or(pair.primary.site, pair.replica.site), routeDescribe, describeRequest{Bucket: bucket.Replication.Peer.Name})
+	if err != nil {
+		return result, err
+	}
+	findDamage := func(reader *bucketReader, query damageQuery) (damagePage, error) {
+		if reader.site != nil && !peer.hasFormat6() || query.Page.Set == 0 && len(query.Versions) == 0 {
+			return damagePage{}, nil
+		}
+		return reader.findDamagedBodies(ctx, query)
+	}
+	listing, other := &pair.primary, &pair.replica
+	if cursor.IsAtReplica {
+		listing, other = other, listing
+	}
+	page, err := findDamage(listing, damageQuery{Page: cursor.Page})
+	if err != nil {
+		return result, err
+	}
+	shared, err := findDamage(other, damageQuery{Versions: page.Versions})
+	for _, name := range page.Versions {
+		if !slices.Contains(shared.Versions, name) {
+			result.Differences = append(result.Differences, Difference{Key: name.Key, Changed: []string{name.ID}})
+		}
+	}
+	if page.Next.Set != 0 {
+		result.NextDamage = &DamageCursor{cursor.IsAtReplica, page.Next}
+	} else if !cursor.IsAtReplica {
+		result.NextDamage = &DamageCursor{true, archive.LossQuery{Set: 1}}
 	}
 	return result, err
 }
@@ -94,7 +148,7 @@ func (p *bucketPair) compareKey(ctx context.Context, key string) (_ *Difference,
 }
 
 func listIDs(entries []historyEntry) (ids []string) {
-	for _, entry := range entries[:min(len(entries), maxNamedVersions)] {
+	for _, entry := range entries[:min(len(entries), MaxNamedVersions)] {
 		ids = append(ids, entry.ID)
 	}
 	return ids

@@ -18,15 +18,31 @@ import (
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
-// A primary's coordinator is the leader of the set that owns the bucket's empty key. It probes the other site, attaches it after
-// a forced promotion, and runs the scans. Two coordinators at once, as after a failover, only repeat each other's work.
+// A bucket's coordinator is the leader of the set that owns the bucket's empty key. At a primary, it probes the other site, attaches it
+// after a forced promotion, and runs the scans. At either site, it finishes a logged pairing, and a promotion that is committed or cancelled.
+// Two coordinators at once, as after a failover, only repeat each other's work.
+
+// roleState is the part of a bucket's state on which a change of role depends.
+type roleState struct {
+	role            clustermap.ReplicationRole
+	link, stopToken uint64
+	isPairing       bool
+}
 
 // coordination is the state of a bucket for which a coordinator runs. Any change starts a new one.
 type coordination struct {
-	bucket       clustermap.BucketID
-	role         clustermap.ReplicationRole
-	link, scanID uint64
-	isDetached   bool
+	roleState
+	bucket                  clustermap.BucketID
+	scanID                  uint64
+	isDetached, isCancelled bool
+}
+
+func newCoordination(bucket *clustermap.Bucket) coordination {
+	state := cmp.Or(bucket.Replication, &clustermap.Replication{})
+	return coordination{
+		roleState{state.Role, state.Link, state.StopToken, state.Pairing != nil},
+		bucket.ID, state.ScanID, state.IsDetached, bucket.ReplicationHistory.HasEnded(state.StopToken),
+	}
 }
 
 // RunSet coordinates the buckets of a set, and removes its expired fences, until ctx ends.
@@ -68,8 +84,9 @@ func (s *Service) getCoordinatingSet(bucket clustermap.BucketID) clustermap.SetI
 func (s *Service) listCoordinated(set clustermap.SetID) map[coordination]*clustermap.Bucket {
 	due := map[coordination]*clustermap.Bucket{}
 	for _, bucket := range s.config.Agent.GetSettings().ListBuckets() {
-		if state := bucket.Replication; state != nil && state.Role != clustermap.RoleReplica && s.getCoordinatingSet(bucket.ID) == set {
-			due[coordination{bucket.ID, state.Role, state.Link, state.ScanID, state.IsDetached}] = bucket
+		if state := bucket.Replication; state != nil && (state.Role != clustermap.RoleReplica || state.StopToken != 0 || state.Pairing != nil) &&
+			s.getCoordinatingSet(bucket.ID) == set {
+			due[newCoordination(bucket)] = bucket
 		}
 	}
 	return due
@@ -86,7 +103,22 @@ func (s *Service) coordinateBucket(ctx context.Context, set clustermap.SetID, bu
 			})
 		})
 	}
-	s.repeatUntilDone(ctx, "bucket "+bucket.Name, bucket, interval, func() (bool, error) { return false, s.probePeer(ctx, bucket) })
+	step := s.probePeer
+	switch state := bucket.Replication; {
+	case isCheckingEmptiness(bucket):
+		step = func(ctx context.Context, bucket *clustermap.Bucket) error {
+			_, err := s.finishEmptinessCheck(ctx, s.nameBucket(bucket))
+			return err
+		}
+	case state.Pairing != nil:
+		step = s.finishPairing
+	case state.Role == clustermap.RoleReplica:
+		step = s.watchPromotion
+	}
+	if isOfRequest := bucket.Replication.Pairing != nil || bucket.Replication.Role == clustermap.RoleReplica; isOfRequest && wait.Sleep(ctx, probeInterval) != nil {
+		return // the request has finished its work
+	}
+	s.repeatUntilDone(ctx, "bucket "+bucket.Name, bucket, interval, func() (bool, error) { return false, step(ctx, bucket) })
 }
 
 // repeatUntilDone calls step after each interval, and reports its error once it has failed for reportDelay.
@@ -117,25 +149,57 @@ func (s *Service) repeatUntilDone(ctx context.Context, subject string, bucket *c
 func (s *Service) probePeer(ctx context.Context, bucket *clustermap.Bucket) error {
 	local := bucket.Replication
 	site, peer, err := s.describePeer(ctx, bucket, false)
+	if local.Role == clustermap.RoleStopped && peer.Bucket == local.Peer && peer.Replication == nil && peer.History.HasEnded(local.StopToken) &&
+		!hasTakenWrites(findLastState(nil, peer.History, s.nameBucket(bucket))) { // the replica has deleted its configuration during its promotion
+		return s.updateReplication(ctx, bucket, func(state *clustermap.Replication) { state.Role, state.StopToken = clustermap.RolePrimary, 0 })
+	}
 	if err != nil {
 		return err
 	}
 	remote := peer.Replication
 	switch {
 	case remote.Role == clustermap.RoleReplica && remote.Link == local.Link && local.IsDetached:
-		return s.updateReplication(ctx, bucket, func(state *clustermap.Replication) { state.IsDetached = false; requestScan(state) })
+		return s.updateReplication(ctx, bucket, func(state *clustermap.Replication) {
+			state.IsDetached, state.IsDiverged = false, state.IsDiverged && peer.hasFormat6()
+			requestScan(state)
+		})
 	case remote.Role != clustermap.RoleReplica && remote.Generation > local.Generation && local.Role != clustermap.RoleFenced:
 		return s.updateReplication(ctx, bucket, func(state *clustermap.Replication) { state.Role, state.StopToken = clustermap.RoleFenced, 0 })
-	case local.IsDetached && local.Role == clustermap.RolePrimary && remote.Generation < local.Generation:
+	case !local.IsDetached || local.Role != clustermap.RolePrimary:
+	case remote.Generation < local.Generation:
 		if _, err := callSite[struct{}](ctx, site, routeAttach, s.newAttachRequest(bucket, local)); err != nil {
 			return err
 		}
 		return s.probePeer(ctx, bucket)
-	case local.IsDetached && local.Role == clustermap.RolePrimary && remote.Role == clustermap.RoleReplica:
-		// A planned promotion had made it the replica of a generation that never began.
-		return s.updateReplication(ctx, bucket, func(state *clustermap.Replication) { state.Generation, state.Link = remote.Generation+1, drawID() })
+	// A planned promotion had made it the replica of a generation that never began, or both sites have the same generation.
+	// The higher cluster ID then wins, unless only this site can: the release of format version 5 waits for an operator.
+	case remote.Role != clustermap.RolePrimary || !remote.IsDetached || peer.FormatVersion == 0 || s.getClusterID() > local.Peer.ClusterID:
+		return s.updateUnchanged(ctx, bucket, func(bucket *clustermap.Bucket) error {
+			s.detachPrimary(bucket, remote.Generation+1, drawID())
+			return nil
+		})
 	}
 	return explainStates(bucket, remote)
+}
+
+// watchPromotion leaves a replica's promotion to its client until that has cancelled it, or has not followed its commit for a probeInterval.
+func (s *Service) watchPromotion(ctx context.Context, bucket *clustermap.Bucket) error {
+	local := bucket.Replication
+	site, peer, err := s.describePeer(ctx, bucket, false)
+	switch {
+	case err != nil:
+		return err
+	case hasCommitted(local, peer.Replication):
+		if err := wait.Sleep(ctx, probeInterval); err != nil {
+			return err
+		}
+		// The change of the role ends ctx, so this comes first. An upload that remains can only be aborted.
+		_, _ = callSite[EndedUploads](ctx, site, routeAbortUploads, stopRequest{Bucket: local.Peer, Link: peer.Replication.Link})
+		return s.takeOverWrites(ctx, bucket, local.StopToken, peer.Replication, true)
+	case bucket.ReplicationHistory.HasEnded(local.StopToken) || peer.History.HasEnded(local.StopToken):
+		return s.resumePrimary(ctx, site, bucket, local.StopToken)
+	}
+	return nil
 }
 
 // explainStates returns the reason why no changes flow between the bucket and its peer, or why it takes no writes.
@@ -150,7 +214,7 @@ func explainStates(bucket *clustermap.Bucket, remote *clustermap.Replication) er
 	case local.Role == clustermap.RoleReplica && remote.Role == clustermap.RoleReplica:
 		return errors.New("a promotion is unfinished; run `poolstore replication promote` again at the site with the lower generation")
 	case local.Role == clustermap.RolePrimary && remote.Role == clustermap.RolePrimary && remote.Generation == local.Generation:
-		return errors.New("both sites were promoted; run `poolstore replication promote --force` at the one whose versions shall stay current")
+		return errors.New("both sites were promoted at once; the one with the lower cluster ID becomes the replica when the other reaches it")
 	case local.IsDetached || remote.IsDetached:
 		return errors.New("the former primary has not become the replica yet")
 	}
@@ -210,7 +274,7 @@ func (s *Service) scanBucket(ctx context.Context, set clustermap.SetID, bucket *
 		"queued_keys", progress.QueuedKeyCount, "quarantined_versions", progress.QuarantinedCount)
 	return s.updateReplication(ctx, bucket, func(state *clustermap.Replication) {
 		if state.ScanID == progress.ScanID {
-			state.ScanID = 0
+			state.ScanID, state.IsDiverged = 0, false
 		}
 	})
 }
@@ -218,7 +282,7 @@ func (s *Service) scanBucket(ctx context.Context, set clustermap.SetID, bucket *
 func (s *Service) scanKeyRange(ctx context.Context, bucket *clustermap.Bucket, progress *ScanProgress) error {
 	pair, err := s.newBucketPair(bucket)
 	if err == nil && progress.After == "" {
-		err = pair.markLostBodies(ctx, bucket.Replication.Link)
+		err = s.replaceDamagedBodies(ctx, bucket, pair)
 	}
 	if err != nil {
 		return err
@@ -251,7 +315,7 @@ func (s *Service) scanKeyRange(ctx context.Context, bucket *clustermap.Bucket, p
 
 // preserveReplicaState keeps what only the replica has of a key, and returns the number of versions that it has quarantined.
 // It reads the replica first. A version that the primary lacks afterwards is then not a new one on its way.
-func (p *bucketPair) preserveReplicaState(ctx context.Context, bucket *clustermap.Bucket, key string) (int64, error) {
+func (p *bucketPair) preserveReplicaState(ctx context.Context, bucket *clustermap.Bucket, key string) (count int64, _ error) {
 	actual, err := p.replica.listHistory(ctx, key)
 	if err != nil {
 		return 0, err
@@ -260,10 +324,33 @@ func (p *bucketPair) preserveReplicaState(ctx context.Context, bucket *clusterma
 	if err == nil {
 		err = p.primary.service.adoptComplianceRetentions(ctx, bucket, key, expected, actual)
 	}
-	if extras := subtractVersions(actual, expected); err == nil && len(extras) > 0 {
-		return p.quarantineVersions(ctx, key, bucket.Replication.Link, extras)
+	if err != nil {
+		return 0, err
 	}
-	return 0, err
+	state, originals := bucket.Replication, indexByIdentity(expected)
+	readPending := sync.OnceValues(func() (catalog.PendingChanges, error) { return p.primary.readPending(ctx, key) })
+	for _, entry := range slices.Backward(actual) {
+		original, isAtPrimary := originals[entry.getIdentity()]
+		if isAtPrimary && (!state.IsDiverged || !entry.wouldLose(original)) {
+			continue
+		}
+		// A delete is decided for the primary's copy. It does not cover another null version, or a lock that only the replica has.
+		if isOwn := entry.ComplianceUntil != 0 || state.IsDiverged && (entry.isLocked() || entry.ID == record.NullVersionID); !isAtPrimary && !isOwn {
+			if pending, err := readPending(); err != nil {
+				return count, err
+			} else if slices.Contains(pending.DeletedIDs, entry.ID) {
+				continue
+			}
+		}
+		request := quarantineRequest{Bucket: p.replica.bucket, Link: state.Link, Key: key, VersionID: entry.ID, ModTime: entry.ModTime, KeepsVersion: isAtPrimary}
+		for isDone := false; !isDone; {
+			if isDone, err = callSite[bool](ctx, p.replica.site, routeQuarantine, request); err != nil {
+				return count, err
+			}
+		}
+		count++
+	}
+	return count, nil
 }
 
 // adoptComplianceRetentions gives the primary's versions each longer compliance retention of their copies, which no message can shorten.
@@ -288,19 +375,6 @@ func (s *Service) adoptComplianceRetentions(ctx context.Context, bucket *cluster
 		}
 	}
 	return nil
-}
-
-func (p *bucketPair) quarantineVersions(ctx context.Context, key string, link uint64, extras []historyEntry) (count int64, _ error) {
-	pending, err := p.primary.readPending(ctx, key)
-	for _, extra := range slices.Backward(extras) {
-		request := quarantineRequest{Bucket: p.replica.bucket, Link: link, Key: key, VersionID: extra.ID, ModTime: extra.ModTime}
-		for isDone := slices.Contains(pending.DeletedIDs, extra.ID); !isDone && err == nil; {
-			if isDone, err = callSite[bool](ctx, p.replica.site, routeQuarantine, request); isDone {
-				count++
-			}
-		}
-	}
-	return count, err
 }
 
 // sweepFences removes the fences of a set whose messages have all expired.

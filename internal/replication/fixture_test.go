@@ -2,6 +2,7 @@ package replication_test
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/md5"
 	"encoding/xml"
 	"fmt"
@@ -48,6 +49,7 @@ type site struct {
 	other         *site
 	isUnreachable atomic.Bool
 	receivedBytes atomic.Int64
+	receiver      atomic.Pointer[nodetest.Server] // nil selects the gateway
 
 	mutex     sync.Mutex
 	intercept func(siteRequest) error // an error replaces the delivery
@@ -112,7 +114,7 @@ func (s *site) deliverRequest(received siteRequest) *httptest.ResponseRecorder {
 func (s *site) serveRequest(request *http.Request) *httptest.ResponseRecorder {
 	recorder := httptest.NewRecorder()
 	request.Header.Set("Content-Length", fmt.Sprint(request.ContentLength))
-	s.GetGateway().ServeHTTP(recorder, request)
+	cmp.Or(s.receiver.Load(), s.GetGateway()).ServeHTTP(recorder, request)
 	return recorder
 }
 

@@ -41,11 +41,26 @@ type historyEntry struct {
 	IsBodyLost bool   `json:"body_lost,omitempty"`
 	// ComplianceUntil is the end of a compliance retention that is active by its site's clock, in Unix milliseconds, or zero.
 	ComplianceUntil int64 `json:"compliance_until,omitempty"`
+	// The release of format version 5 omits the rest. GovernanceUntil is like ComplianceUntil, and TagsDigest is zero without tags.
+	GovernanceUntil int64  `json:"governance_until,omitempty"`
+	HasLegalHold    bool   `json:"legal_hold,omitempty"`
+	TagsDigest      uint64 `json:"tags_digest,omitempty"`
+	IsRevised       bool   `json:"revised,omitempty"` // its site has changed it since it has stored it
 }
 
-// isMirroredBy reports whether a replica's entry has all that the primary's has.
+func (e historyEntry) isLocked() bool {
+	return e.ComplianceUntil != 0 || e.GovernanceUntil != 0 || e.HasLegalHold
+}
+
+// wouldLose reports whether a replica's entry has tags or a lock of its own site that a message with the primary's entry would remove.
+func (e historyEntry) wouldLose(primary historyEntry) bool {
+	return e.IsRevised && (e.TagsDigest != 0 && e.TagsDigest != primary.TagsDigest || e.HasLegalHold && !primary.HasLegalHold ||
+		e.GovernanceUntil > max(primary.GovernanceUntil, primary.ComplianceUntil))
+}
+
+// isMirroredBy reports whether the two sites' entries are equal, and either both or neither have lost the body.
 func (e historyEntry) isMirroredBy(replica historyEntry) bool {
-	return e.ID == replica.ID && e.Digest == replica.Digest && (e.IsBodyLost || !replica.IsBodyLost)
+	return e.ID == replica.ID && e.Digest == replica.Digest && e.IsBodyLost == replica.IsBodyLost
 }
 
 // listKeys returns the keys of one page of versions.
@@ -100,8 +115,14 @@ func extendDigest(digest, versionDigest uint64) uint64 {
 func (s *Service) listHistory(ctx context.Context, query keyQuery) (entries []historyEntry, err error) {
 	err = s.visitHistory(ctx, query.getTarget(), func(version *catalog.Version, isPlaceholder bool) bool {
 		entry := historyEntry{ID: version.VersionID(), ModTime: version.ModTime, Digest: computeVersionDigest(version, isPlaceholder), IsBodyLost: isBodyLost(version)}
-		if version.RetentionMode == clustermap.RetentionCompliance && version.RetainUntil > s.config.Now().UnixMilli() {
+		if isRetained := version.RetainUntil > s.config.Now().UnixMilli(); isRetained && version.RetentionMode == clustermap.RetentionCompliance {
 			entry.ComplianceUntil = version.RetainUntil
+		} else if isRetained && version.RetentionMode == clustermap.RetentionGovernance {
+			entry.GovernanceUntil = version.RetainUntil
+		}
+		entry.HasLegalHold, entry.IsRevised = version.LegalHold, !version.Revision.IsZero()
+		for _, tag := range version.Tags {
+			entry.TagsDigest = extendDigest(extendDigest(entry.TagsDigest, xxh3.HashString(tag.Name)), xxh3.HashString(tag.Value))
 		}
 		entries = append(entries, entry)
 		return true
@@ -240,7 +261,7 @@ func (p *bucketPair) compareKeyRange(ctx context.Context, after string) (differe
 		return difference, err
 	}
 	for index, key := range sharedKeys {
-		if digests[0][index].Digest == digests[1][index].Digest && !digests[1][index].HasLostBody {
+		if digests[0][index].Digest == digests[1][index].Digest && !digests[0][index].HasLostBody && !digests[1][index].HasLostBody {
 			difference.versionCount += digests[0][index].VersionCount
 		} else {
 			difference.differingKeys = append(difference.differingKeys, key)

@@ -15,6 +15,7 @@ import (
 	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/checksum"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -40,6 +41,8 @@ type keyTransfer struct {
 	known, sent versionRange
 	// hasSentOlder means that sent may have versions whose records are yet to come.
 	hasSentOlder bool
+	bucket       *clustermap.Bucket
+	isResync     bool // a scan or an earlier transfer has called preserveReplica
 }
 
 // sendChanges returns the error of each of changes.
@@ -61,7 +64,7 @@ func (s *Service) sendChanges(id keyWorkerID, bucketName string, w *keyWorker, c
 		return errs
 	}
 	t.known = s.getDeliveredRange(deliveredRangeID{id, t.link})
-	// Versions go first. After a delete, the replica could briefly show an older version than the primary ever had as its latest.
+	// Versions go first, so that a delete seldom has successors to send.
 	if indexes := byType[catalog.ChangeResync]; len(indexes) > 0 {
 		versions := listVersions(changes, indexes)
 		err := t.sendResync(versions[len(versions)-1])
@@ -78,6 +81,11 @@ func (s *Service) sendChanges(id keyWorkerID, bucketName string, w *keyWorker, c
 			}
 		}
 	}
+	var deleteErr error
+	if indexes := byType[catalog.ChangeDeleted]; len(indexes) > 0 {
+		versions := listVersions(changes, indexes)
+		deleteErr = t.sendSuccessors(versions[len(versions)-1])
+	}
 	if merged, isAdjacent := t.known.merge(t.sent); isAdjacent {
 		s.setDeliveredRange(deliveredRangeID{id, t.link}, merged)
 	} else if t.hasSentOlder && !t.sent.isEmpty() {
@@ -90,7 +98,10 @@ func (s *Service) sendChanges(id keyWorkerID, bucketName string, w *keyWorker, c
 		}
 	}
 	for indexes := range slices.Chunk(byType[catalog.ChangeDeleted], catalog.MaxMirroredVersions) {
-		err := t.sendDeletes(changes, indexes)
+		err := deleteErr
+		if err == nil {
+			err = t.sendDeletes(changes, indexes)
+		}
 		for _, index := range indexes {
 			errs[index] = err
 		}
@@ -116,8 +127,60 @@ func (s *Service) newKeyTransfer(id keyWorkerID, bucketName string, w *keyWorker
 	site, err := s.getSiteClient(bucket.Replication.Peer.ClusterID)
 	return &keyTransfer{
 		Service: s, ctx: id.term, worker: w, site: site, source: catalog.Target{Bucket: id.bucket, Key: id.key},
-		header: message{bucket: bucket.Replication.Peer.ID, key: id.key}, link: bucket.Replication.Link,
+		header: message{bucket: bucket.Replication.Peer.ID, key: id.key}, link: bucket.Replication.Link, bucket: bucket,
 	}, err
+}
+
+// preserveReplica must precede each message that can change or delete a version that the replica has.
+// It does the scan's work on a key of a former primary that changes before the scan may have reached it.
+func (t *keyTransfer) preserveReplica() error {
+	if !t.bucket.Replication.IsDiverged {
+		return nil
+	}
+	id := deliveredRangeID{keyWorkerID{bucket: t.source.Bucket, key: t.source.Key}, t.link}
+	t.mutex.Lock()
+	isPreserved := t.preservedKeys[id]
+	t.mutex.Unlock()
+	pair, err := t.newBucketPair(t.bucket)
+	if isPreserved || err != nil {
+		return err
+	}
+	timer := time.AfterFunc(time.Second, func() { t.worker.isLongTransfer.Store(true) })
+	defer timer.Stop()
+	if _, err := pair.preserveReplicaState(t.ctx, t.bucket, id.key); err != nil {
+		return err
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(t.preservedKeys) >= maxDeliveredRanges {
+		clear(t.preservedKeys)
+	}
+	t.preservedKeys[id] = true
+	return nil
+}
+
+// sendSuccessors sends the key's latest version, if the replica may lack it and it is newer than deleted. The delete of
+// a replaced version could otherwise leave the replica without a key that the primary has had throughout.
+func (t *keyTransfer) sendSuccessors(deleted record.Sequence) error {
+	pending, err := t.config.Catalog.ReadPending(t.ctx, t.source)
+	if err != nil {
+		return err
+	}
+	unsent := slices.DeleteFunc(pending.CreatedVersions, func(version record.Sequence) bool {
+		return version.Compare(deleted) <= 0 || t.known.contains(version) || t.sent.contains(version)
+	})
+	latest := page{oldest: getSuccessor(deleted), limit: pageGrowth}
+	if len(unsent) > 0 { // the limit leaves room for those that are created meanwhile
+		latest.oldest, latest.limit = unsent[len(unsent)-1], min(2*len(unsent)+pageGrowth, catalog.MaxMirroredVersions)
+	}
+	switch hasUnlistedVersions := pending.HasResync || pending.IsTruncated || t.bucket.Replication.ScanID != 0; {
+	case hasUnlistedVersions:
+		latest.oldest = getSuccessor(deleted)
+	case len(unsent) == 0:
+		return nil
+	}
+	t.hasSentOlder = true
+	return t.sendPages(latest)
 }
 
 // sendCreated sends versions, which are sorted newest first, and no page without one of them that the replica has.
@@ -143,8 +206,8 @@ func (t *keyTransfer) sendCreated(versions []record.Sequence) (unsent record.Seq
 
 // sendResync sends the versions from oldest on. A long one replaces itself by a resync of the remaining versions, which survives a failure.
 func (t *keyTransfer) sendResync(oldest record.Sequence) error {
-	defer func(ctx context.Context) { t.ctx = ctx }(t.ctx)
-	t.ctx = admission.WithClass(t.ctx, admission.ClassReplication)
+	defer func(ctx context.Context) { t.ctx, t.isResync = ctx, false }(t.ctx)
+	t.ctx, t.isResync = admission.WithClass(t.ctx, admission.ClassReplication), true
 	startTime := time.Now()
 	var deadline time.Time
 	queueRemainder := func() error {
@@ -173,6 +236,12 @@ func (t *keyTransfer) sendResync(oldest record.Sequence) error {
 // each other, so all have the position of the earliest read, which is above each of their changes.
 func (t *keyTransfer) sendUpdates(versions []record.Sequence) map[record.Sequence]error {
 	results := make(map[record.Sequence]error, len(versions))
+	if err := t.preserveReplica(); err != nil { // once, and not for each concurrent message
+		for _, version := range versions {
+			results[version] = err
+		}
+		return results
+	}
 	var missing []record.Sequence
 	for attemptCount := 0; attemptCount < maxPageAttempts && len(versions) > 0; attemptCount++ {
 		reads, errs := make([]*pageRead, len(versions)), make([]error, len(versions))
@@ -221,6 +290,9 @@ func (t *keyTransfer) sendUpdates(versions []record.Sequence) map[record.Sequenc
 
 // sendDeletes needs no read. Each read that had one of the versions has a position at or below that of its delete.
 func (t *keyTransfer) sendDeletes(changes []keyChange, indexes []int) error {
+	if err := t.preserveReplica(); err != nil {
+		return err
+	}
 	deletes := catalog.MirrorDeletes{Link: t.link}
 	for _, index := range indexes {
 		change := &changes[index]
@@ -302,6 +374,11 @@ func (t *keyTransfer) selectVersions(versions []catalog.Version, areMissing bool
 func (t *keyTransfer) sendVersions(request *catalog.MirrorVersions, versions []catalog.Version) (int, error) {
 	if err := t.site.checkTransport(request); err != nil {
 		return 0, err
+	}
+	if !t.isResync && slices.ContainsFunc(versions, func(version catalog.Version) bool { return !t.created[version.Sequence] }) {
+		if err := t.preserveReplica(); err != nil {
+			return 0, err
+		}
 	}
 	m, bodyBytes := t.header, request.CountBodyBytes()
 	m.payload = request.Encode()

@@ -4,67 +4,219 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/poolstore/poolstore/internal/archive"
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/lifecycle"
 	"github.com/poolstore/poolstore/internal/objects"
 )
 
-// A restore of a set keeps the records of the bodies that were only staged, so a comparison finds nothing wrong with them.
-// Each scan therefore starts by making the replica mark those as lost, after which it asks for them like for a version that it lacks.
+// A restore keeps the records of the bodies that were only staged, and a tier can lose an object, so the records of two sites can be equal
+// although one lacks a body. `set lost` and `tier lost` list those versions. A comparison reads the listed ones at both sites, and a scan starts
+// by making the replica mark its damaged ones as lost, after which it asks for them like for a version that it lacks.
 
-// lostBodiesRequest names one page of the losses of one of the replica's sets. The reply is the next, or has the set 0.
-type lostBodiesRequest struct {
-	Bucket clustermap.PeerBucket `json:"bucket"`
-	Link   uint64                `json:"link"`
-	Query  archive.LossQuery     `json:"query"`
+// versionName identifies a version at both sites.
+type versionName struct {
+	Key     string `json:"key"`
+	ID      string `json:"id"`
+	ModTime int64  `json:"time"`
 }
 
-func (p *bucketPair) markLostBodies(ctx context.Context, link uint64) (err error) {
-	request := lostBodiesRequest{Bucket: p.replica.bucket, Link: link, Query: archive.LossQuery{Set: 1}}
-	for request.Query.Set != 0 && err == nil {
-		request.Query, err = callSite[archive.LossQuery](ctx, p.replica.site, routeLostBodies, request)
+// damageQuery asks which of some versions have damaged bodies.
+type damageQuery struct {
+	Bucket clustermap.PeerBucket `json:"bucket"`
+	// Page, unless its set is 0, selects the first page of listed losses from there on, in place of Versions.
+	Page     archive.LossQuery `json:"page"`
+	Versions []versionName     `json:"versions,omitempty"`
+	// ReadsWhole reads every byte of a body whose ends are readable.
+	ReadsWhole bool `json:"reads_whole,omitempty"`
+}
+
+type damagePage struct {
+	Versions []versionName     `json:"versions"`
+	Next     archive.LossQuery `json:"next"` // has the set 0 after the last page
+}
+
+// lostBodiesRequest names the versions that the primary has intact or, before format version 6, one page of the replica's losses.
+// The reply is the next page, or has the set 0.
+type lostBodiesRequest struct {
+	Bucket   clustermap.PeerBucket `json:"bucket"`
+	Link     uint64                `json:"link"`
+	Query    archive.LossQuery     `json:"query"`
+	Versions []versionName         `json:"versions,omitempty"`
+}
+
+func (b *bucketReader) findDamagedBodies(ctx context.Context, query damageQuery) (damagePage, error) {
+	query.Bucket = b.bucket
+	return queryBucket(ctx, b, routeDamage, b.service.findDamagedBodies, query)
+}
+
+// replaceDamagedBodies makes the replica drop each damaged body that this site, the primary, has read. The others keep their readable ranges.
+func (s *Service) replaceDamagedBodies(ctx context.Context, bucket *clustermap.Bucket, pair *bucketPair) error {
+	site, peer, err := s.describePeer(ctx, bucket, false)
+	request := lostBodiesRequest{Bucket: pair.replica.bucket, Link: bucket.Replication.Link}
+	for next := (archive.LossQuery{Set: 1}); next.Set != 0 && err == nil; {
+		if !peer.hasFormat6() {
+			request.Query = next
+			next, err = callSite[archive.LossQuery](ctx, site, routeLostBodies, request)
+			continue
+		}
+		var page damagePage
+		if page, err = pair.replica.findDamagedBodies(ctx, damageQuery{Page: next, ReadsWhole: true}); err != nil {
+			break
+		}
+		next = page.Next
+		request.Versions, err = s.filterVersions(ctx, bucket.ID, page.Versions, func(ctx context.Context, version *catalog.Version) (bool, error) {
+			if isBodyLost(version) {
+				return false, nil
+			}
+			isDamaged, err := s.isBodyDamaged(ctx, version, true)
+			return !isDamaged, err
+		})
+		if err == nil && len(request.Versions) > 0 {
+			_, err = callSite[archive.LossQuery](ctx, site, routeLostBodies, request)
+		}
 	}
 	return err
 }
 
-// markLostPage skips the sets without losses.
-func (s *Service) markLostPage(ctx context.Context, request lostBodiesRequest) (next archive.LossQuery, _ error) {
-	var page archive.LossPage
-	for next = request.Query; len(page.Versions) == 0; {
-		if next.Set > s.config.Agent.GetMap().LastIDs.Set {
-			return archive.LossQuery{}, nil
-		}
-		var err error
-		if page, err = s.config.ListLosses(ctx, next); err != nil {
-			return next, err
-		}
-		if next.Page++; next.Page >= page.PageCount {
-			next = archive.LossQuery{Set: next.Set + 1}
-		}
+// filterVersions returns those of names that exist and match. A name without a time stands for any, and the result has the stored one.
+func (s *Service) filterVersions(
+	ctx context.Context, bucket clustermap.BucketID, names []versionName, matches func(context.Context, *catalog.Version) (bool, error),
+) ([]versionName, error) {
+	keys, selected := make([]string, len(names)), make([]versionName, len(names))
+	for index, name := range names {
+		keys[index] = name.Key
 	}
-	var keys, ids []string
-	for _, lost := range page.Versions {
-		if lost.Bucket == request.Bucket.Name && lost.VersionID != "" {
-			keys, ids = append(keys, lost.Key), append(ids, lost.VersionID)
+	err := forEachKey(ctx, keys, func(ctx context.Context, index int, key string) error {
+		name, isSelected := names[index], false
+		version, err := s.getVersion(ctx, catalog.Target{Bucket: bucket, Key: key}, name.ID)
+		if err == nil && (name.ModTime == 0 || name.ModTime == version.ModTime) {
+			isSelected, err = matches(ctx, version)
 		}
-	}
-	return next, forEachKey(ctx, keys, func(ctx context.Context, index int, key string) error {
-		return s.markLostBody(ctx, catalog.Target{Bucket: request.Bucket.ID, Key: key}, ids[index], request.Link)
+		if err == nil && isSelected {
+			selected[index] = versionName{key, version.VersionID(), version.ModTime}
+		} else if err != nil && !matchesAny(err, catalog.ErrNoSuchVersion, objects.ErrDeletedDuringRead) {
+			return fmt.Errorf("version %s of key %q, which a site lists as lost: %w", name.ID, key, err)
+		}
+		return nil
 	})
+	return slices.DeleteFunc(selected, func(name versionName) bool { return name.ID == "" }), err
 }
 
-// markLostBody changes only a version whose body a new read proves to be damaged. An earlier scan may have replaced it.
-func (s *Service) markLostBody(ctx context.Context, target catalog.Target, id string, link uint64) error {
-	version, err := s.getVersion(ctx, target, id)
-	if err == nil && len(version.Location) > 0 && !version.IsTiered() {
-		if err = s.config.Objects.CheckBodyDamaged(ctx, version); err == nil {
-			err = s.config.Catalog.DropMirroredBody(ctx, target, link, version.Sequence)
+// isBodyDamaged reads the last byte of each range of the body, because an extent and a remote object lose their ends first.
+func (s *Service) isBodyDamaged(ctx context.Context, version *catalog.Version, readsWhole bool) (bool, error) {
+	size := version.GetStoredSize()
+	if size == 0 || isBodyLost(version) {
+		return false, nil
+	}
+	err, end := objects.ErrBodyNotLost, int64(0)
+	for index := 0; end < size && errors.Is(err, objects.ErrBodyNotLost); index++ {
+		if index < len(version.Location) {
+			end += version.Location[index].Length
+		} else {
+			end = size
+		}
+		err = s.config.Objects.CheckRangeDamaged(ctx, version, min(end, size)-1, 1)
+	}
+	if readsWhole && errors.Is(err, objects.ErrBodyNotLost) {
+		err = s.config.Objects.CheckBodyDamaged(ctx, version)
+	}
+	if errors.Is(err, objects.ErrBodyNotLost) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// listLossPage skips the sets without losses. The last page of a set has its lost remote objects.
+func (s *Service) listLossPage(ctx context.Context, bucket clustermap.PeerBucket, query archive.LossQuery) (names []versionName, next archive.LossQuery, _ error) {
+	m := s.config.Agent.GetMap()
+	for next = query; len(names) == 0 && next.Set <= m.LastIDs.Set; {
+		page, err := s.config.ListLosses(ctx, next)
+		if err != nil {
+			return nil, next, err
+		}
+		if slices.ContainsFunc(page.Restores, func(report archive.Report) bool { return !report.IsChecked }) {
+			return nil, next, fmt.Errorf("%w: set %d has not listed the bodies that its restore has lost", catalog.ErrUnavailable, next.Set)
+		}
+		for _, lost := range page.Versions {
+			if lost.Bucket == bucket.Name && lost.VersionID != "" {
+				names = append(names, versionName{Key: lost.Key, ID: lost.VersionID})
+			}
+		}
+		if next.Page++; next.Page >= page.PageCount {
+			if slices.Contains(m.ListLiveSets(), next.Set) {
+				remote, err := s.listLostRemoteObjects(ctx, bucket.ID, next.Set)
+				if names = append(names, remote...); err != nil {
+					return nil, next, err
+				}
+			}
+			next = archive.LossQuery{Set: next.Set + 1}
+		}
+		if len(page.Versions) > 0 { // of other buckets, which bound the time of a request too
+			break
 		}
 	}
-	if err == nil || errors.Is(err, catalog.ErrNoSuchVersion) || matchesAny(err, objects.ErrBodyNotLost, objects.ErrDeletedDuringRead) {
-		return nil
+	if next.Set > m.LastIDs.Set {
+		next = archive.LossQuery{}
 	}
-	return fmt.Errorf("version %s of key %q, which a restore lists as lost: %w", id, target.Key, err)
+	return names, next, nil
+}
+
+func (s *Service) listLostRemoteObjects(ctx context.Context, bucket clustermap.BucketID, set clustermap.SetID) (names []versionName, _ error) {
+	entries, err := lifecycle.ListLostVersions(ctx, s.config.Reports, set)
+	for _, entry := range entries {
+		if entry.Bucket != bucket {
+			continue
+		}
+		version, err := s.config.Objects.GetVersion(ctx, &catalog.GetRequest{
+			Target: catalog.Target{Bucket: bucket, Key: entry.Key}, Version: catalog.Selector{Sequence: entry.Sequence},
+		})
+		if err == nil {
+			names = append(names, versionName{Key: entry.Key, ID: version.VersionID()})
+		} else if !errors.Is(err, catalog.ErrNoSuchVersion) {
+			return nil, err
+		}
+	}
+	return names, err
+}
+
+// findDamagedBodies names a listed version only if a new read proves the damage, because a scan may have replaced its body.
+func (s *Service) findDamagedBodies(ctx context.Context, query damageQuery) (page damagePage, err error) {
+	if query.Page.Set != 0 {
+		if query.Versions, page.Next, err = s.listLossPage(ctx, query.Bucket, query.Page); err != nil {
+			return page, err
+		}
+	}
+	page.Versions, err = s.filterVersions(ctx, query.Bucket.ID, query.Versions, func(ctx context.Context, version *catalog.Version) (bool, error) {
+		return s.isBodyDamaged(ctx, version, query.ReadsWhole)
+	})
+	return page, err
+}
+
+// dropDamagedBodies first copies the readable ranges to the quarantine, unless the primary has confirmed that it has the body.
+func (s *Service) dropDamagedBodies(ctx context.Context, request lostBodiesRequest) (next archive.LossQuery, _ error) {
+	bucket, err := s.findReplica(request.Bucket, request.Link)
+	isConfirmed := request.Query.Set == 0
+	if err == nil && !isConfirmed {
+		request.Versions, next, err = s.listLossPage(ctx, request.Bucket, request.Query)
+	}
+	if err != nil {
+		return next, err
+	}
+	_, err = s.filterVersions(ctx, bucket.ID, request.Versions, func(ctx context.Context, version *catalog.Version) (bool, error) {
+		isDamaged, err := s.isBodyDamaged(ctx, version, true)
+		if !isDamaged || !isConfirmed && version.IsTiered() {
+			return false, err
+		}
+		if !isConfirmed {
+			if err := s.salvageBody(ctx, bucket, version); err != nil {
+				return false, err
+			}
+		}
+		return true, s.config.Catalog.DropMirroredBody(ctx, catalog.Target{Bucket: bucket.ID, Key: version.Key}, request.Link, version.Sequence)
+	})
+	return next, err
 }

@@ -284,6 +284,7 @@ func TestFullBacklogRefusesWritesUntilTheConfigurationIsDeleted(t *testing.T) {
 			east.putVersion("key", "")
 		}
 		require.Contains(t, east.sendRequest(http.MethodPut, bucketPath+"/key", "").Body.String(), "SlowDown")
+		require.Contains(t, east.sendRequest(http.MethodPut, missedDelete+"&legal-hold", legalHold).Body.String(), "SlowDown")
 		east.requireSuccess(http.MethodDelete, missedDelete, "")
 		east.RequireRefused(east.newRequest(settings.RemoveSite{Name: "west"}), "is replicated to site west")
 		east.requireSuccess(http.MethodDelete, bucketPath+"?replication", "")

@@ -78,6 +78,7 @@ func TestForcedPromotionQuarantinesWhatOnlyTheOldSiteHas(t *testing.T) {
 		onlyAtEast := map[string]string{deletedAtWest: "body"}
 		onlyAtEast[east.putVersion("key", "locked", "X-Amz-Object-Lock-Mode", "COMPLIANCE", "X-Amz-Object-Lock-Retain-Until-Date", "2001-01-01T00:00:00Z")] = "locked"
 		east.requireSuccess(http.MethodDelete, deletedAtEast, "")
+		onlyAtEast[taggedAtEast] = "body"
 		east.requireSuccess(http.MethodPut, taggedAtEast+"&tagging", fmt.Sprintf(tagging, 1))
 		_, err := west.promote(false)
 		require.ErrorContains(t, err, "--force")
@@ -213,21 +214,18 @@ func TestCancelledPromotionCannotCommitLater(t *testing.T) {
 	})
 }
 
-func TestTwoPromotedSitesWaitForTheOperator(t *testing.T) {
+func TestLaterOfTwoPromotedSitesKeepsItsVersions(t *testing.T) {
 	runWithReplica(t, []int{3}, func(t *testing.T, east, west *site) {
 		_, err := west.GetGateway().GetServices().Replication.Promote(t.Context(),
 			replication.PromotionRequest{Bucket: bucketName, Step: replication.StepBegin, Token: 1})
 		require.NoError(t, err)
 		east.requireReadOnly()
 		setPartition(true, east, west)
-		for _, s := range []*site{east, west} {
+		for _, s := range []*site{west, east} {
 			s.requirePromotion(true)
 			s.putVersion("key", s.name)
 		}
 		setPartition(false, east, west)
-		time.Sleep(time.Minute)
-		require.Contains(t, east.getStatus(bucketName).Problem, "both sites were promoted")
-		east.requirePromotion(true)
 		east.requireMirrored(bucketName, 1)
 		require.Equal(t, "east", west.requireSuccess(http.MethodGet, bucketPath+"/key", "").Body.String())
 		require.Equal(t, "west", west.requireSuccess(http.MethodGet, "/"+west.openQuarantine()+"/key", "").Body.String())

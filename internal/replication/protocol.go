@@ -29,6 +29,7 @@ const (
 	routePending      = "pending"
 	routeSettings     = "settings"
 	routeLostBodies   = "lost-bodies"
+	routeDamage       = "damaged-bodies" // from format version 6
 	routeQuarantine   = "quarantine"
 
 	// clusterHeader has the cluster ID that a request expects, unless it is empty, and that of a response's sender.

@@ -3,15 +3,20 @@ package replication
 import (
 	"cmp"
 	"context"
+	"crypto/md5"
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/checksum"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/iam"
+	"github.com/poolstore/poolstore/internal/objects"
+	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/settings"
 )
 
@@ -22,13 +27,15 @@ import (
 const quarantinePolicy = `{"Version": "2012-10-17", "Statement": [{"Sid": "Quarantine", "Effect": "Deny", "Principal": "*", "Action": "s3:*",
   "Resource": ["arn:aws:s3:::%[1]s", "arn:aws:s3:::%[1]s/*"]}]}`
 
-// quarantineRequest names a version of the replica that the primary lacks.
+// quarantineRequest names a version of the replica that the primary lacks, or whose tags or lock the primary's would replace.
 type quarantineRequest struct {
 	Bucket    clustermap.PeerBucket `json:"bucket"`
 	Link      uint64                `json:"link"`
 	Key       string                `json:"key"`
 	VersionID string                `json:"version_id"`
 	ModTime   int64                 `json:"time"`
+	// KeepsVersion only copies the version. It needs format version 6 at the receiver.
+	KeepsVersion bool `json:"keeps_version,omitempty"`
 }
 
 type quarantineID = quarantineRequest
@@ -39,7 +46,7 @@ type quarantineJob struct {
 	err  error
 }
 
-// quarantineVersion reports whether the version has left the history.
+// quarantineVersion reports whether the request is done.
 func (s *Service) quarantineVersion(ctx context.Context, request quarantineRequest) (isDone bool, _ error) {
 	s.mutex.Lock()
 	job, isRunning := s.quarantines[request]
@@ -67,33 +74,127 @@ func (s *Service) quarantineVersion(ctx context.Context, request quarantineReque
 	}
 }
 
-// moveToQuarantine copies the version, and only then deletes it. A repetition finds the copy by its ID.
+// findReplica returns the named bucket if it is the replica with link.
+func (s *Service) findReplica(named clustermap.PeerBucket, link uint64) (*clustermap.Bucket, error) {
+	bucket := s.config.Agent.GetSettings().GetBucket(named.Name)
+	if bucket == nil || bucket.ID != named.ID || bucket.Replication == nil || bucket.Replication.Role != clustermap.RoleReplica || bucket.Replication.Link != link {
+		return nil, catalog.ErrOtherLink
+	}
+	return bucket, nil
+}
+
+// moveToQuarantine copies the version, and only then deletes the record that it has copied. Other nodes may do the same at any time.
 func (s *Service) moveToQuarantine(ctx context.Context, request *quarantineRequest) error {
-	bucket := s.config.Agent.GetSettings().GetBucket(request.Bucket.Name)
-	if bucket == nil || bucket.ID != request.Bucket.ID || bucket.Replication == nil ||
-		bucket.Replication.Role != clustermap.RoleReplica || bucket.Replication.Link != request.Link {
-		return catalog.ErrOtherLink
-	}
-	target := catalog.Target{Bucket: bucket.ID, Key: request.Key}
-	readTime := s.config.Now().UnixNano()
-	version, err := s.getVersion(ctx, target, request.VersionID)
-	if errors.Is(err, catalog.ErrNoSuchVersion) || err == nil && version.ModTime != request.ModTime {
-		return nil
-	}
+	bucket, err := s.findReplica(request.Bucket, request.Link)
 	if err != nil {
 		return err
 	}
+	target := catalog.Target{Bucket: bucket.ID, Key: request.Key}
+	for copied := (record.Sequence{}); ; {
+		version, err := s.getVersion(ctx, target, request.VersionID)
+		switch {
+		case errors.Is(err, catalog.ErrNoSuchVersion) || err == nil && version.ModTime != request.ModTime:
+			return nil
+		case err != nil:
+			return err
+		case version.Sequence != copied:
+			if err := s.copyToQuarantine(ctx, bucket, version); err != nil && !errors.Is(err, objects.ErrDeletedDuringRead) || err == nil && request.KeepsVersion {
+				return err
+			} else if err == nil {
+				copied = version.Sequence
+			}
+		case s.hasFormat6():
+			return s.config.Catalog.DeleteQuarantined(ctx, target, request.Link, copied)
+		default: // This names only the ID, which the read has just confirmed.
+			return s.config.Catalog.MirrorDeletes(ctx, target, &catalog.MirrorDeletes{Link: request.Link, IsQuarantined: true, IDs: []string{request.VersionID}})
+		}
+	}
+}
+
+// copyToQuarantine keeps an earlier copy, whose tags and lock the primary's messages may have replaced in version since.
+// Of a damaged body, it copies the record and the readable ranges.
+func (s *Service) copyToQuarantine(ctx context.Context, bucket *clustermap.Bucket, version *catalog.Version) error {
 	quarantine, err := s.ensureQuarantine(ctx, bucket)
 	if err != nil {
 		return err
 	}
-	copied := catalog.MirrorVersions{
-		Link: request.Link, ReadTime: readTime, Versions: []catalog.MirroredVersion{newMirroredVersion(version, !isBodyLost(version))},
+	target := catalog.Target{Bucket: quarantine.ID, Key: version.Key}
+	earlier, err := s.getVersion(ctx, target, version.VersionID())
+	if err == nil && earlier.ModTime == version.ModTime || err != nil && !errors.Is(err, catalog.ErrNoSuchVersion) {
+		return err
 	}
-	if err := s.copyHeldVersion(ctx, catalog.Target{Bucket: quarantine.ID, Key: request.Key}, copied, version); err != nil {
-		return fmt.Errorf("copy version %s of key %q to bucket %s: %w", request.VersionID, request.Key, quarantine.Name, err)
+	copyVersion := func(version *catalog.Version) error {
+		return s.copyHeldVersion(ctx, target, s.newQuarantineMessage(quarantine, newMirroredVersion(version, !isBodyLost(version))), version)
 	}
-	return s.config.Catalog.MirrorDeletes(ctx, target, &catalog.MirrorDeletes{Link: request.Link, IsQuarantined: true, IDs: []string{request.VersionID}})
+	if err = copyVersion(version); err != nil && !version.IsTiered() && s.config.Objects.CheckBodyDamaged(ctx, version) == nil {
+		if err = s.salvageBody(ctx, bucket, version); err == nil {
+			withoutBody := *version
+			withoutBody.Location = nil
+			err = copyVersion(&withoutBody)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("copy version %s of key %q to bucket %s: %w", version.VersionID(), version.Key, quarantine.Name, err)
+	}
+	return nil
+}
+
+func (s *Service) newQuarantineMessage(quarantine *clustermap.Bucket, version catalog.MirroredVersion) catalog.MirrorVersions {
+	return catalog.MirrorVersions{Link: quarantine.Replication.Link, ReadTime: s.config.Now().UnixNano(), IsLocal: true, Versions: []catalog.MirroredVersion{version}}
+}
+
+// salvageBody copies each readable range of a damaged body to the quarantine, as a version with the ID "bytes-FIRST-LAST-of-ID".
+func (s *Service) salvageBody(ctx context.Context, bucket *clustermap.Bucket, version *catalog.Version) error {
+	for offset := int64(0); offset < version.Size; {
+		piece := &catalog.Version{Record: record.Record{Immutable: record.Immutable{ModTime: version.ModTime}, Location: record.Location{{}}}}
+		if err := s.measureReadableRange(ctx, version, offset, &piece.Immutable); err != nil {
+			return err
+		}
+		if piece.Size > 0 {
+			id := fmt.Sprintf("bytes-%d-%d-of-%s", offset, offset+piece.Size-1, version.VersionID())
+			piece.External = record.External{Pass: record.NativePass, ID: id[:min(len(id), record.MaxExternalIDBytes)]}
+			if err := s.storeSalvagedRange(ctx, bucket, version, offset, piece); err != nil {
+				return err
+			}
+		}
+		offset = (offset + piece.Size + salvageStepBytes) / salvageStepBytes * salvageStepBytes
+	}
+	return nil
+}
+
+// measureReadableRange sets the size and the checksums of piece to those of the bytes from offset to the next damage.
+func (s *Service) measureReadableRange(ctx context.Context, version *catalog.Version, offset int64, piece *record.Immutable) error {
+	body, err := s.config.Objects.OpenBody(ctx, version, offset, version.Size-offset)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = body.Close() }() // the read has reported any error
+	digest, buffer := md5.New(), make([]byte, salvageStepBytes)
+	for count := 0; err == nil; piece.Size += int64(count) {
+		count, err = body.Read(buffer)
+		digest.Write(buffer[:count])
+		piece.BodyCRC = checksum.UpdateCRC64(piece.BodyCRC, buffer[:count])
+	}
+	if digest.Sum(piece.MD5[:0]); errors.Is(err, io.EOF) || objects.ProvesDamage(err) {
+		return nil
+	}
+	return err
+}
+
+func (s *Service) storeSalvagedRange(ctx context.Context, bucket *clustermap.Bucket, version *catalog.Version, offset int64, piece *catalog.Version) error {
+	quarantine, err := s.ensureQuarantine(ctx, bucket)
+	if err != nil {
+		return err
+	}
+	body, err := s.config.Objects.OpenBody(ctx, version, offset, piece.Size)
+	if err != nil {
+		return err
+	}
+	mirrored := newMirroredVersion(piece, true)
+	mirrored.IsEncrypted, mirrored.KMSKeyID = version.IsTransformed(), version.Transform.Key.KMSKeyID
+	message := s.newQuarantineMessage(quarantine, mirrored)
+	_, err = s.storeVersions(ctx, catalog.Target{Bucket: quarantine.ID, Key: version.Key}, &message, body)
+	return cmp.Or(err, body.Close())
 }
 
 // ensureQuarantine returns the quarantine of the bucket's present link. It creates that if it does not exist.

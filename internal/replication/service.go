@@ -7,11 +7,14 @@
 // # Why this is safe
 //
 //   - Only a logged delete deletes at the replica. A version that the primary merely lacks is copied to a quarantine bucket
-//     before it leaves the replica's history. No message shortens a compliance retention, so a scan gives the primary each longer one.
+//     before it leaves the replica's history, and so is one whose tags or lock a former primary is about to lose.
+//     A delete follows the versions that have replaced its own. No message shortens a compliance retention, so a scan gives the primary each longer one.
 //   - A message names its link, which is new in each generation, and the position of its read. The replica's sets refuse
 //     another link, and an earlier read than one that they have applied to the key.
 //   - Each change of role is a compare-and-swap of the bucket's settings, which every set applies before the call returns.
 //     A planned promotion makes the old primary the replica before the new one takes writes.
+//   - A site logs a pairing or a promotion before it sends a request for it, and its coordinator finishes or undoes what a failure has left.
+//     Both sites remember the tokens and links that have ended, and refuse their late requests.
 //   - After a forced promotion both sites can take writes until they meet. The one with the lower generation then becomes the replica.
 //
 // models/secondsite searches the protocol.
@@ -31,6 +34,7 @@ import (
 	"github.com/poolstore/poolstore/internal/audit"
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/catalog/catalogclient"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/objects"
@@ -65,11 +69,13 @@ type Service struct {
 	sentBytes, receivedBytes *semaphore.Weighted // of buffered bodies
 	streamSlots              *semaphore.Weighted
 
-	mutex       sync.Mutex
-	clients     map[string]*siteClient // by cluster ID
-	keyWorkers  map[keyWorkerID]*keyWorker
-	delivered   map[deliveredRangeID]versionRange
-	quarantines map[quarantineID]*quarantineJob
+	mutex      sync.Mutex
+	clients    map[string]*siteClient // by cluster ID
+	keyWorkers map[keyWorkerID]*keyWorker
+	delivered  map[deliveredRangeID]versionRange
+	// preservedKeys saves a diverged key's later transfers from comparing it again.
+	preservedKeys map[deliveredRangeID]bool
+	quarantines   map[quarantineID]*quarantineJob
 }
 
 // New returns a Service.
@@ -83,6 +89,7 @@ func New(config Config) *Service {
 		sentBytes: semaphore.NewWeighted(maxBufferedBytes), receivedBytes: semaphore.NewWeighted(maxBufferedBytes),
 		streamSlots: semaphore.NewWeighted(maxStreams), clients: map[string]*siteClient{},
 		keyWorkers: map[keyWorkerID]*keyWorker{}, delivered: map[deliveredRangeID]versionRange{}, quarantines: map[quarantineID]*quarantineJob{},
+		preservedKeys: map[deliveredRangeID]bool{},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.routes = s.newSiteRoutes()
@@ -113,3 +120,7 @@ func (s *Service) startTask(task func()) {
 }
 
 func (s *Service) getClusterID() string { return s.config.Agent.GetMap().ClusterID }
+
+func (s *Service) hasFormat6() bool {
+	return s.config.Agent.GetMap().GetFormatVersion() >= clustermap.FormatVersion6
+}

@@ -87,7 +87,7 @@ func (s *Service) SyncSettings(ctx context.Context, request SyncRequest) (SyncRe
 	}
 	for _, name := range current.ListSiteBuckets(site) {
 		if bucket := current.GetBucket(name); bucket.Replication.Role.IsSending() {
-			sent.Buckets = append(sent.Buckets, *bucket)
+			sent.Buckets = append(sent.Buckets, selectCopiedFields(bucket))
 		}
 	}
 	client, err := s.getSiteClient(site.ClusterID)
@@ -95,6 +95,14 @@ func (s *Service) SyncSettings(ctx context.Context, request SyncRequest) (SyncRe
 		return SyncResult{}, err
 	}
 	return callSite[SyncResult](ctx, client, routeSettings, sent)
+}
+
+// selectCopiedFields returns only fields that format version 5 defines, because a site refuses a request with an unknown one.
+func selectCopiedFields(bucket *clustermap.Bucket) clustermap.Bucket {
+	return clustermap.Bucket{
+		Name: bucket.Name, Replication: &clustermap.Replication{Role: bucket.Replication.Role, Peer: bucket.Replication.Peer, Link: bucket.Replication.Link},
+		Access: bucket.Access, ObjectLock: bucket.ObjectLock, Tags: bucket.Tags, CORS: bucket.CORS, Lifecycle: bucket.Lifecycle, Notifications: bucket.Notifications,
+	}
 }
 
 // settingsSync applies a settingsCopy through the operators' own commands, so each change is checked, and is in the history, like theirs.

@@ -22,6 +22,9 @@ import (
 // ErrSiteUnavailable marks an error after which another of the site's nodes may succeed.
 var ErrSiteUnavailable = errors.New("is unavailable")
 
+// errSiteRefuses marks a reply that the other site would repeat.
+var errSiteRefuses = errors.New("refuses")
+
 // siteClient sends requests to the nodes of one site, in turn. Every request may be repeated.
 type siteClient struct {
 	service *Service
@@ -121,7 +124,7 @@ func (c *siteClient) readResponse(response *http.Response, err error) ([]byte, e
 	case response.Header.Get(clusterHeader) == "":
 		return nil, fmt.Errorf("site %s answers with HTTP status %d, but not as a poolstore with format version 5", c.site.Name, response.StatusCode)
 	case response.StatusCode != http.StatusOK:
-		return nil, fmt.Errorf("site %s refuses: %.1000s", c.site.Name, bytes.TrimSpace(reply))
+		return nil, fmt.Errorf("site %s %w: %.1000s", c.site.Name, errSiteRefuses, bytes.TrimSpace(reply))
 	}
 	return reply, nil
 }

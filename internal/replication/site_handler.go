@@ -50,12 +50,13 @@ func (s *Service) newSiteRoutes() map[string]siteRoute {
 		routeDigests:      newSiteQuery(s.computeDigests),
 		routeHistory:      newSiteQuery(s.listHistory),
 		routePending:      newSiteQuery(s.readPending),
+		routeDamage:       newSiteQuery(s.findDamagedBodies),
 		routeAttach:       newSiteCommand(s.attachReplica),
 		routeStop:         newSiteCommand(s.stopWrites),
 		routeResume:       newSiteCommand(s.resumeWrites),
 		routeAbortUploads: newSiteCommand(s.abortUploads),
 		routeSettings:     newSiteCommand(s.receiveSettings),
-		routeLostBodies:   newSiteCommand(s.markLostPage),
+		routeLostBodies:   newSiteCommand(s.dropDamagedBodies),
 		routeQuarantine:   newSiteCommand(s.quarantineVersion),
 	}
 }
@@ -263,18 +264,25 @@ func (s *Service) applyMessage(ctx context.Context, m *message, keyID string, bo
 // applyVersions applies request with one log entry, and with a second one if it stops at a retained version.
 func (s *Service) applyVersions(ctx context.Context, target catalog.Target, request catalog.MirrorVersions, body io.Reader) (int, error) {
 	count, err := s.storeVersions(ctx, target, &request, body)
-	if err != nil || count >= len(request.Versions) || request.IsUpdate || !request.Versions[count].HasBody {
+	if err != nil || count >= len(request.Versions) || request.IsUpdate {
 		return count, err
 	}
-	// The version has to move up in the order, and its retention admits no body but the replica's own.
+	moved := request.Versions[count]
+	if isSentLost := moved.Value.StoredSize() > 0 && !moved.Value.NeedsBody(); !moved.HasBody && !isSentLost {
+		return count, nil
+	}
+	// The version has to move up in the order. Its retention admits no body but the replica's own, or the primary has none.
 	if count > 0 {
 		request.Anchor = request.Versions[count-1].GetID()
 	}
-	request.Versions = request.Versions[count : count+1]
-	held, err := s.getVersion(ctx, target, request.Versions[0].GetID())
+	held, err := s.getVersion(ctx, target, moved.GetID())
 	if err != nil {
 		return 0, err
 	}
+	mutable, _ := moved.Value.DecodeMutable() // the decoder has checked it
+	mutable.IsBodyLost = false
+	moved.Value, moved.HasBody = moved.Value.WithMutable(&mutable), true
+	request.Versions = []catalog.MirroredVersion{moved}
 	return count + 1, s.copyHeldVersion(ctx, target, request, held)
 }
 

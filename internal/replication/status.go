@@ -22,10 +22,16 @@ type describeRequest struct {
 // description is a bucket as one site has it. Bucket has only the cluster's ID if the bucket does not exist.
 type description struct {
 	Bucket      clustermap.PeerBucket   `json:"bucket"`
-	Replication *clustermap.Replication `json:"replication"`
+	Replication *clustermap.Replication `json:"replication"` // without an undecided pairing
 	Quarantines []string                `json:"quarantines"`
 	Backlog     Backlog                 `json:"backlog"`
+	// These are zero if the site runs the release of format version 5.
+	FormatVersion clustermap.FormatVersion      `json:"format_version,omitempty"`
+	History       clustermap.ReplicationHistory `json:"history,omitzero"`
 }
+
+// hasFormat6 reports whether every node of the site accepts the requests and fields of format version 6.
+func (d *description) hasFormat6() bool { return d.FormatVersion >= clustermap.FormatVersion6 }
 
 // Backlog is what a primary has not delivered.
 type Backlog struct {
@@ -49,10 +55,11 @@ func (b *Backlog) IsEmpty() bool {
 func (s *Service) describeBucket(ctx context.Context, request describeRequest) (description, error) {
 	current := s.config.Agent.GetSettings()
 	bucket := current.GetBucket(request.Bucket)
+	result := description{Bucket: clustermap.PeerBucket{ClusterID: s.getClusterID()}, FormatVersion: s.config.Agent.GetMap().GetFormatVersion()}
 	if bucket == nil {
-		return description{Bucket: clustermap.PeerBucket{ClusterID: s.getClusterID()}}, nil
+		return result, nil
 	}
-	result := description{Bucket: s.nameBucket(bucket), Replication: bucket.Replication}
+	result.Bucket, result.Replication, result.History = s.nameBucket(bucket), bucket.GetDecidedReplication(), bucket.ReplicationHistory
 	if !request.WithBacklog || bucket.Replication == nil {
 		return result, nil
 	}
@@ -134,6 +141,8 @@ func (s *Service) describePeer(ctx context.Context, bucket *clustermap.Bucket, w
 	case err != nil:
 	case peer.Bucket != expected:
 		err = fmt.Errorf("bucket %s was deleted at site %s", expected.Name, site.site.Name)
+	case bucket.Replication.Pairing != nil:
+		err = fmt.Errorf("the pairing with bucket %s at site %s is not finished", expected.Name, site.site.Name)
 	case peer.Replication == nil || peer.Replication.Peer != s.nameBucket(bucket):
 		err = fmt.Errorf("the replication configuration of bucket %s was deleted at site %s", expected.Name, site.site.Name)
 	}

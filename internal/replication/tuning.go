@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"math"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -62,6 +63,13 @@ const (
 	// slowCheckInterval is how soon a batch notices the keys that are in a long transfer.
 	slowCheckInterval = 100 * time.Millisecond
 
+	// maxConfigurationAttempts cover the end of an earlier pairing and a concurrent retry of the client.
+	maxConfigurationAttempts = 4
+	// maxClockGeneration leaves room for later generations, whatever a clock shows.
+	maxClockGeneration = math.MaxUint32 - 1<<24
+	// maxGenerationWait covers a generation that a few promotions in one second have raised above the clock.
+	maxGenerationWait = 5 * time.Second
+
 	// probeInterval bounds how long an old primary takes writes after it can reach a promoted site. It grows beyond probedBuckets.
 	probeInterval = 5 * time.Second
 	probedBuckets = 100
@@ -76,6 +84,8 @@ const (
 	checkpointInterval = 5 * time.Second
 	// quarantineWait is how long a request waits for the copy of a version, which continues afterwards.
 	quarantineWait = 10 * time.Second
+	// salvageStepBytes is the most that the copy of a damaged body's readable ranges skips after a failed read.
+	salvageStepBytes = 1 << 20
 	// backlogTimeout covers an election, and leaves the status usable while a set is down.
 	backlogTimeout = 5 * time.Second
 

@@ -58,7 +58,7 @@ type Config struct {
 	Region  string
 	// TokenSecret is the same on all nodes, and no client knows it. It seals continuation tokens.
 	TokenSecret string
-	// Replicator is needed for PutBucketReplication.
+	// Replicator is needed for Put and DeleteBucketReplication.
 	Replicator Replicator
 	// Domains are the host names under which BUCKET.DOMAIN addresses a bucket, in addition to localhost.
 	Domains []string

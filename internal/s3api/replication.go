@@ -23,6 +23,8 @@ var errNoSuchReplication = apiError{http.StatusNotFound, "ReplicationConfigurati
 // Replicator pairs a bucket with one at another site. *replication.Service implements it.
 type Replicator interface {
 	Configure(ctx context.Context, bucket *clustermap.Bucket, siteName, destination string, rule clustermap.ReplicationRule) error
+	// RemoveConfiguration changes the copy of a bucket that Cluster.UpdateBucket stores.
+	RemoveConfiguration(bucket *clustermap.Bucket)
 }
 
 type replicationXML struct {
@@ -156,7 +158,7 @@ func (h *Handler) deleteBucketReplication(r *request) error {
 		return err
 	}
 	return h.updateBucket(r, http.StatusNoContent, func(bucket *clustermap.Bucket) error {
-		bucket.Replication = nil
+		h.replicator.RemoveConfiguration(bucket)
 		return nil
 	})
 }

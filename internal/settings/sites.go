@@ -164,6 +164,8 @@ func (command RemoveSite) Apply(c *Change) error {
 // checkReplication refuses settings with which the two sites could not hold the same versions.
 func (c *Change) checkReplication(bucket *clustermap.Bucket) error {
 	switch {
+	case bucket.HasFormat6Replication() && c.format < clustermap.FormatVersion6:
+		return fmt.Errorf("%w: this state of replication needs format version %d", ErrFormatTooOld, clustermap.FormatVersion6)
 	case bucket.Replication == nil:
 		return nil
 	case bucket.Versioning != clustermap.VersioningEnabled:

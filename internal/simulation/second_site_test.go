@@ -86,12 +86,12 @@ func (s siteTransport) RoundTrip(request *http.Request) (*http.Response, error) 
 	return response, err
 }
 
-// drawLosses also keeps a copy of a small request that changes something. A late stop would need the operator.
+// drawLosses also keeps a copy of a small request that changes something.
 func (s *site) drawLosses(sent delayedSiteRequest) (isRequestLost, isReplyLost bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	route := strings.TrimPrefix(sent.url.Path, replication.PathPrefix)
-	if len(sent.body) < 4<<10 && slices.Contains([]string{"messages", "attach", "resume", "quarantine"}, route) {
+	if len(sent.body) < 4<<10 && slices.Contains([]string{"messages", "attach", "stop", "resume", "quarantine"}, route) {
 		if len(s.delayed) < maxDelayedSiteRequests {
 			s.delayed = append(s.delayed, sent)
 		} else {
@@ -183,6 +183,7 @@ func runSecondSiteSeed(t *testing.T, seed uint64, logger *slog.Logger) {
 	runUnderWrites(history, []*site{east}, func() { injectFaultsAtBoth(east, 2) })
 	history.requireEqualSites(east, sharedBucket, sharedBucket)
 
+	cancelPromotion(west)
 	history.isDiverging = seed%2 == 1
 	runUnderWrites(history, []*site{east, west}, func() {
 		time.Sleep(east.drawDuration(10 * time.Second))
@@ -204,6 +205,32 @@ func runSecondSiteSeed(t *testing.T, seed uint64, logger *slog.Logger) {
 	history.requireEqualSites(west, sharedBucket, sharedBucket)
 	history.requireEqualSites(east, loadBucket, loadReplica)
 	east.logf("passed: %d versions in the shared bucket's history", len(history.versions))
+}
+
+// cancelPromotion requires that the requests of a cancelled promotion change nothing when they arrive again.
+func cancelPromotion(replica *site) {
+	t, primary := replica.test, replica.other
+	var token uint64
+	for _, step := range []replication.PromotionStep{replication.StepBegin, replication.StepCancel} {
+		replica.waitUntil("the promotion takes the step "+string(step), func() error {
+			if step == replication.StepBegin {
+				token++
+			}
+			_, err := replica.findNewestNode(0).GetServices().Replication.Promote(replica.ctx, replication.PromotionRequest{Bucket: sharedBucket, Step: step, Token: token})
+			return err
+		})
+	}
+	primary.mutex.Lock()
+	delayed := slices.Clone(primary.delayed)
+	primary.mutex.Unlock()
+	for _, sent := range delayed {
+		if strings.HasSuffix(sent.url.Path, "/stop") {
+			if response, err := primary.deliverRequest(primary.ctx, sent); err == nil {
+				require.NoError(t, response.Body.Close())
+				require.NotEqual(t, http.StatusOK, response.StatusCode, "a late request has stopped the primary")
+			}
+		}
+	}
 }
 
 func pairSites(east, west *site) {
@@ -419,6 +446,8 @@ func listSecondSiteMutations() []mutation {
 		{"promotion does not wait for the backlog", []edit{
 			insertAtStart("admin", "Client", "waitForBacklog", "return nil"), insertAtStart("admin", "Client", "requireEqualSites", "return nil"),
 		}, lost + `|` + differ},
-		{"quarantine keeps no copy", []edit{{"replication", `s\.copyHeldVersion\(ctx, catalog\.Target\{Bucket: quarantine.*; err != nil`, "error(nil); err != nil && copied.IsLocal"}}, lost},
+		{"quarantine keeps no copy", []edit{{"replication", `err = copyVersion\(version\);`, "err = nil;"}}, lost},
+		{"primary accepts the stop of an ended promotion", []edit{{"replication", ` \|\| bucket\.ReplicationHistory\.HasEnded\(request\.StopToken\)`, ""}},
+			`a late request has stopped the primary`},
 	}
 }

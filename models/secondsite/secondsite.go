@@ -6,7 +6,9 @@
 // repeated without limit. A handoff at either site, a restore that loses a version, and two promotions interleave with that.
 //
 // An acknowledged version that no client has deleted must stay in a history or the quarantine.
-// Whenever the primary's outbox is empty, its replica must have the same history.
+// Whenever the primary's outbox is empty, its replica must have the same history. No delete removes a key that the primary has had throughout.
+//
+// RoleModel searches the commands and requests that change the sites' roles.
 package secondsite
 
 import (
@@ -45,6 +47,8 @@ const (
 	DrainBeforePromotion Rule = "drain before a planned promotion"
 	// Quarantine keeps the versions that only the fenced site has.
 	Quarantine Rule = "quarantine"
+	// SendSuccessorsFirst delays a delete until the replica has the versions that are newer than the deleted one.
+	SendSuccessorsFirst Rule = "send the successors before a delete"
 	// ClearOutbox discards the fenced site's outbox when it becomes the replica.
 	ClearOutbox Rule = "clear the fenced site's outbox"
 )
@@ -128,6 +132,8 @@ type State struct {
 	createdCount                 uint8
 	isExcused, isQuarantined     [versionCount + 1]bool // a version is excused once it is deleted, or lost before it was replicated
 	hasTagged, hasMoved, hasLost bool
+	// hasEmptiedKey means that a client has deleted the key's last version, and hasEmptiedReplica that a message has done so before any client.
+	hasEmptiedKey, hasEmptiedReplica bool
 }
 
 // NewState returns the initial state, in which site 0 takes the writes.
@@ -173,6 +179,7 @@ func (m Model) tryClientSteps(s *State, index uint8, try explorer.Try[State]) {
 		try("delete", stored.id != 0, func(n *State) {
 			n.isExcused[stored.id] = true
 			n.sites[index].history.deleteVersion(stored.id)
+			n.hasEmptiedKey = n.hasEmptiedKey || n.sites[index].history == history{}
 			commit(n, stored.id, deleteChange)
 			n.sites[index].deletedAt[stored.id] = n.sites[index].position
 		})
@@ -191,6 +198,7 @@ func (m Model) tryDeliveries(s *State, index uint8, try explorer.Try[State]) {
 			read := message{index, sender.generation, sender.position, sender.history, uint8(id), changeKind(kind), false}
 			if read.kind == deleteChange {
 				read.position, read.history = sender.deletedAt[id], history{}
+				isPending = isPending && (!sender.hasUnsentSuccessor(read.id) || m.Disabled == SendSuccessorsFirst)
 			}
 			anchor := read
 			anchor.isAnchorOnly = true
@@ -229,6 +237,8 @@ func (m Model) applyMessage(s *State, sent message) (isApplied bool) {
 		return false
 	}
 	if sent.kind == deleteChange {
+		isLast := receiver.history.hasVersion(sent.id) && receiver.history[1].id == 0
+		s.hasEmptiedReplica = s.hasEmptiedReplica || isLast && !s.hasEmptiedKey && !s.hasLost
 		if receiver.history.deleteVersion(sent.id); order > 0 && m.Disabled != FenceAtDelete {
 			receiver.highest = sent.position
 		}
@@ -288,10 +298,17 @@ func (m Model) trySiteSteps(s *State, index uint8, try explorer.Try[State]) {
 	})
 }
 
+func (s *site) hasUnsentSuccessor(id uint8) bool {
+	return slices.ContainsFunc(s.history[:], func(stored version) bool { return stored.id > id && s.outbox[stored.id][putChange] })
+}
+
 func (s *site) isDrained() bool { return s.outbox == [versionCount + 1][changeKindCount]bool{} }
 
 // FindViolation implements explorer.Model.
 func (Model) FindViolation(s State) string {
+	if s.hasEmptiedReplica {
+		return "the replica has lost a key that the primary has had throughout"
+	}
 	for id := uint8(1); id <= s.createdCount; id++ {
 		if !s.isExcused[id] && !s.isQuarantined[id] && !s.sites[0].history.hasVersion(id) && !s.sites[1].history.hasVersion(id) {
 			return "an acknowledged version is in neither history, nor in the quarantine"

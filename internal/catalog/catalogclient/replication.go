@@ -79,3 +79,9 @@ func (c *ReplicationClient) DropMirroredBody(ctx context.Context, target catalog
 	_, err := c.callKey(ctx, &keyCall{op: catalog.OpDropMirroredBody, target: target, payload: record.AppendSequence(codec.AppendUint64(nil, link), version)})
 	return err
 }
+
+// DeleteQuarantined deletes the record of a replica's version with the given sequence, whatever its retention.
+func (c *ReplicationClient) DeleteQuarantined(ctx context.Context, target catalog.Target, link uint64, version record.Sequence) error {
+	_, err := c.callKey(ctx, &keyCall{op: catalog.OpDeleteQuarantined, target: target, payload: record.AppendSequence(codec.AppendUint64(nil, link), version)})
+	return err
+}

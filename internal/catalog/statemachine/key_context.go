@@ -215,6 +215,7 @@ func (a *applyContext) applyKeyWrite(op operation, r *codec.Reader) ([]byte, err
 	if err != nil {
 		return nil, err
 	}
+	k.assertChangeLogged()
 	for _, write := range k.writes {
 		if write.value.Exists() {
 			a.putRecord(write.key, write.previous, write.value)

@@ -62,7 +62,7 @@ func buildOperation(op catalog.Opcode) operation {
 		return getOutboxOperation(op)
 	case op >= catalog.OpFenceAbandonedSets && op <= catalog.OpRenewLostCopy:
 		return getLossOperation(op)
-	case op >= catalog.OpReadHistory && op <= catalog.OpDropMirroredBody:
+	case op >= catalog.OpReadHistory && op <= catalog.OpDeleteQuarantined:
 		return getReplicationOperation(op)
 	case op == catalog.OpApplySettingsDelta:
 		return operation{command: newEntryHandler(decodeSettingsDelta, applySettingsDelta), minFormat: clustermap.FormatVersion5}

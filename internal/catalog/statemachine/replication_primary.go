@@ -3,6 +3,8 @@ package statemachine
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
+	"testing"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -33,6 +35,8 @@ func getReplicationOperation(op catalog.Opcode) operation {
 		found.keyWrite = newEntryHandler(catalog.DecodeMirrorDeletes, evaluateMirrorDeletes)
 	case catalog.OpDropMirroredBody:
 		found.keyWrite = newEntryHandler(decodeDroppedBody, evaluateDropMirroredBody)
+	case catalog.OpDeleteQuarantined:
+		found.keyWrite, found.minFormat = newEntryHandler(decodeDroppedBody, evaluateDeleteQuarantined), clustermap.FormatVersion6
 	}
 	return found
 }
@@ -44,7 +48,7 @@ func worksWithoutPrimary(op catalog.Opcode) bool {
 	case catalog.OpAbortUpload, catalog.OpBeginTransition, catalog.OpCommitTransition, catalog.OpAbandonTransition,
 		catalog.OpRequestRestore, catalog.OpCommitRestore, catalog.OpFinishTask,
 		catalog.OpQueueResync, catalog.OpMirrorVersions, catalog.OpMirrorDeletes, catalog.OpDropMirroredBody, catalog.OpMarkBodyLost,
-		catalog.OpDropLostPart, catalog.OpPurgeUnreachable, catalog.OpRenewLostCopy:
+		catalog.OpDropLostPart, catalog.OpPurgeUnreachable, catalog.OpRenewLostCopy, catalog.OpDeleteQuarantined:
 		return true
 	}
 	return false
@@ -82,6 +86,28 @@ func (k *keyContext) logChange(eventType clustermap.EventType, version catalog.W
 		change.Type = catalog.ChangeCreated
 	}
 	k.insertChange(record.KindChange, change)
+}
+
+// assertChangeLogged panics, in a test, if an operation has changed what a primary replicates and has not called logChange.
+func (k *keyContext) assertChangeLogged() {
+	if !isLoggingChanges(k.bucket.Replication) || !testing.Testing() ||
+		slices.ContainsFunc(k.writes, func(write stagedWrite) bool { return write.key.Kind() == record.KindChange }) {
+		return
+	}
+	for _, write := range k.writes {
+		if write.key.Kind() != record.KindVersion {
+			continue
+		}
+		isChanged := !write.value.IsLive() || write.key.Sequence() == k.sequence
+		if !isChanged && write.previous.IsLive() {
+			previous, previousErr := write.previous.DecodeMutable()
+			next, nextErr := write.value.DecodeMutable()
+			isChanged = previousErr == nil && nextErr == nil && !hasSameTagsAndLock(&previous, &next)
+		}
+		if isChanged {
+			panic(fmt.Sprintf("version %s of key %q has changed at a primary without a change record", write.key.Sequence().FormatID(), k.Key))
+		}
+	}
 }
 
 func (k *keyContext) insertChange(kind record.Kind, change catalog.Change) {
@@ -196,7 +222,7 @@ func evaluateReadPending(k *keyContext, _ []byte) ([]byte, error) {
 			} else if change.Type == catalog.ChangeCreated && !change.Version.IsZero() { // a corrupt record has no version
 				pending.CreatedVersions = append(pending.CreatedVersions, change.Version)
 			}
-			visitedCount++
+			visitedCount, pending.HasResync = visitedCount+1, pending.HasResync || kind == record.KindResync
 			pending.IsTruncated = pending.IsTruncated || visitedCount == maxListedChanges
 			return visitedCount < maxListedChanges
 		}); err != nil {
@@ -246,7 +272,8 @@ func (s *Store) checkChangeBacklog(q *KeyOperation, bucket *settings.BucketSumma
 	if q.Op == catalog.OpQueueResync {
 		queue.Kind = record.KindResync
 		isFull = s.outbox.getCount(queue) >= maxResyncBacklog
-	} else if eventType := q.predictLimitedEvent(bucket.Versioning); eventType != 0 && eventType != clustermap.EventRestoreRequested {
+	} else if eventType := q.predictLimitedEvent(bucket.Versioning); eventType != 0 && eventType != clustermap.EventRestoreRequested ||
+		q.Op == catalog.OpUpdateVersion { // the change of a legal hold has no event
 		isFull = isLoggingChanges(bucket.Replication) && s.IsBacklogFull(queue, getAvailableBytes)
 	}
 	if isFull {

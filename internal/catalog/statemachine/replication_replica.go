@@ -149,7 +149,11 @@ func (w *mirrorWrite) mirrorVersion(version *catalog.MirroredVersion, location r
 		if err != nil {
 			return record.Sequence{}, err
 		}
-		next, isPlaceholder := w.mergeMutable(stored, value), existing.value.IsPlaceholder()
+		next, err := w.mergeMutable(stored, value)
+		if err != nil {
+			return record.Sequence{}, fmt.Errorf("version %s: %w", version.GetID(), err)
+		}
+		isPlaceholder := existing.value.IsPlaceholder()
 		if held := existing.value.DecodeSummary(); !isPlaceholder && (held.ModTime != summary.ModTime || held.Size != summary.Size || held.MD5 != summary.MD5) {
 			return record.Sequence{}, fmt.Errorf("%w: %s", catalog.ErrVersionDiffers, version.GetID())
 		}
@@ -157,8 +161,9 @@ func (w *mirrorWrite) mirrorVersion(version *catalog.MirroredVersion, location r
 		// A log entry carries a source's records without their locations.
 		isHeldLost := existing.value.StoredSize() > 0 && !existing.value.HasLocation() && !stored.IsTiered() &&
 			(stored.IsBodyLost || !w.mayBeOnSource(existing.key.Sequence()))
-		// A body that the primary has lost stays, even out of order.
-		if isInOrder := existing.key.Sequence().Compare(previous) > 0; isSentLost || isInOrder && !isPlaceholder && !isHeldLost {
+		// A body that the primary has lost stays. Before format version 6, it does so even out of order.
+		isInOrder := existing.key.Sequence().Compare(previous) > 0
+		if isSentLost && (isInOrder || isPlaceholder || w.formatVersion < clustermap.FormatVersion6) || isInOrder && !isPlaceholder && !isHeldLost {
 			if !hasSameTagsAndLock(&stored, &next) {
 				w.replaceMutable(existing, &next, nil)
 			}
@@ -171,7 +176,10 @@ func (w *mirrorWrite) mirrorVersion(version *catalog.MirroredVersion, location r
 		if value.NeedsBody() && !isPlaceholder && !isHeldLost && !w.isLocal && w.checkRetentionChange(&stored, catalog.Retention{}, true) != nil {
 			return record.Sequence{}, nil
 		}
-		next.IsBodyLost = false
+		if isSentLost && !isHeldLost { // only the replica's own site has the body with which it can move up
+			return record.Sequence{}, nil
+		}
+		next.IsBodyLost = isSentLost
 		next.Revision, next.Remote, next.RestoreOngoing, next.RestoreExpiry = record.Sequence{}, record.Remote{}, false, 0
 		value = value.WithMutable(&next)
 	}
@@ -192,13 +200,16 @@ func (w *mirrorWrite) mirrorVersion(version *catalog.MirroredVersion, location r
 }
 
 // mergeMutable returns stored with the tags and the lock of sent, except that no message shortens a compliance retention.
-func (w *mirrorWrite) mergeMutable(stored record.Mutable, sent record.Value) record.Mutable {
+// From format version 6 it refuses sent if that retention may have ended by the primary's clock, so the primary sends it again.
+func (w *mirrorWrite) mergeMutable(stored record.Mutable, sent record.Value) (record.Mutable, error) {
 	next, _ := sent.DecodeMutable() // the decoder has checked it
 	stored.Tags, stored.LegalHold, stored.IsLegalHoldReleased = next.Tags, next.LegalHold, next.IsLegalHoldReleased
-	if w.checkRetentionChange(&stored, catalog.Retention{Mode: next.RetentionMode, RetainUntil: next.RetainUntil}, true) == nil {
+	if err := w.checkRetentionChange(&stored, catalog.Retention{Mode: next.RetentionMode, RetainUntil: next.RetainUntil}, true); err == nil {
 		stored.RetentionMode, stored.RetainUntil = next.RetentionMode, next.RetainUntil
+	} else if w.formatVersion >= clustermap.FormatVersion6 && stored.RetainUntil <= time.Unix(0, w.now).Add(catalog.MaxClockLead).UnixMilli() {
+		return stored, err
 	}
-	return stored
+	return stored, nil
 }
 
 // hasSameImmutable ignores the fields in which a version differs from its copy at the other site.
@@ -264,6 +275,7 @@ func evaluateMirrorDeletes(k *keyContext, message catalog.MirrorDeletes) ([]byte
 	return nil, nil
 }
 
+// droppedBody is the payload of catalog.OpDropMirroredBody and catalog.OpDeleteQuarantined.
 type droppedBody struct {
 	link    uint64
 	version record.Sequence
@@ -281,12 +293,41 @@ func evaluateDropMirroredBody(k *keyContext, dropped droppedBody) ([]byte, error
 		return nil, err
 	}
 	version, err := k.requireVersion(catalog.Selector{Sequence: dropped.version})
-	if err != nil || !version.value.NeedsBody() || version.value.IsTiered() {
+	if err != nil {
 		return nil, err
 	}
+	isDropped := version.value.NeedsBody()
+	if version.value.IsTiered() {
+		isDropped = k.formatVersion >= clustermap.FormatVersion6 && !isDropped && version.value.StoredSize() > 0 // a restored copy is readable
+	}
+	if !isDropped {
+		return nil, nil
+	}
 	mutable, err := version.value.DecodeMutable()
-	if mutable.IsBodyLost = true; err == nil {
-		k.replaceMutable(version, &mutable, nil)
+	if err != nil {
+		return nil, err
+	}
+	if mutable.IsTiered() {
+		k.insertPendingDelete(version.key.Sequence(), mutable.Remote)
+		mutable.Remote, mutable.RestoreOngoing, mutable.RestoreExpiry = record.Remote{}, false, 0
+	}
+	mutable.IsBodyLost = true
+	k.replaceMutable(version, &mutable, nil)
+	return nil, nil
+}
+
+// evaluateDeleteQuarantined deletes no other version with the same ID, such as a later null version.
+func evaluateDeleteQuarantined(k *keyContext, copied droppedBody) ([]byte, error) {
+	w, err := k.beginMirrorWrite(copied.link, false)
+	if err != nil {
+		return nil, err
+	}
+	version, err := k.getRecord(k.encodeKey(record.KindVersion, copied.version))
+	if version == nil {
+		return nil, err
+	}
+	if _, err = version.value.DecodeMutable(); err == nil {
+		w.removeVersion(version)
 	}
 	return nil, err
 }

@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -40,7 +41,7 @@ func newMirrorStore(t *testing.T, peerCluster string) *replicaStore {
 
 func (s *replicaStore) applyMessage(op catalog.Opcode, payload []byte, location ...record.Range) commandResult {
 	entry := appendKeyWrite(nil, op, s.now.UnixNano(), s.newHeader("key", payload), location, &sourceRecords{})
-	entry[0] = byte(clustermap.FormatVersion5)
+	entry[0] = byte(s.GetFormatVersion())
 	return s.applyAll(entry)[0]
 }
 
@@ -205,4 +206,28 @@ func FuzzDecodeReplication(f *testing.F) {
 		requireRoundTrip(t, data, catalog.DecodeMirrorDeletes, (*catalog.MirrorDeletes).Encode)
 		requireRoundTrip(t, data, catalog.DecodeMirrorVersions, (*catalog.MirrorVersions).Encode)
 	})
+}
+
+func TestReplicaRefusesARetentionUntilItsOwnClockAllowsIt(t *testing.T) {
+	s := newReplicaStore(t)
+	require.NoError(t, s.applyPayload(catalog.OpRaiseFormat, []byte{byte(clustermap.FormatVersion6)}).err)
+	until := s.now.Add(time.Minute)
+	s.requireMirrored(s.newMessage(1, newMirroredVersion("a", 0, record.Mutable{RetentionMode: clustermap.RetentionCompliance, RetainUntil: until.UnixMilli()})), 1)
+	next := newMirroredVersion("a", 0, record.Mutable{RetentionMode: clustermap.RetentionGovernance, RetainUntil: until.Add(time.Hour).UnixMilli()})
+	_, err := s.mirrorVersions(s.newMessage(2, next))
+	require.ErrorIs(t, err, catalog.ErrObjectLocked)
+	s.now = until.Add(time.Second)
+	s.requireMirrored(s.newMessage(2, next), 1)
+}
+
+// A new key write needs a row. Unless it works without a primary, it must log its changes of versions, which assertChangeLogged checks.
+func TestEachKeyWriteHasADecisionAboutReplication(t *testing.T) {
+	expected := []catalog.Opcode{
+		catalog.OpPutVersion, catalog.OpDeleteVersion, catalog.OpUpdateVersion, catalog.OpDeleteByID, catalog.OpPutSelfCopy,
+		catalog.OpCreateUpload, catalog.OpPutPart, catalog.OpPullPart, catalog.OpCompleteUpload, catalog.OpAppendExternal, catalog.OpChangeExternal,
+	}
+	for index, operation := range operations {
+		op := catalog.GetUnguardedOpcode(catalog.Opcode(index))
+		require.Equal(t, operation.keyWrite != nil && slices.Contains(expected, op), operation.needsPrimary, "opcode %d", index)
+	}
 }

@@ -16,10 +16,15 @@ import (
 type lateTier struct {
 	*tiertest.Store
 	UploadDelay atomic.Int64
+	// NextReadDelay delays the reply to one GET.
+	NextReadDelay atomic.Int64
 }
 
 // RoundTrip implements http.RoundTripper.
 func (l *lateTier) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.Method == http.MethodGet {
+		defer time.Sleep(time.Duration(l.NextReadDelay.Swap(0)))
+	}
 	delay := time.Duration(l.UploadDelay.Load())
 	if request.Method != http.MethodPut || delay == 0 {
 		return l.Store.RoundTrip(request)
