@@ -11,5 +11,7 @@ and two promotions of either kind. It has 2.0 million states, and a counterexamp
 | What orders positions? | The ownership epoch, then the log position, within one generation. A promotion resets the highest position. |
 | What does failing back discard? | The fenced site's outbox. An old delete would otherwise be delivered after a later promotion, and delete a version that both sites had agreed to keep. Versions that only it has go to the quarantine. |
 
+[A second model](bugs/bug-late-requests-between-sites.md) has the changes of role.
+
 **Not modelled:** the comparison after a restore, which is only shown to destroy nothing; a failback of more than one step; bodies, null versions, locks, lifecycle rules and the sites' own tiers. The outbox's move with its slot is the
 ordinary move of a record.

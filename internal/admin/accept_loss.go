@@ -115,6 +115,7 @@ func (h *Handler) giveUpBody(ctx context.Context, actor string, outcome *LossOut
 	if !isValid || selector.IsLatest() {
 		return fmt.Errorf("version ID %q is invalid", outcome.VersionID)
 	}
+	selector.IsNotNull = !selector.Sequence.IsZero() // a scan can have stored the version again, at another sequence
 	target := catalog.Target{Bucket: bucket.ID, Key: outcome.Key, AccessKey: actor}
 	version, err := service.GetVersion(ctx, &catalog.GetRequest{Target: target, Version: selector})
 	if err != nil {

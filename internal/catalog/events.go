@@ -49,7 +49,8 @@ func GetOrigin(ctx context.Context) Origin {
 	return Origin{}
 }
 
-const eventVersion = 1
+// An event with an era has version 2, which needs format version 6.
+const eventVersion, eventVersionWithEra = 1, 2
 
 // Event is the payload of a record of record.KindEvent. With that record's key and time, it is all that a message needs,
 // so the event outlives its version, its rule and its bucket.
@@ -67,32 +68,52 @@ type Event struct {
 	Size          int64
 	Tier          string
 	RestoreExpiry int64 // Unix milliseconds
+
+	Era int64 // of the bucket's settings.EventRules
 }
 
 // AppendTo appends the encoding of e.
 func (e *Event) AppendTo(dst []byte) []byte {
-	dst = append(codec.AppendUvarint(append(dst, eventVersion), e.SettingsRevision), byte(e.Type))
+	version := byte(eventVersion)
+	if e.Era != 0 {
+		version = eventVersionWithEra
+	}
+	dst = append(codec.AppendUvarint(append(dst, version), e.SettingsRevision), byte(e.Type))
 	for _, text := range [...]string{e.BucketName, e.RuleID, e.AccessKey, e.ClientAddress, e.RequestID, e.VersionID, e.ETag, e.Tier} {
 		dst = codec.AppendString(dst, text)
 	}
-	return codec.AppendVarint(codec.AppendUvarint(dst, e.Size), e.RestoreExpiry)
+	if dst = codec.AppendVarint(codec.AppendUvarint(dst, e.Size), e.RestoreExpiry); e.Era == 0 {
+		return dst
+	}
+	return codec.AppendUint64(dst, uint64(e.Era))
+}
+
+func newEventReader(payload []byte) (_ *codec.Reader, hasEra bool) {
+	r, version := codec.NewReader(payload), byte(eventVersion)
+	if hasEra = len(payload) > 0 && payload[0] == eventVersionWithEra; hasEra {
+		version = eventVersionWithEra
+	}
+	r.ExpectVersion("event", version)
+	return r, hasEra
 }
 
 // DecodeEvent decodes what Event.AppendTo wrote.
 func DecodeEvent(payload []byte) (e Event, err error) {
-	r := codec.NewReader(payload)
-	r.ExpectVersion("event", eventVersion)
+	r, hasEra := newEventReader(payload)
 	e.SettingsRevision, e.Type = r.Uvarint(), codec.ReadEnum(r, "event type", clustermap.LastEventType)
 	for _, text := range [...]*string{&e.BucketName, &e.RuleID, &e.AccessKey, &e.ClientAddress, &e.RequestID, &e.VersionID, &e.ETag, &e.Tier} {
 		*text = r.String()
 	}
-	e.Size, e.RestoreExpiry = r.Size(), r.Varint()
+	if e.Size, e.RestoreExpiry = r.Size(), r.Varint(); hasEra {
+		if e.Era = int64(r.Uint64()); e.Era == 0 {
+			r.Failf("an event of version %d has no era", eventVersionWithEra)
+		}
+	}
 	return e, r.Finish()
 }
 
 // DecodeEventRevision returns the SettingsRevision of an encoded Event, or zero if it has none.
 func DecodeEventRevision(payload []byte) uint64 {
-	r := codec.NewReader(payload)
-	r.ExpectVersion("event", eventVersion)
+	r, _ := newEventReader(payload)
 	return r.Uvarint()
 }

@@ -252,7 +252,8 @@ func newPromoteCommand() *cobra.Command {
 
 It stops the writes at the other site, waits for the backlog, compares every version and exchanges the roles,
 so it loses nothing. With --force it needs no other site. When that returns, it becomes the replica, and the
-versions that only it has move to a quarantine bucket there. Its unreplicated deletes, tags and legal holds are lost.`
+versions that only it has move to a quarantine bucket there. Its unreplicated deletes, tags and legal holds are undone;
+the quarantine gets a copy with those tags and holds. Of two forced promotions, the later wins.`
 	command.Flags().BoolVar(&options.ComparesLater, "compare-later", false,
 		"take writes once the backlog is empty; a scan then copies what the other site lacks, and quarantines what only it has")
 	command.Flags().BoolVar(&options.IsForced, "force", false, "promote without the other site, and so without its latest changes")

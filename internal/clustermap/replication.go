@@ -101,7 +101,7 @@ func (b *Bucket) GetDecidedReplication() *Replication {
 // HasFormat6Replication reports whether the bucket has a field of replication that needs format version 6.
 func (b *Bucket) HasFormat6Replication() bool {
 	history, state := &b.ReplicationHistory, b.Replication
-	return history.Former != nil || history.DeletionCount != 0 || history.EndedTokens != nil || state != nil && (state.Pairing != nil || state.IsDiverged)
+	return b.EventEra != 0 || history.Former != nil || history.DeletionCount != 0 || history.EndedTokens != nil || state != nil && (state.Pairing != nil || state.IsDiverged)
 }
 
 // ReplicationRule has what GetBucketReplication repeats from the client's rule. None of it changes what is replicated.

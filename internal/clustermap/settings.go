@@ -49,7 +49,12 @@ type Bucket struct {
 	Access        BucketAccess       `json:"Access,omitzero"`
 
 	ReplicationHistory ReplicationHistory `json:"ReplicationHistory,omitzero"` // from format version 6
+	// EventEra, from format version 6, is a time in Unix nanoseconds that is raised above the other site's whenever the bucket becomes a primary.
+	EventEra int64 `json:"EventEra,omitempty"`
 }
+
+// GetEventEra returns the prefix of the sequencers of the bucket's events. It exceeds that of an earlier bucket with its name.
+func (b *Bucket) GetEventEra() int64 { return max(b.EventEra, b.CreationTime.UnixNano(), 1) }
 
 // ObjectLock is a bucket's Object Lock configuration.
 type ObjectLock struct {

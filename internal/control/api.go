@@ -66,6 +66,7 @@ const (
 	KindDriveReplace      = controlstate.KindDriveReplace
 	KindKeyCreate         = controlstate.KindKeyCreate
 	KindSessionEnd        = controlstate.KindSessionEnd
+	KindBucketUpdate      = controlstate.KindBucketUpdate
 	KindKeyRevoke         = controlstate.KindKeyRevoke
 	KindTierAdd           = controlstate.KindTierAdd
 	KindTierRemove        = controlstate.KindTierRemove

@@ -117,6 +117,42 @@ func (p pattern) mayMatchBucket(name string) bool {
 	return prefix == arn || strings.HasPrefix(prefix, arn+"/") || !isLiteral && strings.HasPrefix(arn, prefix)
 }
 
+// TreatsBucketsAlike reports whether each statement covers the same objects in the buckets first and second. p may be nil.
+// It returns false if a wildcard or a variable inside a bucket's name leaves that open.
+func (p *Policy) TreatsBucketsAlike(first, second string) bool {
+	if p == nil || first == second {
+		return true
+	}
+	for s := range p.listStatements() {
+		firstRests, isFirstKnown := listPatternRests(s.resources, first)
+		secondRests, isSecondKnown := listPatternRests(s.resources, second)
+		if !isFirstKnown || !isSecondKnown || !slices.Equal(firstRests, secondRests) {
+			return false
+		}
+	}
+	return true
+}
+
+// listPatternRests returns, in order, what each of resources requires after the name of bucket.
+func listPatternRests(resources list, bucket string) (rests []string, isKnown bool) {
+	for resources != "" {
+		resource := pattern(resources.removeFirst())
+		if !resource.mayMatchBucket(bucket) {
+			continue
+		}
+		prefix, _ := resource.getLiteralPrefix()
+		rest, isAfterName := strings.CutPrefix(string(resource), S3ARNPrefix+bucket)
+		if !isAfterName {
+			if rest = string(resource[len(prefix):]); rest != anyTextMarker && !strings.HasPrefix(rest, anyTextMarker+"/") {
+				return nil, false
+			}
+		}
+		rests = append(rests, rest)
+	}
+	slices.Sort(rests)
+	return slices.Compact(rests), true
+}
+
 // checkEffective rejects a statement that looks like a protection and can never apply.
 func (s *statement) checkEffective() error {
 	if !s.isDeny && s.actions.contains(DestroyVersion) {

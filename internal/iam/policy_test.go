@@ -247,3 +247,16 @@ func FuzzParse(f *testing.F) {
 		require.True(t, reflect.DeepEqual(policy, decoded))
 	})
 }
+
+func TestPolicyTreatsBucketsAlikeOnlyIfEachStatementCoversBoth(t *testing.T) {
+	for resources, isAlike := range map[string]bool{
+		`"*"`: true, `"arn:aws:s3:::other/*"`: true, `"arn:aws:s3:::masters*"`: true, `"arn:aws:s3:::*/embargoed/*"`: true,
+		`"arn:aws:s3:::masters/a/*", "arn:aws:s3:::masters-west/a/*"`: true,
+		`"arn:aws:s3:::masters/a/*", "arn:aws:s3:::masters-west/b/*"`: false,
+		`"arn:aws:s3:::masters/*"`:                                    false, `"arn:aws:s3:::masters-*"`: false, `"arn:aws:s3:::*-west/*"`: false, `"arn:aws:s3:::master?/*"`: false,
+	} {
+		policy, err := Parse(`{"Version": "2012-10-17", "Statement": [{"Effect": "Deny", "Action": "s3:*", "Resource": [` + resources + `]}]}`)
+		require.NoError(t, err)
+		require.Equal(t, isAlike, policy.TreatsBucketsAlike("masters", "masters-west"), resources)
+	}
+}

@@ -169,7 +169,7 @@ func (l *lostList) updateFault() {
 		Kind: fault.KindRemoteObjectsLost, Subject: l.getSubject(), Set: uint32(l.set.ID()), IsDataLost: true,
 		Cause: fmt.Sprintf("tiered versions of set %d whose remote objects cannot be read: %s", l.set.ID(), count),
 		Remedy: "`poolstore tier lost` names them. Put their objects back and run `poolstore scrub start`, " +
-			"or delete the versions.",
+			"or delete the versions. In a replicated bucket, first copy them back from the other site: see `poolstore replication compare`.",
 	})
 }
 

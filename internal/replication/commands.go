@@ -90,6 +90,7 @@ func (s *Service) configureBucket(ctx context.Context, bucket *clustermap.Bucket
 			return errStateChanged
 		}
 		next.Pairing.Previous, current.Replication = current.Replication, next
+		s.raiseEventEra(current, peer.EventEra)
 		return nil
 	}); err != nil {
 		return err
@@ -273,7 +274,7 @@ func (s *Service) Promote(ctx context.Context, request PromotionRequest) (Promot
 	}
 	switch remote := peer.Replication; {
 	case hasCommitted(local, remote):
-		return s.finishPromotion(ctx, site, bucket, request.Token, remote, true) // the interrupted one may not have compared
+		return s.finishPromotion(ctx, site, bucket, request.Token, &peer, true) // the interrupted one may not have compared
 	case local.Role != clustermap.RoleReplica || remote.Link != local.Link || !remote.Role.IsSending():
 		return Promotion{}, cmp.Or(explainStates(bucket, remote), errStateChanged)
 	case request.Step == StepCancel:
@@ -287,7 +288,8 @@ func (s *Service) Promote(ctx context.Context, request PromotionRequest) (Promot
 		attach := s.newAttachRequest(bucket, next)
 		attach.StopToken = request.Token
 		if _, err = callSite[struct{}](ctx, site, routeAttach, attach); err == nil {
-			return s.finishPromotion(ctx, site, bucket, request.Token, next, request.ComparesLater)
+			peer.Replication = next
+			return s.finishPromotion(ctx, site, bucket, request.Token, &peer, request.ComparesLater)
 		}
 	}
 	return Promotion{Generation: local.Generation}, err
@@ -370,11 +372,12 @@ func (s *Service) resumePrimary(ctx context.Context, site *siteClient, bucket *c
 	return nil
 }
 
-// finishPromotion follows the other site's change to the replica of the generation and the link of remote.
+// finishPromotion follows the other site's change to the replica of the generation and the link that peer has.
 func (s *Service) finishPromotion(
-	ctx context.Context, site *siteClient, bucket *clustermap.Bucket, token uint64, remote *clustermap.Replication, needsScan bool,
+	ctx context.Context, site *siteClient, bucket *clustermap.Bucket, token uint64, peer *description, needsScan bool,
 ) (Promotion, error) {
-	if err := s.takeOverWrites(ctx, bucket, token, remote, needsScan); err != nil {
+	remote := peer.Replication
+	if err := s.takeOverWrites(ctx, bucket, token, peer, needsScan); err != nil {
 		return Promotion{}, err
 	}
 	result := Promotion{IsPrimary: true, Generation: remote.Generation}
@@ -385,9 +388,10 @@ func (s *Service) finishPromotion(
 	return result, nil
 }
 
-func (s *Service) takeOverWrites(ctx context.Context, bucket *clustermap.Bucket, token uint64, remote *clustermap.Replication, needsScan bool) error {
+func (s *Service) takeOverWrites(ctx context.Context, bucket *clustermap.Bucket, token uint64, peer *description, needsScan bool) error {
 	return s.updateUnchanged(ctx, bucket, func(bucket *clustermap.Bucket) error {
-		state := bucket.Replication
+		state, remote := bucket.Replication, peer.Replication
+		s.raiseEventEra(bucket, peer.EventEra)
 		if state.Role, state.Generation, state.Link, state.StopToken = clustermap.RolePrimary, remote.Generation, remote.Link, 0; needsScan {
 			requestScan(state)
 		}
@@ -420,6 +424,7 @@ func (s *Service) forcePromotion(ctx context.Context, bucket *clustermap.Bucket,
 	}
 	if err := s.updateForPromotion(ctx, bucket, token, func(bucket *clustermap.Bucket) {
 		s.detachPrimary(bucket, generation, token)
+		s.raiseEventEra(bucket, peer.EventEra)
 		s.endToken(bucket, token)
 	}); err != nil {
 		return Promotion{}, err
@@ -436,5 +441,12 @@ func (s *Service) detachPrimary(bucket *clustermap.Bucket, generation uint32, li
 	bucket.Replication = &clustermap.Replication{
 		Role: clustermap.RolePrimary, Peer: bucket.Replication.Peer, Generation: generation, Link: link, Rule: bucket.Replication.Rule,
 		IsDetached: true, IsDiverged: s.hasFormat6(),
+	}
+}
+
+// raiseEventEra makes the later events of a new primary follow those of the other site, whose era is peerEra or, if that is zero, unknown.
+func (s *Service) raiseEventEra(bucket *clustermap.Bucket, peerEra int64) {
+	if s.hasFormat6() {
+		bucket.EventEra = max(bucket.GetEventEra(), peerEra+1, s.config.Now().UnixNano())
 	}
 }

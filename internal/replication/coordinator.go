@@ -159,9 +159,12 @@ func (s *Service) probePeer(ctx context.Context, bucket *clustermap.Bucket) erro
 	remote := peer.Replication
 	switch {
 	case remote.Role == clustermap.RoleReplica && remote.Link == local.Link && local.IsDetached:
-		return s.updateReplication(ctx, bucket, func(state *clustermap.Replication) {
+		return s.updateUnchanged(ctx, bucket, func(bucket *clustermap.Bucket) error {
+			state := bucket.Replication
 			state.IsDetached, state.IsDiverged = false, state.IsDiverged && peer.hasFormat6()
 			requestScan(state)
+			s.raiseEventEra(bucket, peer.EventEra)
+			return nil
 		})
 	case remote.Role != clustermap.RoleReplica && remote.Generation > local.Generation && local.Role != clustermap.RoleFenced:
 		return s.updateReplication(ctx, bucket, func(state *clustermap.Replication) { state.Role, state.StopToken = clustermap.RoleFenced, 0 })
@@ -195,7 +198,7 @@ func (s *Service) watchPromotion(ctx context.Context, bucket *clustermap.Bucket)
 		}
 		// The change of the role ends ctx, so this comes first. An upload that remains can only be aborted.
 		_, _ = callSite[EndedUploads](ctx, site, routeAbortUploads, stopRequest{Bucket: local.Peer, Link: peer.Replication.Link})
-		return s.takeOverWrites(ctx, bucket, local.StopToken, peer.Replication, true)
+		return s.takeOverWrites(ctx, bucket, local.StopToken, &peer, true)
 	case bucket.ReplicationHistory.HasEnded(local.StopToken) || peer.History.HasEnded(local.StopToken):
 		return s.resumePrimary(ctx, site, bucket, local.StopToken)
 	}

@@ -8,12 +8,14 @@ import (
 	"net/netip"
 	"net/url"
 	"slices"
+	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/checksum"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/encryption"
 	"github.com/poolstore/poolstore/internal/objects"
+	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/settings"
 )
 
@@ -42,9 +44,40 @@ func (c *siteClient) checkTransport(request *catalog.MirrorVersions) error {
 	return nil
 }
 
+// selectedKey is the generation that some settings have selected for a choice.
+type selectedKey struct {
+	choice clustermap.EncryptionChoice
+	id     record.KeyID
+}
+
+// keyAuthorizer is the catalog.Authorizer of a message. It refuses one whose bodies a node has stored with the keys from before an activation that it had missed.
+type keyAuthorizer struct {
+	*Service
+	arrivalTime time.Time
+	selected    map[selectedKey]bool
+}
+
+var errKeyReplaced = errors.New("the replica's encryption key was replaced during the message")
+
+// Authorize implements catalog.Authorizer.
+func (a *keyAuthorizer) Authorize(ctx context.Context, isOutdated bool) (_ catalog.Grant, revision uint64, _ error) {
+	if isOutdated {
+		if err := a.config.Agent.ConfirmKey(ctx, "", keyConfirmationTimeout); err != nil {
+			return catalog.Grant{}, 0, err
+		}
+	}
+	current := a.config.Agent.GetSettings()
+	for key := range a.selected {
+		if reference, err := current.SelectKey(key.choice); (err != nil || reference.ID != key.id) && !a.config.Agent.MayUsePreviousKey(ctx, a.arrivalTime, key.choice, key.id) {
+			return catalog.Grant{}, 0, errKeyReplaced
+		}
+	}
+	return catalog.Grant{}, current.Revision, nil
+}
+
 // selectKey returns this site's key with the name of the version's, or else the default of the bucket.
-func (s *Service) selectKey(ctx context.Context, bucketID clustermap.BucketID, version *catalog.MirroredVersion) (encryption.Key, error) {
-	current := s.config.Agent.GetSettings()
+func (a *keyAuthorizer) selectKey(ctx context.Context, bucketID clustermap.BucketID, version *catalog.MirroredVersion) (encryption.Key, error) {
+	current := a.config.Agent.GetSettings()
 	var choice clustermap.EncryptionChoice
 	if settings.NamedKeys.GetOrZero(current, settings.ParseKeyName(version.KMSKeyID)).ActiveID != 0 {
 		choice = clustermap.EncryptionChoice{Algorithm: clustermap.AlgorithmKMS, KMSKeyID: version.KMSKeyID}
@@ -58,7 +91,8 @@ func (s *Service) selectKey(ctx context.Context, bucketID clustermap.BucketID, v
 	if err != nil {
 		return encryption.Key{}, err
 	}
-	return s.config.Objects.FindKey(ctx, reference)
+	a.selected[selectedKey{choice, reference.ID}] = true
+	return a.config.Objects.FindKey(ctx, reference)
 }
 
 // receivedBody reads the plain bytes of one version of a message, and returns the bytes to store.
@@ -99,12 +133,14 @@ func (s *Service) storeVersions(ctx context.Context, target catalog.Target, requ
 	bodies := make([]*receivedBody, len(request.Versions))
 	var readers []io.Reader
 	var storedSize int64
+	keys := &keyAuthorizer{s, time.Now(), map[selectedKey]bool{}}
+	target.Authorizer = keys
 	for index := range request.Versions {
 		version := &request.Versions[index]
 		if size := version.Value.StoredSize(); version.Value.IsTransformed() {
 			return 0, fmt.Errorf("version %s names an encryption key of the other site", version.GetID())
 		} else if !version.Value.IsMarker() && (version.HasBody || size == 0) {
-			key, err := s.selectKey(ctx, target.Bucket, version)
+			key, err := keys.selectKey(ctx, target.Bucket, version)
 			if err != nil {
 				return 0, err
 			}

@@ -1,6 +1,7 @@
 package replication_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -11,7 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
+	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/replication"
 	"github.com/poolstore/poolstore/internal/settings"
 )
@@ -115,5 +118,40 @@ func TestSyncCopiesThePolicyToASiteThatLacksTheDefaultKey(t *testing.T) {
 		require.Regexp(t, "default encryption of bucket masters failed .*encryption create-key", items)
 		west.CreateEncryptionKey("studio")
 		require.Equal(t, "[{default encryption of bucket masters updated }]", syncSettings())
+	})
+}
+
+func TestReplicaNodeThatMissesARotationStoresNoBodyUnderTheOldKey(t *testing.T) {
+	runWithReplica(t, []int{3, 3}, func(t *testing.T, east, west *site) {
+		west.startEncryption()
+		time.Sleep(10 * time.Second) // the preferred leader takes over
+		leader, stale := west.GetLeader(), west.Servers[5]
+		if stale == leader {
+			stale = west.Servers[4]
+		}
+		west.setInterceptor(func(request siteRequest) error {
+			if request.route != "messages" { // which would refresh the node's settings
+				return errors.New("withheld")
+			}
+			return nil
+		})
+		west.receiver.Store(stale)
+		west.RefuseTunnels()
+		west.Partition([]string{stale.Address}, []string{leader.Address})
+		getActiveID := func(server *nodetest.Server) record.KeyID {
+			return settings.NamedKeys.GetOrZero(server.GetAgent().GetSettings(), settings.DefaultKeyName).ActiveID
+		}
+		previousID, rotation := getActiveID(leader), west.newRequest(settings.RotateKeys{})
+		rotation.ID = control.NewOperationID()
+		_, err := leader.GetAgent().Execute(t.Context(), rotation)
+		require.NoError(t, err)
+		west.WaitUntil("the new key is active", func() bool { return leader.GetAgent().GetSettings().GetPendingRevision() == 0 })
+		require.Equal(t, previousID, getActiveID(stale))
+		path := east.putVersion("key", masterText)
+		time.Sleep(20 * time.Second)
+		west.Heal() // The control leader may lead the key's set too.
+		west.setInterceptor(nil)
+		east.waitUntilSynchronized(bucketName)
+		require.Equal(t, getActiveID(leader), west.getVersion(path).Transform.Key.ID)
 	})
 }

@@ -93,7 +93,7 @@ func (s *site) RoundTrip(request *http.Request) (*http.Response, error) {
 	s.mutex.Lock()
 	intercept := s.intercept
 	s.mutex.Unlock()
-	if time.Sleep(10 * time.Millisecond); s.isUnreachable.Load() {
+	if time.Sleep(10 * time.Millisecond); s.isUnreachable.Load() || s.GetGateway().Node == nil {
 		err = syscall.ECONNREFUSED
 	} else if err == nil && intercept != nil {
 		err = intercept(received)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/poolstore/poolstore/internal/archive"
@@ -11,6 +12,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/lifecycle"
 	"github.com/poolstore/poolstore/internal/objects"
+	"github.com/poolstore/poolstore/internal/tier"
 )
 
 // A restore keeps the records of the bodies that were only staged, and a tier can lose an object, so the records of two sites can be equal
@@ -130,6 +132,16 @@ func (s *Service) isBodyDamaged(ctx context.Context, version *catalog.Version, r
 	return err == nil, err
 }
 
+// isRemoteObjectGone is false for an object that its tier denies or has archived, which may be intact.
+func (s *Service) isRemoteObjectGone(ctx context.Context, version *catalog.Version) bool {
+	body, err := s.config.Objects.OpenStoredBody(ctx, version, 0, version.GetStoredSize())
+	if err == nil {
+		_, err = io.Copy(io.Discard, body)
+		_ = body.Close() // the read has reported any error
+	}
+	return objects.ProvesDamage(err) && !matchesAny(err, tier.ErrAccessDenied, tier.ErrObjectArchived)
+}
+
 // listLossPage skips the sets without losses. The last page of a set has its lost remote objects.
 func (s *Service) listLossPage(ctx context.Context, bucket clustermap.PeerBucket, query archive.LossQuery) (names []versionName, next archive.LossQuery, _ error) {
 	m := s.config.Agent.GetMap()
@@ -208,7 +220,7 @@ func (s *Service) dropDamagedBodies(ctx context.Context, request lostBodiesReque
 	}
 	_, err = s.filterVersions(ctx, bucket.ID, request.Versions, func(ctx context.Context, version *catalog.Version) (bool, error) {
 		isDamaged, err := s.isBodyDamaged(ctx, version, true)
-		if !isDamaged || !isConfirmed && version.IsTiered() {
+		if !isDamaged || version.IsTiered() && (!isConfirmed || !s.isRemoteObjectGone(ctx, version)) {
 			return false, err
 		}
 		if !isConfirmed {

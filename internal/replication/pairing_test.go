@@ -194,7 +194,7 @@ func TestFormerReplicaIsAnOrdinaryBucket(t *testing.T) {
 func TestLastForcedPromotionWins(t *testing.T) {
 	for _, order := range []string{"we", "ew", "wwe", "wewe", "eeew"} {
 		t.Run(order, func(t *testing.T) {
-			runWithReplica(t, []int{3}, func(t *testing.T, east, west *site) {
+			runWithReplica(t, []int{3}, func(_ *testing.T, east, west *site) {
 				setPartition(true, east, west)
 				var last *site
 				for _, letter := range order {

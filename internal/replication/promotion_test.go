@@ -388,3 +388,57 @@ func TestWritesDuringTheReorderingOfAKeyKeepTheirOrder(t *testing.T) {
 		east.requireMirrored(bucketName, 5)
 	})
 }
+
+func TestVersionIDMarkerFindsAVersionThatAScanHasStoredAgain(t *testing.T) {
+	runWithReplica(t, []int{3}, func(t *testing.T, east, west *site) {
+		var paths []string
+		for range 4 {
+			paths = append(paths, east.putVersion("key", "body"))
+		}
+		east.waitUntilSynchronized(bucketName)
+		setPartition(true, east, west)
+		east.requireSuccess(http.MethodDelete, paths[0], "")
+		west.requirePromotion(true)
+		setPartition(false, east, west)
+		west.requireMirrored(bucketName, len(paths))
+		for olderCount, path := range paths {
+			page := east.requireSuccess(http.MethodGet, bucketPath+"?versions&key-marker=key&version-id-marker="+getVersionID(path), "").Body.String()
+			require.Equal(t, olderCount, strings.Count(page, "<Version>"))
+		}
+	})
+}
+
+func TestSequencerRisesAcrossPromotionsAndBuckets(t *testing.T) {
+	runWithReplica(t, []int{3}, func(t *testing.T, east, west *site) {
+		const rule = "<NotificationConfiguration><QueueConfiguration><Queue>arn:aws:sqs:us-east-1:000000000000:hook</Queue>" +
+			"<Event>s3:ObjectCreated:*</Event></QueueConfiguration></NotificationConfiguration>"
+		for _, s := range []*site{east, west} {
+			s.RequireApplied(s.newRequest(settings.AddTarget{Target: settings.NewTarget("hook", "http://receiver.invalid/hook")}))
+			s.requireSuccess(http.MethodPut, bucketPath+"?notification", rule)
+		}
+		var sequencers []string
+		writeKey := func(s *site) {
+			s.requireSuccess(http.MethodDelete, s.putVersion("key", ""), "")
+			time.Sleep(10 * time.Second)
+			messages := s.Webhooks.ListMessages("/hook")
+			sequencers = append(sequencers, messages[len(messages)-1].S3.Object.Sequencer)
+		}
+		writeKey(east)
+		for _, isForced := range []bool{false, true} {
+			for _, s := range []*site{west, east} {
+				setPartition(isForced, east, west)
+				s.requirePromotion(isForced)
+				writeKey(s)
+			}
+		}
+		setPartition(false, east, west)
+		east.waitUntilSynchronized(bucketName)
+		west.requirePromotion(false)
+		writeKey(west)
+		west.requireSuccess(http.MethodDelete, bucketPath, "")
+		west.requireSuccess(http.MethodPut, bucketPath, "", "X-Amz-Bucket-Object-Lock-Enabled", "true")
+		west.requireSuccess(http.MethodPut, bucketPath+"?notification", rule)
+		writeKey(west)
+		require.IsIncreasing(t, sequencers)
+	})
+}

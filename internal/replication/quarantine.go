@@ -90,19 +90,18 @@ func (s *Service) moveToQuarantine(ctx context.Context, request *quarantineReque
 		return err
 	}
 	target := catalog.Target{Bucket: bucket.ID, Key: request.Key}
-	for copied := (record.Sequence{}); ; {
+	var copied record.Sequence
+	for copyErr := error(nil); ; {
 		version, err := s.getVersion(ctx, target, request.VersionID)
 		switch {
 		case errors.Is(err, catalog.ErrNoSuchVersion) || err == nil && version.ModTime != request.ModTime:
-			return nil
-		case err != nil:
-			return err
+			return nil // also if that has failed the copy
+		case err != nil || copyErr != nil:
+			return cmp.Or(copyErr, err)
 		case version.Sequence != copied:
-			if err := s.copyToQuarantine(ctx, bucket, version); err != nil && !errors.Is(err, objects.ErrDeletedDuringRead) || err == nil && request.KeepsVersion {
-				return err
-			} else if err == nil {
-				copied = version.Sequence
-			}
+			copied, copyErr = version.Sequence, s.copyToQuarantine(ctx, bucket, version)
+		case request.KeepsVersion:
+			return nil
 		case s.hasFormat6():
 			return s.config.Catalog.DeleteQuarantined(ctx, target, request.Link, copied)
 		default: // This names only the ID, which the read has just confirmed.
@@ -120,7 +119,7 @@ func (s *Service) copyToQuarantine(ctx context.Context, bucket *clustermap.Bucke
 	}
 	target := catalog.Target{Bucket: quarantine.ID, Key: version.Key}
 	earlier, err := s.getVersion(ctx, target, version.VersionID())
-	if err == nil && earlier.ModTime == version.ModTime || err != nil && !errors.Is(err, catalog.ErrNoSuchVersion) {
+	if err == nil && earlier.ModTime == version.ModTime && (!isBodyLost(earlier) || isBodyLost(version)) || err != nil && !errors.Is(err, catalog.ErrNoSuchVersion) {
 		return err
 	}
 	copyVersion := func(version *catalog.Version) error {

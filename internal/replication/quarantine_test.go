@@ -98,9 +98,10 @@ func TestFormerPrimaryQuarantinesTheTagsAndLocksThatItLoses(t *testing.T) {
 				time.Sleep(15 * time.Second)
 				versionCount := len(paths) + 1
 				for _, path := range paths {
-					if change == "tag" {
+					switch change {
+					case "tag":
 						west.requireSuccess(http.MethodPut, path+"&tagging", fmt.Sprintf(tagging, "west"))
-					} else if change == "delete" {
+					case "delete":
 						west.requireSuccess(http.MethodDelete, path, "")
 						versionCount--
 						delete(expected, "tagging") // no tag protects a version
@@ -122,7 +123,7 @@ func TestFormerPrimaryQuarantinesTheTagsAndLocksThatItLoses(t *testing.T) {
 
 func TestDeleteWaitsForTheVersionThatReplacesItsOwn(t *testing.T) {
 	for _, isScanned := range []bool{false, true} {
-		runWithReplica(t, []int{3}, func(t *testing.T, east, west *site) {
+		runWithReplica(t, []int{3}, func(_ *testing.T, east, west *site) {
 			replaced := east.putVersion("key", "replaced")
 			east.waitUntilSynchronized(bucketName)
 			west.setInterceptor(func(request siteRequest) error {
@@ -186,9 +187,20 @@ func TestLostRemoteObjectIsNamedAndReplaced(t *testing.T) {
 		version := east.putVersion("key", "body")
 		east.waitUntilSynchronized(bucketName)
 		west.transitionVersions(bucketName, 1)
+		stored := west.Tier.GetObjects()
 		west.Tier.SetObjects(map[string][]byte{})
 		require.NoError(t, lifecycle.StartRemoteScrub(t.Context(), west.GetGateway().GetServices().Catalog.ReportClient, 1))
 		time.Sleep(time.Minute)
+
+		west.Tier.SetObjects(stored)
+		west.Tier.DeniesAccess.Store(true)
+		east.repairReplica()
+		time.Sleep(10 * time.Second)
+		require.True(t, west.getVersion(version).IsTiered(), "a denied object may be intact")
+		west.Tier.DeniesAccess.Store(false)
+		east.waitUntilSynchronized(bucketName)
+		west.Tier.SetObjects(map[string][]byte{})
+		time.Sleep(10 * time.Second)
 		for _, s := range []*site{east, west} {
 			require.Equal(t, []replication.Difference{{Key: "key", Changed: []string{getVersionID(version)}}}, s.compareSites(bucketName).Differences)
 		}

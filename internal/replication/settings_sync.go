@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net/url"
 	"slices"
 	"time"
 
@@ -52,7 +51,7 @@ type SyncResult struct {
 	IsTruncated bool       `json:"is_truncated,omitempty"`
 }
 
-// settingsCopy is what the sender has. A role's sealing secret stays there, so no session is valid at both sites.
+// settingsCopy is what the sender has, or a part of it. A role's sealing secret stays there, so no session is valid at both sites.
 type settingsCopy struct {
 	IsDryRun      bool                    `json:"dry_run"`
 	ShouldPrune   bool                    `json:"prune"`
@@ -61,49 +60,16 @@ type settingsCopy struct {
 	Providers     []settings.ProviderSpec `json:"providers"`
 	Roles         []settings.RoleSpec     `json:"roles"`
 	Buckets       []clustermap.Bucket     `json:"buckets"` // the primaries whose replicas the receiver has
+
+	// These need format version 6 at the receiver. IsPage means that the sender has further keys, roles and providers.
+	IsPage bool `json:"is_page,omitempty"`
+	// Subjects names all of those, which earlier pages have carried.
+	Subjects []string `json:"subjects,omitempty"`
 }
 
-// SyncSettings sends this site's settings. It needs current ones.
-func (s *Service) SyncSettings(ctx context.Context, request SyncRequest) (SyncResult, error) {
-	current := s.config.Agent.GetSettings()
-	site := settings.Sites.Get(current, request.Site)
-	if site == nil {
-		return SyncResult{}, fmt.Errorf("site %.100q does not exist; `poolstore site list` shows the sites", request.Site)
-	}
-	for _, text := range site.URLs {
-		if parsed, err := url.Parse(text); err != nil || !settings.IsSecureURL(parsed) && !request.AllowsPlaintext {
-			return SyncResult{}, fmt.Errorf("the secrets of all keys would travel to %s without TLS; use https, or --allow-plaintext on a network that you trust", text)
-		}
-	}
-	sent := settingsCopy{IsDryRun: request.IsDryRun, ShouldPrune: request.ShouldPrune, RevokedKeyIDs: current.ListRevokedKeyIDs()}
-	for _, key := range current.ListKeys() {
-		sent.Keys = append(sent.Keys, *key)
-	}
-	for _, provider := range settings.Providers.List(current) {
-		sent.Providers = append(sent.Providers, provider.ProviderSpec)
-	}
-	for _, role := range settings.Roles.List(current) {
-		sent.Roles = append(sent.Roles, role.RoleSpec)
-	}
-	for _, name := range current.ListSiteBuckets(site) {
-		if bucket := current.GetBucket(name); bucket.Replication.Role.IsSending() {
-			sent.Buckets = append(sent.Buckets, selectCopiedFields(bucket))
-		}
-	}
-	client, err := s.getSiteClient(site.ClusterID)
-	if err != nil {
-		return SyncResult{}, err
-	}
-	return callSite[SyncResult](ctx, client, routeSettings, sent)
-}
-
-// selectCopiedFields returns only fields that format version 5 defines, because a site refuses a request with an unknown one.
-func selectCopiedFields(bucket *clustermap.Bucket) clustermap.Bucket {
-	return clustermap.Bucket{
-		Name: bucket.Name, Replication: &clustermap.Replication{Role: bucket.Replication.Role, Peer: bucket.Replication.Peer, Link: bucket.Replication.Link},
-		Access: bucket.Access, ObjectLock: bucket.ObjectLock, Tags: bucket.Tags, CORS: bucket.CORS, Lifecycle: bucket.Lifecycle, Notifications: bucket.Notifications,
-	}
-}
+func formatKeySubject(id string) string        { return "key " + id }
+func formatRoleSubject(name string) string     { return "role " + name }
+func formatProviderSubject(name string) string { return "OIDC provider " + name }
 
 // settingsSync applies a settingsCopy through the operators' own commands, so each change is checked, and is in the history, like theirs.
 type settingsSync struct {
@@ -121,13 +87,43 @@ func (s *Service) receiveSettings(ctx context.Context, sent settingsCopy) (SyncR
 		return SyncResult{}, err
 	}
 	y := &settingsSync{Service: s, ctx: ctx, sent: &sent, current: s.config.Agent.GetSettings(), deadline: time.Now().Add(syncRequestDuration)}
+	y.revokeKeys()
 	y.copyKeys()
 	y.copyRoles()
 	for index := range sent.Buckets {
 		y.copyBucket(&sent.Buckets[index])
 	}
-	y.pruneIdentities()
+	if !sent.IsPage {
+		y.pruneIdentities()
+	}
+	y.confirmChanges()
 	return y.result, y.err
+}
+
+// confirmChanges fails the sync while a set lacks a change, such as that of an earlier sync, which the comparison with y.current has counted as done.
+func (y *settingsSync) confirmChanges() {
+	for _, kind := range []control.OperationKind{control.KindKeyRevoke, settings.RemoveRoleCommand, settings.RemoveProviderCommand, control.KindBucketUpdate} {
+		if y.err != nil || y.result.IsTruncated {
+			return
+		}
+		if y.err = y.config.Agent.ConfirmChanges(y.ctx, kind, ""); errors.Is(y.err, control.ErrChangePending) {
+			y.addItem("pending changes", SyncFailed, y.err.Error())
+			y.err = nil
+			return
+		}
+	}
+}
+
+func (y *settingsSync) revokeKeys() {
+	for _, id := range y.sent.RevokedKeyIDs {
+		switch {
+		case y.current.GetKey(id) == nil || slices.ContainsFunc(y.sent.Keys, func(key clustermap.AccessKey) bool { return key.ID == id }):
+		case id == control.GetActor(y.ctx):
+			y.addItem(formatKeySubject(id), SyncFailed, "it is revoked at the sending site, and signs its requests")
+		default:
+			y.executeRequest(formatKeySubject(id), SyncRemoved, control.Request{Kind: control.KindKeyRevoke, Name: id})
+		}
+	}
 }
 
 func (y *settingsSync) addItem(subject string, action SyncAction, message string) {
@@ -184,7 +180,7 @@ func isEncodedAlike(a, b any) bool {
 
 func (y *settingsSync) copyKeys() {
 	for _, key := range y.sent.Keys {
-		switch subject, held := "key "+key.ID, y.current.GetKey(key.ID); {
+		switch subject, held := formatKeySubject(key.ID), y.current.GetKey(key.ID); {
 		case held == nil && key.IsExpired(y.config.Now()):
 		case held == nil:
 			y.executeRequest(subject, SyncCreated, control.Request{Kind: control.KindKeyCreate, Key: key})
@@ -200,7 +196,7 @@ func (y *settingsSync) copyKeys() {
 func (y *settingsSync) copyRoles() {
 	differingProviders := map[string]bool{}
 	for _, provider := range y.sent.Providers {
-		switch subject, held := "OIDC provider "+provider.Name, settings.Providers.Get(y.current, provider.Name); {
+		switch subject, held := formatProviderSubject(provider.Name), settings.Providers.Get(y.current, provider.Name); {
 		case held == nil:
 			y.executeCommand(subject, SyncCreated, settings.AddProvider{ProviderSpec: provider})
 		case held.ProviderSpec != provider:
@@ -209,7 +205,7 @@ func (y *settingsSync) copyRoles() {
 		}
 	}
 	for _, role := range y.sent.Roles {
-		switch subject, held := "role "+role.Name, settings.Roles.Get(y.current, role.Name); {
+		switch subject, held := formatRoleSubject(role.Name), settings.Roles.Get(y.current, role.Name); {
 		case differingProviders[role.Provider]:
 			y.addItem(subject, SyncFailed, "the other site's provider "+role.Provider+" would admit other users")
 		case held == nil:
@@ -266,7 +262,13 @@ func (y *settingsSync) copyBucket(primary *clustermap.Bucket) {
 				if part.copyTo(bucket); bucket.Access.Policy == nil {
 					return nil
 				}
-				return bucket.Access.Policy.CheckForBucket(bucket.Name) // it may name the primary's bucket
+				if err := bucket.Access.Policy.CheckForBucket(bucket.Name); err != nil { // it may name the primary's bucket
+					return err
+				}
+				if bucket.Access.Policy == primary.Access.Policy && !bucket.Access.Policy.TreatsBucketsAlike(primary.Name, bucket.Name) {
+					return fmt.Errorf("the policy treats the names %s and %s differently", primary.Name, bucket.Name)
+				}
+				return nil
 			})
 		})
 	}
@@ -274,14 +276,17 @@ func (y *settingsSync) copyBucket(primary *clustermap.Bucket) {
 
 func (y *settingsSync) pruneIdentities() {
 	isSent := map[string]bool{}
+	for _, subject := range y.sent.Subjects {
+		isSent[subject] = true
+	}
 	for _, key := range y.sent.Keys {
-		isSent["key "+key.ID] = true
+		isSent[formatKeySubject(key.ID)] = true
 	}
 	for _, role := range y.sent.Roles {
-		isSent["role "+role.Name] = true
+		isSent[formatRoleSubject(role.Name)] = true
 	}
 	for _, provider := range y.sent.Providers {
-		isSent["OIDC provider "+provider.Name] = true
+		isSent[formatProviderSubject(provider.Name)] = true
 	}
 	mayRemove := func(subject string) bool {
 		if !isSent[subject] && !y.sent.ShouldPrune {
@@ -292,18 +297,18 @@ func (y *settingsSync) pruneIdentities() {
 	for id, key := range y.current.ListKeys() {
 		_, isRevoked := slices.BinarySearch(y.sent.RevokedKeyIDs, id)
 		// The other site's own admin keys, like the one that signs this request, are no difference.
-		if id != control.GetActor(y.ctx) && (isRevoked && !isSent["key "+id] || key.Permission != clustermap.PermissionAdmin && mayRemove("key "+id)) {
-			y.executeRequest("key "+id, SyncRemoved, control.Request{Kind: control.KindKeyRevoke, Name: id})
+		if !isRevoked && key.Permission != clustermap.PermissionAdmin && mayRemove(formatKeySubject(id)) {
+			y.executeRequest(formatKeySubject(id), SyncRemoved, control.Request{Kind: control.KindKeyRevoke, Name: id})
 		}
 	}
 	for name := range settings.Roles.List(y.current) {
-		if mayRemove("role " + name) {
-			y.executeCommand("role "+name, SyncRemoved, settings.RemoveRole{Name: name})
+		if mayRemove(formatRoleSubject(name)) {
+			y.executeCommand(formatRoleSubject(name), SyncRemoved, settings.RemoveRole{Name: name})
 		}
 	}
 	for name := range settings.Providers.List(y.current) {
-		if mayRemove("OIDC provider " + name) {
-			y.executeCommand("OIDC provider "+name, SyncRemoved, settings.RemoveProvider{Name: name})
+		if mayRemove(formatProviderSubject(name)) {
+			y.executeCommand(formatProviderSubject(name), SyncRemoved, settings.RemoveProvider{Name: name})
 		}
 	}
 }

@@ -28,6 +28,7 @@ type description struct {
 	// These are zero if the site runs the release of format version 5.
 	FormatVersion clustermap.FormatVersion      `json:"format_version,omitempty"`
 	History       clustermap.ReplicationHistory `json:"history,omitzero"`
+	EventEra      int64                         `json:"event_era,omitempty"`
 }
 
 // hasFormat6 reports whether every node of the site accepts the requests and fields of format version 6.
@@ -60,7 +61,7 @@ func (s *Service) describeBucket(ctx context.Context, request describeRequest) (
 		return result, nil
 	}
 	result.Bucket, result.Replication, result.History = s.nameBucket(bucket), bucket.GetDecidedReplication(), bucket.ReplicationHistory
-	if !request.WithBacklog || bucket.Replication == nil {
+	if result.EventEra = bucket.GetEventEra(); !request.WithBacklog || bucket.Replication == nil {
 		return result, nil
 	}
 	for name, other := range current.ListBuckets() {

@@ -56,10 +56,15 @@ func newTestGateway(config Config) *testGateway {
 	}
 	gateway.commitChange(putTestSettings)
 	gateway.cached.Store(gateway.committed.Load())
-	config.Cluster = gateway
+	config.Cluster, config.Replicator = gateway, unpairedReplicator{}
 	gateway.handler = NewHandler(config)
 	return gateway
 }
+
+// unpairedReplicator has no site.
+type unpairedReplicator struct{ Replicator }
+
+func (unpairedReplicator) RemoveConfiguration(*clustermap.Bucket) {}
 
 // newStorageGateway returns a testGateway that stores objects in a simulated set. It needs a synctest bubble.
 func newStorageGateway(t *testing.T, config Config) (*testGateway, *catalogtest.Cluster) {

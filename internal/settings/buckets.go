@@ -69,7 +69,9 @@ func deriveFromBucket(c *Change, previous, next *clustermap.Bucket) {
 	}
 	derived := BucketSummary{Versioning: next.Versioning, Frozen: next.Frozen, ObjectLock: next.ObjectLock,
 		IsImporting: next.IsImporting(), ImportPass: next.GetActivePass()}
-	derived.Events = deriveEventRules(next)
+	if derived.Events = deriveEventRules(next); derived.Events != nil && c.format >= clustermap.FormatVersion6 {
+		derived.Events.Era = next.GetEventEra()
+	}
 	derived.AccessRevision = accessRevision
 	derived.Replication, derived.IsMirror = deriveReplication(next), next.Mirror != nil
 	derived.SequenceBase, _ = next.GetSequenceBase()

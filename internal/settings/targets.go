@@ -213,6 +213,7 @@ func (c *Change) checkNotificationTargets(bucket *clustermap.Bucket) error {
 type EventRules struct {
 	BucketName string      `json:"bucket_name"`
 	Rules      []EventRule `json:"rules"`
+	Era        int64       `json:"era,omitempty"` // from format version 6; see clustermap.Bucket.GetEventEra
 }
 
 // EventRule is a clustermap.NotificationRule in the form that a set evaluates.

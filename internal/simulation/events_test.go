@@ -230,11 +230,11 @@ func listEventMutations() []mutation {
 		{"event finished after a failed request", []edit{{"outbox", `r\.releaseClaims\(remaining\)`, "r.queueFinish(remaining)"}}, missing},
 		{"new leader ignores stored events", []edit{insertAtStart("outbox", "runner", "surveyRecords", "return")}, missing + `|counts undelivered events`},
 		{"move drops events", []edit{
-			{"catalog/statemachine", `merged, err := record.Merge\(entry.Value, stored\)`, "if entry.Key.Kind().IsOutbox() { return }\n$0"},
+			{"catalog/statemachine", `merged, err := record.Merge\(entry.Value, stored\)\n`, "if entry.Key.Kind().IsOutbox() { return }\n$0"},
 			insertAtStart("catalog", "Receipt", "CheckCovers",
 				"if source.Key.Kind().IsOutbox() { r.digest = record.ComputeDigest(source.Key, source.Value); return nil }"),
 		}, missing},
-		{"move fires events", []edit{{"catalog/statemachine", `merged, err := record.Merge\(entry.Value, stored\)`,
+		{"move fires events", []edit{{"catalog/statemachine", `merged, err := record.Merge\(entry.Value, stored\)\n`,
 			`if id := entry.Key.DecodeIdentity(entry.Value.Slot()); id.Kind == record.KindVersion && entry.Value.IsLive() {
 				k := keyContext{Target: catalog.Target{Bucket: id.Bucket, Key: id.Key}, slot: id.Slot, reader: &a.reader,
 					bucket: a.state.settings.GetBucketSummary(id.Bucket), sequence: record.Sequence{Epoch: id.Sequence.Epoch, Position: 1<<40 + a.position}}

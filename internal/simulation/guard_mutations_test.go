@@ -97,7 +97,7 @@ func listGuardGroups() []guardGroup {
 		{"catalog/statemachine", "NeverMarkedLost", [][2]string{{" || version.stored.HasLocation()", ""}}},
 		{"objects", "control AcceptLoss", [][2]string{
 			{"return ErrBodyNotLost", "return nil"},
-			{"extent.ErrUnavailable):\n\t\treturn fmt.Errorf(\"its body may be intact: %w\", err)", "extent.ErrUnavailable):\nreturn nil"},
+			{"case ProvesDamage(err):", "case ProvesDamage(err) || errors.Is(err, catalog.ErrUnavailable) || errors.Is(err, extent.ErrUnavailable):"},
 		}},
 		{"control", "ResealsTheSources", [][2]string{{"state.Epoch < epoch {\n\t\t\t\tresets", "false {\nresets"}}},
 		{"catalog/statemachine", "control TombstoneIsAbandoned", [][2]string{

@@ -61,7 +61,7 @@ func listMutations() []mutation {
 			[]edit{
 				{
 					"catalog/statemachine",
-					`merged, err := record.Merge\(entry.Value, stored\)`,
+					`merged, err := record.Merge\(entry.Value, stored\)\n`,
 					"if entry.Value.IsMarker() { return }\n$0",
 				},
 				insertAtStart("catalog", "Receipt", "CheckCovers",

@@ -437,9 +437,9 @@ func listSecondSiteMutations() []mutation {
 			{"catalog/statemachine", `if message\.Anchor != ""`, "if false"},
 		}, differ},
 		{"replica accepts an earlier link", []edit{{"catalog/statemachine", `replication\.Role != clustermap\.RoleReplica \|\| replication\.Link != link`,
-			"replication.Role == clustermap.RoleFenced"}}, differ + `|has returned`},
+			"replication.Role == clustermap.RoleFenced"}}, differ + `|has returned|without a change record`},
 		{"move drops fences", []edit{
-			{"catalog/statemachine", `merged, err := record.Merge\(entry.Value, stored\)`, "if entry.Key.Kind() == record.KindFence { return }\n$0"},
+			{"catalog/statemachine", `merged, err := record.Merge\(entry.Value, stored\)\n`, "if entry.Key.Kind() == record.KindFence { return }\n$0"},
 			insertAtStart("catalog", "Receipt", "CheckCovers",
 				"if source.Key.Kind() == record.KindFence { r.digest = record.ComputeDigest(source.Key, source.Value); return nil }"),
 		}, differ},

@@ -113,6 +113,9 @@ func (s *Sender) newMessage(stored *catalog.OutboxRecord, event *catalog.Event) 
 		Key:  strings.ReplaceAll(url.QueryEscape(stored.Key.OutboxObjectKey()), "%2F", "/"),
 		ETag: event.ETag, VersionID: event.VersionID, Sequencer: fmt.Sprintf("%08X%016X", sequence.Epoch, sequence.Position),
 	}
+	if event.Era != 0 { // Its first digits exceed those of any epoch, so it also follows the sequencers without an era.
+		m.S3.Object.Sequencer = fmt.Sprintf("%016X%s", event.Era, m.S3.Object.Sequencer)
+	}
 	if event.ETag != "" {
 		m.S3.Object.Size = new(event.Size)
 	}

@@ -86,7 +86,7 @@ func listMessageRows() []messageRow {
 			OpResolveRequest OpSkipExtentIDs OpSkipPositions OpSkipUnconfirmedExtentIDs OpStartArchive OpStartScrub OpSuspendArchive`},
 		{directory: "catalog", countBytes: func() int { return countKeyWriteBytes(largestSinglePart.Encode().Bytes()) }, names: `
 			OpPutVersion OpPutSelfCopy OpCreateUpload OpPutPart OpPullPart OpUpdateVersion OpChangeExternal OpRequestRestore OpCommitRestore
-			OpAbandonTransition OpFinishTask OpGuardedFinishTask OpMarkBodyLost OpDropLostPart OpPurgeUnreachable OpRenewLostCopy OpDropMirroredBody OpQueueResync`},
+			OpAbandonTransition OpFinishTask OpGuardedFinishTask OpMarkBodyLost OpDropLostPart OpPurgeUnreachable OpRenewLostCopy OpDropMirroredBody OpDeleteQuarantined OpQueueResync`},
 		{directory: "catalog", test: "TestWritesPassMoreTombstonesOfASourceThanALogEntryLists", names: `
 			OpDeleteVersion OpDeleteByID OpGuardedDeleteVersion OpBeginTransition OpGuardedBeginTransition OpCommitTransition OpGuardedCommitTransition`},
 		{directory: "catalog", names: "OpCompleteUpload", test: "TestCompleteIsRepeatedBehindLargeUnmovedVersions"},

@@ -153,15 +153,22 @@ func (l *listCall) findStart(ctx context.Context) (listPosition, error) {
 		return getPositionAfterPrefix(commonPrefix), nil
 	case l.AfterVersion.IsLatest() || l.Mode == catalog.ListLatest || !strings.HasPrefix(l.AfterKey, l.Prefix):
 		return getPositionAfterKey(l.AfterKey), nil
-	case !l.AfterVersion.Sequence.IsZero():
-		return listPosition{l.AfterKey, l.AfterVersion.Sequence}, nil
 	}
-	version, err := l.findVersion(ctx, l.AfterKey, l.AfterVersion)
+	// A bucket that has been a replica can hold one of its own IDs at another sequence.
+	selector := l.AfterVersion
+	if selector.IsNotNull = !selector.Sequence.IsZero(); selector.IsNotNull &&
+		(l.Mode != catalog.ListVersions || !l.lister.config.View.GetSettings().GetBucketSummary(l.Bucket).IsMirror) {
+		return listPosition{l.AfterKey, selector.Sequence}, nil
+	}
+	version, err := l.findVersion(ctx, l.AfterKey, selector)
 	if err != nil {
 		return listPosition{}, err
 	}
 	if version != nil {
 		return listPosition{l.AfterKey, version.Sequence}, nil
+	}
+	if selector.IsNotNull { // the version is deleted, or the marker is a NextVersionIdMarker
+		return listPosition{l.AfterKey, selector.Sequence}, nil
 	}
 	// The position of a deleted null or imported version is unknown, which matters unless its key has no version.
 	latest, err := l.findVersion(ctx, l.AfterKey, catalog.Selector{})

@@ -41,7 +41,7 @@ func (k *keyContext) emitEvent(eventType clustermap.EventType, version catalog.W
 
 func (k *keyContext) describeEvent(eventType clustermap.EventType, version catalog.WriteResult, value record.Value) catalog.Event {
 	event := catalog.Event{
-		SettingsRevision: k.reader.state.settings.Revision, Type: eventType, BucketName: k.bucket.Events.BucketName,
+		SettingsRevision: k.reader.state.settings.Revision, Type: eventType, BucketName: k.bucket.Events.BucketName, Era: k.bucket.Events.Era,
 		AccessKey: k.AccessKey, ClientAddress: k.origin.ClientAddress, RequestID: k.origin.RequestID,
 	}
 	if k.bucket.Versioning != clustermap.VersioningOff {
