@@ -58,6 +58,20 @@ func (t *Transport) GetRecentPause() (waitDuration, drainDuration time.Duration)
 	return 0, 0
 }
 
+// GetPauseSince returns how much of the process's last pause has followed startTime.
+func (t *Transport) GetPauseSince(startTime time.Time) time.Duration {
+	d := &t.stalls
+	pauseStart, pauseEnd := d.lastTickTime.Load(), time.Now()
+	if pauseStart == nil || pauseEnd.Sub(*pauseStart) <= maxTickInterval {
+		drainEndTime := d.drainEndTime.Load()
+		if drainEndTime == nil {
+			return 0
+		}
+		pauseStart, pauseEnd = d.stallStartTime.Load(), drainEndTime.Add(-stallDrainDuration)
+	}
+	return max(0, min(pauseEnd.Sub(*pauseStart), pauseEnd.Sub(startTime)))
+}
+
 // mayHoldAbandonedWrites is false from format version 5, at which a leader has a late write confirmed by its gateway.
 func (t *Transport) mayHoldAbandonedWrites() bool {
 	current := t.identity.Load().getMap()

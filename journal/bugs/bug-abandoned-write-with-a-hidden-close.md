@@ -24,9 +24,9 @@
 `models/latewrite` runs the real rule on 17,664 schedules. It found one case that I had missed: a head that is delayed within one signing second.
 It also shows for three of the [exceptions](../../docs/guarantees.md#requests-with-an-unknown-outcome) that the leader receives exactly the same values from a waiting client.
 The exception for a write that waits in the cluster is a choice. At first every second counted, and `TestFailoverRefusesNoRequestThatFitsTheSlots` and the simulation's uploads after a power loss got 503 for hot keys.
-Now only the time counts in which the gateway waits for the client, or is cut off from a working leader.
+Now only the time counts in which the gateway waits for the client, is paused, or is cut off from a working leader. The model that read this noticed that I had left out a pause after the arrival.
 
-**Cost.** About 45 bytes in each write's request, 0.2 us at the leader, and up to 16 MiB for each set that a node leads. No log entry grows. A waiting write that its own client has overtaken by over a second gets one 503, after its whole upload.
+**Cost.** About 50 bytes in each write's request, 0.2 us at the leader, and up to 16 MiB for each set that a node leads. No log entry grows. A waiting write that its own client has overtaken by over a second gets one 503, after its whole upload.
 A write that may be older than the leader's memory takes one read more. At first that was every write of a client whose clock is over 2 s from the leader's, and two seeds of the simulation got 503 for overwrites during a move.
 A gateway now learns each client's clock, so it holds only for that client's first second at a node. The simulation does not skew the clock that a gateway uses for this; `TestClientWithAWrongClockOverwritesItsKeyUnderANewLeader` covers it.
 

@@ -384,9 +384,10 @@ func (c *router) attemptKeyCall(
 		request[0] = catalog.RequestVersionWithConfirmation
 	}
 	if !isRead && !call.write.IsZero() && format >= clustermap.FormatVersion6 {
-		now := time.Now()
-		call.write.SearchEnd = now.Sub(call.write.ArrivalTime)
-		request = call.write.AppendTo(request, now)
+		write, now := call.write, time.Now()
+		write.SearchEnd = now.Sub(write.ArrivalTime)
+		write.AddPause(c.transport.GetPauseSince(write.ArrivalTime))
+		request = write.AppendTo(request, now)
 		request[0] = catalog.RequestVersionWithWrite
 	}
 	request = record.AppendLocation(request, call.body.Location)
