@@ -48,6 +48,9 @@ type LossOutcome struct {
 
 // AcceptLoss gives up the body of each version that a new read proves to be damaged, and that is still on a source.
 func (c *Client) AcceptLoss(ctx context.Context, request AcceptLossRequest) ([]LossOutcome, error) {
+	if request.IsDryRun {
+		return queryRoute[[]LossOutcome](ctx, c, routeAcceptLoss, request)
+	}
 	return callRoute[[]LossOutcome](ctx, c, c.signer, routeAcceptLoss, request)
 }
 

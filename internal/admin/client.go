@@ -20,7 +20,7 @@ import (
 const runPollInterval = 200 * time.Millisecond
 
 // Execute runs a command, giving it an operation ID if it has none. A refusal is an
-// *Error with CodeRefused. After CodeOutcomeUnknown, ListOperations has the outcome.
+// *Error with CodeRefused. After CodeOutcomeUnknown, ResolveOperation has the outcome.
 func (c *Client) Execute(ctx context.Context, request control.Request) (control.Operation, error) {
 	return c.executeSigned(ctx, c.signer, routeExecute, request)
 }
@@ -39,6 +39,8 @@ func (c *Client) executeSigned(
 	if err == nil && operation.State == control.OperationRefused {
 		err = &Error{Code: CodeRefused, Message: fmt.Sprintf("%s refused: %s", request.Kind, operation.Message),
 			OperationID: request.ID}
+	} else if err == nil {
+		c.lastChange.Store(&request.ID)
 	}
 	return operation, err
 }
@@ -182,9 +184,14 @@ func (c *Client) FollowRun(
 			return status, CheckRunCompleted(status)
 		}
 		if wait.Sleep(ctx, runPollInterval) != nil {
-			return last, fmt.Errorf("stopped waiting for the run, which continues: %w", ctx.Err())
+			return last, c.newInterruptedWaitError("the run")
 		}
 	}
+}
+
+func (c *Client) newInterruptedWaitError(subject string) error {
+	return &Error{Code: CodeOutcomeUnknown, OperationID: *cmp.Or(c.lastChange.Load(), new("")),
+		Message: fmt.Sprintf("stopped waiting for %s, which continues", subject)}
 }
 
 // CheckRunCompleted returns an error that describes the run unless it has completed.
@@ -203,6 +210,23 @@ func CheckRunCompleted(status RunStatus) error {
 // ListOperations returns the history, oldest first, or only the operation with a non-empty id.
 func (c *Client) ListOperations(ctx context.Context, id string) ([]control.Operation, error) {
 	return queryRoute[[]control.Operation](ctx, c, routeOperations, operationQuery{ID: id})
+}
+
+// ResolveOperation returns the outcome of a command whose reply was lost. It is refused only if the command can no longer take effect.
+func (c *Client) ResolveOperation(ctx context.Context, id string) (control.Operation, error) {
+	operation, err := queryRoute[control.Operation](ctx, c, routeOperationStatus, operationQuery{ID: id})
+	if failure, isFailure := errors.AsType[*Error](err); isFailure && failure.Code == CodeInvalidRequest { // below format version 6
+		var operations []control.Operation
+		if operations, err = c.ListOperations(ctx, id); len(operations) > 0 {
+			return operations[0], nil
+		} else if err == nil {
+			operation = control.Operation{ID: id, State: control.OperationPending, Message: "the cluster has no record of it, but it may still be on its way"}
+		}
+	}
+	if failure, isFailure := errors.AsType[*Error](err); isFailure {
+		failure.Code, failure.OperationID = CodeOutcomeUnknown, id // A failed look-up is no refusal of the command.
+	}
+	return operation, err
 }
 
 // ListKeys returns the access keys.
@@ -244,14 +268,14 @@ func (c *Client) ResumeSets(ctx context.Context, clusterSecret string, request c
 func callLastResortRoute[Reply any](
 	ctx context.Context, c *Client, clusterSecret, route string, request any, isDryRun bool,
 ) (Reply, error) {
-	reply, err := callRoute[Reply](ctx, c, newSecretSigner(clusterSecret), route, request)
-	switch failure, isFailure := errors.AsType[*Error](err); {
-	case !isFailure:
-	case failure.Code == CodeAccessDenied && strings.HasSuffix(failure.Message, accessKeyAdvice):
+	send := callRoute[Reply]
+	if isDryRun {
+		send = querySignedRoute[Reply]
+	}
+	reply, err := send(ctx, c, newSecretSigner(clusterSecret), route, request)
+	if failure, isFailure := errors.AsType[*Error](err); isFailure && failure.Code == CodeAccessDenied && strings.HasSuffix(failure.Message, accessKeyAdvice) {
 		failure.Message = "the endpoint runs the previous release, which does not take the cluster secret for this command; " +
 			"restart it with this release, or send the command to an upgraded node"
-	case failure.Code == CodeOutcomeUnknown && isDryRun:
-		failure.Code = CodeUnavailable
 	}
 	return reply, err
 }

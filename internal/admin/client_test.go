@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/admin"
+	"github.com/poolstore/poolstore/internal/archive"
 	"github.com/poolstore/poolstore/internal/control"
 )
 
@@ -102,5 +103,49 @@ func TestClientDoesNotAskEveryNodeOfALeaderlessCluster(t *testing.T) {
 		_, err = client.GetStatus(t.Context())
 		require.Error(t, err)
 		require.Len(t, nodes.hosts, 2)
+	})
+}
+
+func newScriptedClient(t *testing.T, endpoints ...string) *admin.Client {
+	client, err := admin.NewClient(admin.ClientConfig{Endpoints: endpoints, HTTPClient: &http.Client{Transport: &scriptedNodes{}}})
+	require.NoError(t, err)
+	return client
+}
+
+func requireExitStatus(t *testing.T, expected int, err error) {
+	t.Helper()
+	var failure *admin.Error
+	require.ErrorAs(t, err, &failure)
+	require.Equal(t, expected, failure.ExitCode(), failure)
+}
+
+func TestRefusalAfterALostReplyIsAnUnknownOutcomeUnlessTheRequestChangesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for isDryRun, expected := range map[bool]int{false: 3, true: 1} {
+			_, err := newScriptedClient(t, "resets", "denies").RestoreSet(t.Context(), "secret", archive.RestoreRequest{LastResortOptions: control.LastResortOptions{IsDryRun: isDryRun}})
+			requireExitStatus(t, expected, err)
+		}
+		requireExitStatus(t, 3, newScriptedClient(t, "resets", "denies").RepairReplication(t.Context(), "bucket"))
+		_, err := newScriptedClient(t, "resets", "denies").GetStatus(t.Context())
+		requireExitStatus(t, 1, err)
+		_, err = newScriptedClient(t, "isolated").ResolveOperation(t.Context(), "id")
+		requireExitStatus(t, 3, err)
+	})
+}
+
+func TestCommandThatIsCutOffAfterItsChangeIsNoRefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		client, errUnavailable := newScriptedClient(t, "healthy"), &admin.Error{Code: admin.CodeUnavailable}
+		requireExitStatus(t, 1, client.ClassifyIncomplete(ctx, errUnavailable))
+		operation, err := client.StartRebalance(ctx)
+		require.NoError(t, err)
+		requireExitStatus(t, 3, client.ClassifyIncomplete(ctx, errUnavailable))
+		requireExitStatus(t, 1, client.ClassifyIncomplete(ctx, admin.CheckRunCompleted(admin.RunStatus{State: control.RunFailed})))
+		cancel()
+		requireExitStatus(t, 3, client.ClassifyIncomplete(ctx, ctx.Err()))
+		_, err = client.WaitForRun(ctx, 1, nil)
+		requireExitStatus(t, 3, err)
+		require.Equal(t, operation.ID, err.(*admin.Error).OperationID)
 	})
 }

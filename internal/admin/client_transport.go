@@ -10,7 +10,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -46,6 +45,8 @@ type Client struct {
 	endpoints []string
 	signer    *auth.Signer
 	preferred atomic.Int64 // index of the endpoint to try first
+	// lastChange is set once a request may have changed something. It has the ID of the last applied operation, or "".
+	lastChange atomic.Pointer[string]
 }
 
 // NewClient validates config and returns a client. It opens no connection.
@@ -73,19 +74,43 @@ func NewClient(config ClientConfig) (*Client, error) {
 	return c, nil
 }
 
-// callRoute sends an idempotent request until a node gives a definite answer. While
+// callRoute sends a request that changes something.
+func callRoute[Reply any](ctx context.Context, c *Client, signer *auth.Signer, route string, request any) (Reply, error) {
+	reply, mayBeExecuted, failure := sendUntilAnswered[Reply](ctx, c, signer, route, request)
+	if failure == nil {
+		c.lastChange.CompareAndSwap(nil, new(""))
+		return reply, nil
+	}
+	// The last answer says nothing about an earlier attempt, whose effect may be the reason for a refusal.
+	if mayBeExecuted && failure.Code != CodeOutcomeUnknown {
+		failure.Code, failure.Message = CodeOutcomeUnknown, "an attempt without a reply may have taken effect, and its repetition got: "+failure.Message
+	}
+	return reply, failure
+}
+
+// ClassifyIncomplete returns the error of a command that has used c, and has ended with err. If it has changed
+// something, and was then interrupted or lost access to the cluster, that is no refusal.
+func (c *Client) ClassifyIncomplete(ctx context.Context, err error) error {
+	failure, isFailure := errors.AsType[*Error](err)
+	isCutOff := isFailure && (failure.Code == CodeUnavailable || failure.Code == CodeNotJoined || failure.Code == CodeAccessDenied)
+	if id := c.lastChange.Load(); err != nil && id != nil && (isCutOff || !isFailure && ctx.Err() != nil) {
+		return &Error{Code: CodeOutcomeUnknown, OperationID: *id, Message: "the command was accepted, but its end was not seen: " + err.Error()}
+	}
+	return err
+}
+
+// sendUntilAnswered sends an idempotent request until a node gives a definite answer. While
 // the request is certainly not executed, each endpoint gets at most one attempt. Once it may
 // have been, the client keeps asking, to learn the outcome.
-func callRoute[Reply any](
+func sendUntilAnswered[Reply any](
 	ctx context.Context, c *Client, signer *auth.Signer, route string, request any,
-) (Reply, error) {
-	var reply Reply
+) (reply Reply, mayBeExecuted bool, _ *Error) {
 	body, err := json.Marshal(request)
 	if err != nil {
-		return reply, err
+		return reply, false, &Error{Code: CodeInvalidRequest, Message: err.Error()}
 	}
 	var deadline time.Time
-	startTime, mayBeExecuted := time.Now(), false
+	startTime := time.Now()
 	for attemptCount := 1; ; attemptCount++ {
 		index, failure := c.findEndpoint(ctx)
 		isExhausted := failure != nil || attemptCount >= len(c.endpoints) || attemptCount > 1 &&
@@ -93,17 +118,13 @@ func callRoute[Reply any](
 		if failure == nil {
 			if failure = c.sendRequest(ctx, signer, c.endpoints[index], route, body, &reply); failure == nil {
 				c.preferred.Store(int64(index))
-				return reply, nil
+				return reply, true, nil
 			}
 			c.preferred.Store(int64(index + 1))
 		}
 		// An override has no operation ID, and a second one can give up further writes.
 		if !failure.isTransient() || (route == routeRecover || route == routeResume) && failure.Code == CodeOutcomeUnknown {
-			// This says nothing about an earlier attempt, which may even have revoked the signing key.
-			if mayBeExecuted && slices.Contains([]string{routeExecute, routeAbandon, routeImportStart, routeImportEnd}, route) {
-				failure.Code = CodeOutcomeUnknown
-			}
-			return reply, failure
+			return reply, mayBeExecuted, failure
 		}
 		if attemptCount == 1 {
 			deadline = time.Now().Add(failoverTimeout)
@@ -111,21 +132,24 @@ func callRoute[Reply any](
 		mayBeExecuted = mayBeExecuted || failure.Code == CodeOutcomeUnknown
 		if isExhausted && !mayBeExecuted || time.Now().After(deadline) || isExhausted &&
 			wait.Sleep(ctx, retryInterval) != nil {
-			if mayBeExecuted {
-				failure.Code = CodeOutcomeUnknown
-			}
-			return reply, failure
+			return reply, mayBeExecuted, failure
 		}
 	}
 }
 
 // queryRoute is callRoute for a request that changes nothing, and so has no outcome to be unknown.
 func queryRoute[Reply any](ctx context.Context, c *Client, route string, request any) (Reply, error) {
-	reply, err := callRoute[Reply](ctx, c, c.signer, route, request)
-	if failure, ok := errors.AsType[*Error](err); ok && failure.Code == CodeOutcomeUnknown {
+	return querySignedRoute[Reply](ctx, c, c.signer, route, request)
+}
+
+func querySignedRoute[Reply any](ctx context.Context, c *Client, signer *auth.Signer, route string, request any) (Reply, error) {
+	reply, _, failure := sendUntilAnswered[Reply](ctx, c, signer, route, request)
+	if failure == nil {
+		return reply, nil
+	} else if failure.Code == CodeOutcomeUnknown {
 		failure.Code = CodeUnavailable
 	}
-	return reply, err
+	return reply, failure
 }
 
 // findEndpoint returns the first endpoint that answers. A command is never sent to

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/control"
@@ -41,35 +40,39 @@ func (h *Handler) executeCommand(
 	if err != nil {
 		return control.Operation{}, err
 	}
-	// These act here, before the leader could recognize a repetition.
-	if slices.Contains([]control.OperationKind{control.KindScrubStart, control.KindStagingDrain, control.KindReleaseExtents},
-		request.Kind) {
-		switch previous, err := h.config.Agent.ListOperations(ctx, request.ID); {
-		case err != nil:
-			return control.Operation{}, err
-		case len(previous) == 0:
-		case previous[0].Kind != request.Kind || previous[0].Subject != request.Name:
-			return control.Operation{}, fmt.Errorf("operation ID %s was already used for another command", request.ID)
-		default:
-			return previous[0], nil
-		}
+	if request.Kind.ActsOnGateway() {
+		return h.config.Agent.ExecuteOnGateway(ctx, request, func() error { return h.actOnCommand(ctx, request) },
+			func(err error) bool { return ctx.Err() == nil && classifyError(err).Code == CodeRefused })
 	}
 	switch request.Kind {
 	case control.KindTierAdd:
 		request.Force, err = h.checkTier(ctx, request.Tier)
 	case settings.AddProviderCommand:
 		err = checkProvider(request)
-	case control.KindScrubStart:
-		err = h.startScrub(ctx)
-	case control.KindStagingDrain:
-		err = h.drainStaging(ctx)
-	case control.KindReleaseExtents:
-		err = h.releaseRetainedExtents(ctx, request.Name, actor)
 	}
 	if err != nil {
 		return control.Operation{}, err
 	}
 	return h.config.Agent.ExecuteIdempotently(ctx, request)
+}
+
+func (h *Handler) actOnCommand(ctx context.Context, request control.Request) error {
+	switch request.Kind {
+	case control.KindScrubStart:
+		return h.startScrub(ctx)
+	case control.KindStagingDrain:
+		return h.drainStaging(ctx)
+	default:
+		return h.releaseRetainedExtents(ctx, request.Name, request.Actor)
+	}
+}
+
+func (h *Handler) resolveOperation(ctx context.Context, actor string, query operationQuery) (control.Operation, error) {
+	operation, err := h.config.Agent.ResolveOperation(ctx, control.Request{ID: query.ID, Actor: actor})
+	if errors.Is(err, settings.ErrFormatTooOld) { // The client then does as with a node that lacks the route.
+		err = &Error{Code: CodeInvalidRequest, Message: "this route needs format version 6"}
+	}
+	return operation, err
 }
 
 func (h *Handler) getStatus(ctx context.Context, _ struct{}) (control.ClusterStatus, error) {

@@ -120,7 +120,7 @@ func (c *Client) FollowImport(
 			return status, nil
 		}
 		if wait.Sleep(ctx, runPollInterval) != nil {
-			return last, fmt.Errorf("stopped waiting for the import, which continues: %w", ctx.Err())
+			return last, c.newInterruptedWaitError("the import")
 		}
 	}
 }

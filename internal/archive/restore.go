@@ -312,3 +312,14 @@ func (s *Service) pollJobs(ctx context.Context, set clustermap.SetID, nodes []cl
 	calls.Wait()
 	return jobs
 }
+
+// IsRestoredCompletely reports whether a restore from an archive that was not truncated has begun that generation of set.
+func (s *Service) IsRestoredCompletely(ctx context.Context, set clustermap.SetID, generation uint64) (bool, error) {
+	if s.config.View.GetMap().GetFormatVersion() < clustermap.FormatVersion5 {
+		return false, nil
+	}
+	reports, err := s.readReports(ctx, set, getReportPrefix(set))
+	return slices.ContainsFunc(reports, func(report storedReport) bool {
+		return report.Generation == generation && !report.IsTruncated && !report.IsOverride
+	}), err
+}

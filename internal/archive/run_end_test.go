@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
@@ -39,4 +40,27 @@ func TestEndOfAMoveDoesNotWaitForThePaceOfHardDisks(t *testing.T) {
 		require.Less(t, time.Since(importTime), 1200*time.Millisecond)
 		c.RequireRunCompletes()
 	})
+}
+
+func TestRestoreDuringAMoveLeavesItsAccountBalanced(t *testing.T) {
+	t.Parallel()
+	for name, set := range map[string]clustermap.SetID{"source": 1, "target": 2} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+				c.PutObjects(40, 100_000)
+				drainStaging(c)
+				c.SetThrottle(20_000)
+				startDecommission(c)
+				c.WaitUntil("a version has moved", func() bool { return getSummary(c, 1).Walk.Moved.Versions > 0 })
+				loseSSDs(c, listMembers(c, set), 0)
+				restoreSet(c, set)
+				c.SetThrottle(0)
+				run := c.RequireRunCompletes()
+				require.Empty(t, run.Message)
+				require.True(t, run.Account.Balanced)
+				require.EqualValues(t, len(c.Objects), run.Account.Moved.Versions)
+				c.RequireObjectsReadable()
+			})
+		})
+	}
 }

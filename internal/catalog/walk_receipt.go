@@ -6,6 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
 )
@@ -17,7 +18,8 @@ const (
 	receiptCorrupt
 	receiptTombstone
 	receiptLive
-	receiptAsSent // only in abbreviated receipts: the owner read back exactly the value of the request
+	receiptAsSent   // only in abbreviated receipts: the owner read back exactly the value of the request
+	receiptBodyLost // from format version 6: receiptLive for a version whose body is given up
 )
 
 // Receipt describes what an owner read back from its catalog under one key. Only the
@@ -30,6 +32,7 @@ type Receipt struct {
 	mutableDigest uint64
 	revision      record.Sequence
 	sequence      record.Sequence // see ReceiptBound
+	isBodyLost    bool
 }
 
 // IsTombstone reports whether a client has permanently deleted the record.
@@ -80,13 +83,22 @@ func AppendReceipt(dst []byte, key record.Key, stored record.Value) []byte {
 	return record.AppendSequence(dst, stored.Revision())
 }
 
-// ReadReceipt reads what AppendReceipt wrote.
+// AppendReceiptInFormat is AppendReceipt for an owner at the given format version.
+func AppendReceiptInFormat(dst []byte, key record.Key, stored record.Value, format clustermap.FormatVersion) []byte {
+	start := len(dst)
+	if dst = AppendReceipt(dst, key, stored); format >= clustermap.FormatVersion6 && dst[start] == byte(receiptLive) && stored.IsBodyLost() {
+		dst[start] = byte(receiptBodyLost)
+	}
+	return dst
+}
+
+// ReadReceipt reads what AppendReceipt or AppendReceiptInFormat wrote.
 func ReadReceipt(r *codec.Reader) Receipt {
 	status := receiptStatus(r.Byte())
-	if status != receiptLive {
+	if status != receiptLive && status != receiptBodyLost {
 		return Receipt{status: status}
 	}
-	return Receipt{status, r.Bool(), r.Size(), r.Uint64(), r.Uint64(), record.ReadSequence(r), record.Sequence{}}
+	return Receipt{receiptLive, r.Bool(), r.Size(), r.Uint64(), r.Uint64(), record.ReadSequence(r), record.Sequence{}, status == receiptBodyLost}
 }
 
 // AppendReceiptSequence ends a reply of receipts with their sequence, unless that is zero.
@@ -110,6 +122,7 @@ func ReadReceiptSequence(r *codec.Reader, receipts []Receipt) {
 // ReceiptAbbreviator encodes receipts in one byte each where the owner stores what the request holds.
 // A digest of all that was read back follows them. The zero value is empty.
 type ReceiptAbbreviator struct {
+	Format  clustermap.FormatVersion // the owner's
 	encoded []byte
 	digest  uint64
 }
@@ -119,7 +132,7 @@ func (a *ReceiptAbbreviator) AddReceipt(sent *WalkEntry, stored record.Value) {
 	if bytes.Equal(stored.Bytes(), sent.Value.Bytes()) {
 		a.encoded, a.digest = append(a.encoded, byte(receiptAsSent)), extendStoredDigest(a.digest, sent.Key, stored)
 	} else {
-		a.encoded = AppendReceipt(a.encoded, sent.Key, stored)
+		a.encoded = AppendReceiptInFormat(a.encoded, sent.Key, stored, a.Format)
 	}
 }
 

@@ -30,6 +30,7 @@ const (
 	OutcomeKeep byte = iota
 	OutcomeMoved
 	OutcomeDeleted
+	OutcomeBodyLost // OutcomeMoved on a receipt that only an owner at format version 6 gives
 )
 
 // ExtendSpanDigest depends on the order of the records and on all of their bytes
@@ -51,6 +52,9 @@ func EncodeRemove(fence Fence, entries []WalkEntry, receipts []Receipt) []byte {
 		case fence.Run != 0 && receipt.CheckCovers(&entries[i]) == nil || receipt.Supersedes(&entries[i]):
 			outcomes[i], removesAny = OutcomeMoved, true
 			targetDigest += receipt.digest
+			if receipt.isBodyLost {
+				outcomes[i] = OutcomeBodyLost
+			}
 		}
 	}
 	if !removesAny {

@@ -91,6 +91,9 @@ func newUnconnectedCommand(usage, summary string, run func(*operatorSession) err
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		s.ctx, s.command, s.arguments, s.output = command.Context(), command, arguments, command.OutOrStdout()
 		err := run(s)
+		if s.client != nil {
+			err = s.client.ClassifyIncomplete(s.ctx, err)
+		}
 		if err != nil {
 			s.printJSONError(err)
 		}

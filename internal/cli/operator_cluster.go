@@ -268,19 +268,14 @@ func newOperationCommand() *cobra.Command {
 	return newParentCommand("operation", "Look up the outcome of a command",
 		newOperatorCommand("status ID", "Show the outcome of a command whose reply was lost",
 			func(s *operatorSession) error {
-				id := s.getArgument(0)
-				operations, err := s.client.ListOperations(s.ctx, id)
+				operation, err := s.client.ResolveOperation(s.ctx, s.getArgument(0))
 				if err != nil {
 					return err
 				}
-				if len(operations) == 0 {
-					return fmt.Errorf("the cluster has no record of operation %q, so it has not been executed; "+
-						"run the command again", id)
-				}
-				if err := s.printResult(operations[0], func() { s.printOperations(operations) }); err != nil {
+				if err := s.printResult(operation, func() { s.printOperations([]control.Operation{operation}) }); err != nil {
 					return err
 				}
-				switch operations[0].State {
+				switch operation.State {
 				case control.OperationRefused:
 					return errors.New("the operation was refused and changed nothing")
 				case control.OperationPending:

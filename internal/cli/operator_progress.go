@@ -99,7 +99,7 @@ func formatProgress(run control.RunStatus) string {
 		failures += fmt.Sprintf("  %s waiting", humanize.Comma(run.WaitingVersions))
 	}
 	return fmt.Sprintf("%6s  %s/%s versions%s  %s/s  ETA %s  %s/s", display.FormatProgress(run.Progress),
-		humanize.Comma(run.MovedVersions+run.DeletedVersions), humanize.Comma(run.TotalVersions), failures,
+		humanize.Comma(run.MovedVersions+run.BodilessVersions+run.DeletedVersions), humanize.Comma(run.TotalVersions), failures,
 		humanize.Comma(int64(run.VersionsPerSecond)), display.FormatETA(run), display.FormatBytes(int64(run.BytesPerSecond)))
 }
 

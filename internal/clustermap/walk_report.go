@@ -45,6 +45,10 @@ type WalkReport struct {
 	Deleted        VersionCounts `json:"Deleted"`   // removed on a receipt for a tombstone
 	Remaining      VersionCounts `json:"Remaining"` // in sealed slots now, failed versions included
 	FailedVersions int64         `json:"FailedVersions"`
+	// Bodiless is the part of Moved whose bodies an operator has given up, and DeletedPartBytes the part of Deleted.Bytes
+	// in the parts of uploads. Both need format version 6.
+	Bodiless         VersionCounts `json:"Bodiless,omitzero"`
+	DeletedPartBytes int64         `json:"DeletedPartBytes,omitempty"`
 	// UnreadableVersions is the part of FailedVersions that has the kind FailureUnreadable.
 	UnreadableVersions int64  `json:"UnreadableVersions,omitempty"`
 	SourceDigest       uint64 `json:"SourceDigest"` // sum over moved records, computed by the source

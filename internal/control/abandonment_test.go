@@ -132,7 +132,7 @@ func requireAccountAddsUp(t *testing.T, account control.RunAccount, changed cont
 	t.Helper()
 	require.True(t, account.Balanced)
 	require.Equal(t, account.Sealed.Versions+changed.Versions,
-		account.Moved.Versions+account.Deleted.Versions+account.Remaining.Versions+account.Abandoned.Versions, "%+v", account)
+		account.Moved.Versions+account.Bodiless.Versions+account.Deleted.Versions+account.Remaining.Versions+account.Abandoned.Versions, "%+v", account)
 }
 
 func TestAbandonedEmptyPoolNoLongerBlocksTheCluster(t *testing.T) {

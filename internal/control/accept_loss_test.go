@@ -108,6 +108,10 @@ func TestAcceptLossLetsALockedVersionMoveWithoutItsBody(t *testing.T) {
 					require.Equal(t, headers, getHeaders())
 					if run := getLastRun(c); pool == "pool-1" {
 						requireAccountAddsUp(t, run.Drain.RunAccount, run.Drain.ChangedBetweenRuns)
+						require.Equal(t, control.Counts{Versions: 1, Bytes: int64(size)}, run.Drain.Bodiless)
+						require.EqualValues(t, len(c.Objects), run.Drain.Moved.Versions)
+						status := c.GetStatus().Run
+						require.Equal(t, []int64{0, 0, 1, 1}, []int64{status.MovedVersions, status.MovedBytes, status.BodilessVersions, status.LostBodies.VersionCount})
 						require.Equal(t, control.LostBodies{VersionCount: 1, Bytes: int64(size), Versions: []control.LostBody{{
 							Bucket: "locked", Key: "master", VersionID: request.Versions[0].VersionID, Size: int64(size)}}}, run.LostBodies)
 					}

@@ -155,6 +155,7 @@ func (a *Agent) registerHandlers() {
 	handleOnLeader(a, methodGetStatus, (*coordinator).handleGetStatus)
 	handleOnLeader(a, methodListRuns, (*coordinator).handleListRuns)
 	handleOnLeader(a, methodListOperations, (*coordinator).handleListOperations)
+	handleOnLeader(a, methodResolveOperation, (*coordinator).handleResolveOperation)
 	handleOnLeader(a, methodGetCurrentMark, (*coordinator).handleGetCurrentMark)
 	handleOnLeader(a, methodGetWitnessedMark, (*coordinator).handleGetWitnessedMark)
 	handleOnLeader(a, methodConfirmChanges, (*coordinator).handleConfirmChanges)

@@ -1,6 +1,8 @@
 package control
 
 import (
+	"time"
+
 	"github.com/poolstore/poolstore/internal/control/internal/clusterhealth"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/settings"
@@ -152,4 +154,4 @@ var (
 )
 
 // NewOperationID returns a random operation ID.
-func NewOperationID() string { return controlstate.NewOperationID() }
+func NewOperationID() string { return controlstate.NewDatedOperationID(time.Now()) }

@@ -131,6 +131,8 @@ type Services struct {
 	WaitUntilArchived func(context.Context, clustermap.SetID) error
 	// FindNewerArchive returns the archive that an override of the set would discard, or zero.
 	FindNewerArchive func(context.Context, clustermap.SetID) (NewerArchive, error)
+	// IsRestoredCompletely reports whether a restore from an archive that had every moved version has begun the set's generation.
+	IsRestoredCompletely func(ctx context.Context, set clustermap.SetID, generation uint64) (bool, error)
 	// GetShardHealth asks the set's leader.
 	GetShardHealth func(context.Context, clustermap.SetID) (clusterhealth.ShardHealth, error)
 	// CompareDrives has the set's leader compare its drives. It waits a few seconds for that.

@@ -28,6 +28,7 @@ type coordinator struct {
 	updater   *setUpdater
 	diverter  *slotDiverter
 	runs      *runSupervisor
+	commands  *commandTracker
 }
 
 func newCoordinator(ctx context.Context, a *Agent, v *voter) *coordinator {
@@ -45,6 +46,8 @@ func newCoordinator(ctx context.Context, a *Agent, v *voter) *coordinator {
 	c.diverter = &slotDiverter{leaderTerm: term, monitor: monitor, maps: c.maps}
 	c.runs = &runSupervisor{leaderTerm: term, monitor: monitor, maps: c.maps, diverter: c.diverter,
 		progressLock: newChannelLock()}
+	c.maps.closeLastRun = c.runs.closeLastRun
+	c.commands = &commandTracker{leaderTerm: term, lock: newChannelLock()}
 	return c
 }
 

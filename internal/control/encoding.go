@@ -60,6 +60,7 @@ const (
 	methodPlanAbandonment
 	methodRecoverKeys
 	methodGetEncryptionStatus
+	methodResolveOperation // needs format version 6
 )
 
 func stripVersion(encoded []byte, newest clustermap.FormatVersion) ([]byte, error) {

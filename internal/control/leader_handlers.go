@@ -14,6 +14,13 @@ import (
 
 func (c *coordinator) handleExecute(ctx context.Context, request controlstate.LeaderRequest) (controlstate.Operation, error) {
 	operation, err := c.newOperation(request.Request)
+	defer c.commands.trackCommand(operation)()
+	if previous, _ := c.getState().FindOperation(request.ID); previous.Kind == controlstate.KindCancelled {
+		if request.Kind.IsImportCommand() { // It has acted already. The CLI never shows its ID, which only names it in the history.
+			return c.recordExternalCommand(request, operation)
+		}
+		return previous, nil
+	}
 	if err := cmp.Or(err, c.checkOperationID(operation)); err != nil {
 		return controlstate.Operation{}, err
 	}
@@ -25,11 +32,8 @@ func (c *coordinator) handleExecute(ctx context.Context, request controlstate.Le
 func (c *coordinator) executeCommand(
 	ctx context.Context, request controlstate.LeaderRequest, operation controlstate.Operation,
 ) (controlstate.Operation, error) {
-	if request.Kind == controlstate.KindScrubStart || request.Kind == controlstate.KindStagingDrain || request.Kind == controlstate.KindForcedRecovery ||
-		request.Kind == controlstate.KindReleaseExtents ||
-		request.Kind.IsImportCommand() {
-		operation.State = controlstate.OperationApplied
-		return operation, c.commitCommand(controlstate.Command{Operation: &operation})
+	if request.Kind.ActsOnGateway() || request.Kind == controlstate.KindForcedRecovery || request.Kind.IsImportCommand() {
+		return c.recordExternalCommand(request, operation)
 	}
 	if request.Kind == controlstate.KindAcceptLoss {
 		if previous, exists := c.getState().FindOperation(request.ID); exists {
@@ -82,6 +86,8 @@ func (c *coordinator) describeCluster(pollNumber uint64) clusterhealth.ClusterSt
 	snapshot := c.monitor.takeSnapshot(pollNumber)
 	if run := snapshot.GetLastRun(); run != nil {
 		snapshot.Run = new(c.runs.describeRun(snapshot.Map, run))
+		snapshot.Run.LostBodies = snapshot.SumLostBodies(run.ID)
+		snapshot.Run.LostBodies.Versions = nil
 	}
 	return snapshot.DescribeCluster()
 }

@@ -19,6 +19,8 @@ type mapChanger struct {
 	*leaderTerm
 	monitor *healthMonitor
 	mapLock channelLock // held from reading the map until its successor is decided
+	// closeLastRun is runSupervisor.closeLastRun.
+	closeLastRun func() error
 	// reconciledGenerations has the generations of the overridden sets at which reconcileOverriddenSets last found nothing to do.
 	reconciledGenerations atomic.Pointer[map[clustermap.SetID]uint64]
 }
@@ -87,6 +89,9 @@ func (c *mapChanger) decideMapChange(ctx context.Context, request controlstate.R
 		if err = c.waitForHandoffs(change.Map); err == nil && c.getState().Map.Run != nil && change.Map.Run == nil {
 			err = c.waitForAbsentNodes()
 		}
+	}
+	if err == nil && change.Run != nil {
+		err = c.closeLastRun()
 	}
 	if ctx.Err() != nil || errors.Is(err, errInterrupted) {
 		return errInterrupted

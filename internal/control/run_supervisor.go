@@ -143,6 +143,27 @@ func (r *runSupervisor) recordFinalReports() error {
 	return r.recordProgress(true)
 }
 
+// closeLastRun precedes a start, after which the sets no longer report on the last run. If that was stopped, it logs
+// the report with which each source has ended it. The caller holds mapLock.
+func (r *runSupervisor) closeLastRun() error {
+	s := r.getState()
+	run := s.GetLastRun()
+	if run == nil || run.State != controlstate.RunStopped {
+		return nil
+	}
+	lagging, err := r.monitor.waitForSets(func(set clustermap.SetID, observation clusterhealth.SetObservation) bool {
+		report, exists := run.Reports[set]
+		return observation.Summary.Epoch >= s.Map.Epoch || s.Map.FindAbandonment(set) != nil || exists && report.Remaining == (clustermap.VersionCounts{})
+	})
+	if err == nil && len(lagging) > 0 {
+		err = fmt.Errorf("the account of run %d is still waiting for %s; restore its quorum and try again", run.ID, r.monitor.describeSets(s.Map, lagging))
+	}
+	if err != nil {
+		return err
+	}
+	return r.recordProgress(true)
+}
+
 // correctRebalance replaces m, and so keeps its run active, if the pools are out of balance again.
 func (r *runSupervisor) correctRebalance(m *clustermap.Map) error {
 	measured, err := r.monitor.measureCluster(r.ctx, m)

@@ -68,7 +68,7 @@ func (u *setUpdater) contactSet(s *controlstate.State, set clustermap.SetID, ste
 	}
 	if err == nil {
 		u.agent.services.Replicas.ReportMissingMark(u.ctx, s.Map.GetSet(set), summary, s.GetWitnessedMark(set))
-		err = u.recordOverride(set, summary)
+		err = u.recordOverride(ctx, set, summary)
 	}
 	if u.ctx.Err() != nil {
 		return errInterrupted
@@ -80,7 +80,7 @@ func (u *setUpdater) contactSet(s *controlstate.State, set clustermap.SetID, ste
 
 // recordOverride adds a new generation of set to the history, which the command that started it may not have reached.
 // It precedes the observation, and so the commit mark of that generation and any end of a run that is based on it.
-func (u *setUpdater) recordOverride(set clustermap.SetID, summary clustermap.SetSummary) error {
+func (u *setUpdater) recordOverride(ctx context.Context, set clustermap.SetID, summary clustermap.SetSummary) error {
 	s := u.getState()
 	generation, witnessed := summary.Generation, max(s.WitnessedGenerations[set], 1)
 	if generation <= witnessed {
@@ -91,11 +91,15 @@ func (u *setUpdater) recordOverride(set clustermap.SetID, summary clustermap.Set
 		Actor: controlstate.ClusterActor, Time: u.getTime(), State: controlstate.OperationApplied,
 		Message: fmt.Sprintf("the set has started generation %d", generation),
 	}
-	if summary.IntactParent == witnessed { // Otherwise there may have been another override in between.
-		operation.Message += controlstate.HadQuorumSuffix
-	}
 	if _, exists := s.FindOperation(operation.ID); exists {
 		return nil
+	}
+	if summary.IntactParent == witnessed { // Otherwise there may have been another override in between.
+		operation.Message += controlstate.HadQuorumSuffix
+	} else if isRestored, err := u.agent.services.IsRestoredCompletely(ctx, set, generation); err != nil {
+		return err
+	} else if isRestored {
+		operation.Message += controlstate.RestoredSuffix
 	}
 	if startTime := time.UnixMilli(int64(generation)).UTC(); !replica.IsCountedOverride(generation) && startTime.Before(operation.Time) {
 		operation.Time = startTime

@@ -55,6 +55,9 @@ func ListRunStatistics(run control.RunStatus) []Statistic {
 			humanize.Comma(int64(run.VersionsPerSecond)), FormatBytes(int64(run.BytesPerSecond)))},
 		{"Elapsed", FormatSeconds(run.ElapsedSeconds)},
 	}
+	if run.BodilessVersions > 0 {
+		statistics[0].Value += fmt.Sprintf(", %s lost", humanize.Comma(run.BodilessVersions))
+	}
 	if run.WaitingVersions > 0 {
 		statistics[0].Value += fmt.Sprintf(", %s waiting", humanize.Comma(run.WaitingVersions))
 	}
@@ -147,13 +150,20 @@ func DescribeRunReport(run control.RunStatus) RunReport {
 	if account.Missing != (control.Counts{}) {
 		addRow("Missing after an override", account.Missing)
 	}
+	if account.Bodiless != (control.Counts{}) {
+		addRow("Lost, moved only as records", account.Bodiless)
+	}
 	if len(account.AbandonedSets) > 0 {
 		addRow("Lost with abandoned sets", account.Abandoned)
 		report.Verdict = append(report.Verdict, fmt.Sprintf("The lost versions were on the abandoned sets %s, and are counted from their last reports. "+
 			"`poolstore set lost SET` names the slots whose keys are affected.", strings.Trim(fmt.Sprint(account.AbandonedSets), "[]")))
 	}
 	report.Verdict = append(report.Verdict, describeLostBodies(run.LostBodies)...)
+	account.Deleted.Bytes -= account.DeletedPartBytes
 	addRow("Deleted by clients", account.Deleted)
+	if account.DeletedPartBytes > 0 {
+		addRow("Parts completed, replaced or aborted", control.Counts{Bytes: account.DeletedPartBytes})
+	}
 	addRow("Still on the sources", account.Remaining)
 	return report
 }
@@ -182,8 +192,12 @@ func tabulateDrainRuns(runs []control.DrainRun) Table {
 		if account.Balanced {
 			balanced = "yes"
 		}
+		moved := humanize.Comma(account.Moved.Versions)
+		if account.Bodiless.Versions > 0 {
+			moved += fmt.Sprintf(" + %s lost", humanize.Comma(account.Bodiless.Versions))
+		}
 		table.addRow(fmt.Sprint(run.RunID), string(run.State), humanize.Comma(account.Sealed.Versions),
-			humanize.Comma(account.Moved.Versions), humanize.Comma(account.Deleted.Versions),
+			moved, humanize.Comma(account.Deleted.Versions),
 			humanize.Comma(account.Remaining.Versions), balanced)
 	}
 	return table

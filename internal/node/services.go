@@ -164,7 +164,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	logger.Info("joined the cluster", "cluster", view.GetMap().ClusterID, "node_id", id)
 	return control.Services{Replicas: s.Replicas, Catalog: s.Catalog.ControlClient, IsBucketEmpty: s.Catalog.IsBucketEmpty, IsTierInUse: s.Catalog.IsTierInUse,
 		HasTierVersions:   s.Catalog.HasTierVersions,
-		WaitUntilArchived: s.Catalog.WaitUntilStateArchived, FindNewerArchive: s.Archive.FindNewerArchive,
+		WaitUntilArchived: s.Catalog.WaitUntilStateArchived, FindNewerArchive: s.Archive.FindNewerArchive, IsRestoredCompletely: s.Archive.IsRestoredCompletely,
 		FindScrubBlocker: findRetirementBlocker, DeleteRetainedCatalogs: n.deleteRetainedCatalogs,
 		GetShardHealth: n.getShardHealth, CompareDrives: n.compareDrives, ListReplicas: n.listReplicas, ListReadSets: s.Objects.ListReadSets}, nil
 }

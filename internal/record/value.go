@@ -149,6 +149,9 @@ func (v Value) IsNull() bool { return v.hasFlag(flagNull) }
 // IsTiered reports whether v names a remote object.
 func (v Value) IsTiered() bool { return v.getMutableFlags()&flagTiered != 0 }
 
+// IsBodyLost reports whether an operator has given up the version's body.
+func (v Value) IsBodyLost() bool { return v.getMutableFlags()&flagBodyLost != 0 }
+
 // Slot returns the slot of an existing value.
 func (v Value) Slot() clustermap.Slot { return clustermap.Slot(binary.BigEndian.Uint16(v.data[2:])) }
 

@@ -196,8 +196,8 @@ func listGuardGroups() []guardGroup {
 				{"skippedCount > 0 || len(command.keys) > 0", "len(command.keys) > 0"},
 				{"skippedCount > 0 || len(command.keys) > 0", "skippedCount > 0"},
 				{
-					"hasOtherRecords || outcome != catalog.OutcomeMoved",
-					"hasOtherRecords || false && outcome != catalog.OutcomeMoved",
+					"hasOtherRecords || outcome == catalog.OutcomeKeep",
+					"hasOtherRecords || false && outcome == catalog.OutcomeKeep",
 				},
 				{"s.checkRun(fence.Run)", "nil"},
 				{"state.Status == catalog.SlotOwned && state.Epoch >= fence", "state.Epoch >= fence"},

@@ -138,7 +138,7 @@ func listAdminRows() (rows []otherRow) {
 			rows = append(rows, otherRow{path, newRequest("POST "+path, withBody(body)), inS3Header, isAllowed, !isComplete})
 		}
 	}
-	addRows(canAdminister, "{}", `execute plan plan-pool status runs operations failures keys roles oidc-providers tiers targets check-nodes scrub usage drain-progress
+	addRows(canAdminister, "{}", `execute plan plan-pool status runs operations operation-status failures keys roles oidc-providers tiers targets check-nodes scrub usage drain-progress
 		lost-versions inspect accept-loss encryption import-start import-end import-status import-compare import-keys sites site-check site-sync
 		replication-status replication-compare replication-repair replication-promote set-losses bodiless-versions select-lost-versions`)
 	// These would wreck the cluster, so their body is malformed.

@@ -149,7 +149,7 @@ func listMessageRows() []messageRow {
 		{directory: "control", bound: scalars, names: `methodDescribe methodListWaiting methodProbeLeader methodGetView methodPrepareRecovery
 			methodGetReplicaStatus methodDeleteRetainedReplicas methodSync methodPlan methodGetStatus methodListRuns methodListOperations
 			methodDivertFullSets methodGetWitnessedMark methodConfirmChanges methodGetCurrentMark methodGetEncryptionStatus methodGetImport
-			methodGetTraffic`},
+			methodGetTraffic methodResolveOperation`},
 
 		{directory: "replica", names: "methodMessage methodCachePayload", bound: "an append has 2 MiB, or one log entry"},
 		{directory: "replica", bound: scalars, names: `methodPoll methodOpenSnapshot methodReadSnapshot methodConfirmRead methodReadTail methodOverride

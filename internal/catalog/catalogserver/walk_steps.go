@@ -43,7 +43,7 @@ func serveCompressedImport(ctx context.Context, s *Set, request []byte) ([]byte,
 	if err := s.proposeImport(ctx, fence, decompressed, catalog.OpImportCompressedRecords, command); err != nil {
 		return nil, err
 	}
-	var receipts catalog.ReceiptAbbreviator
+	receipts := catalog.ReceiptAbbreviator{Format: s.store.GetFormatVersion()}
 	sequence, err := s.store.VisitImported(fence, entries, receipts.AddReceipt)
 	return catalog.AppendReceiptSequence(receipts.Finish(), sequence), err
 }

@@ -13,7 +13,7 @@ func serveReadReceipts(s *Store, payload []byte) ([]byte, error) {
 	}
 	reply := make([]byte, 0, 24*len(entries))
 	sequence, err := s.VisitImported(fence, entries, func(entry *catalog.WalkEntry, stored record.Value) {
-		reply = catalog.AppendReceipt(reply, entry.Key, stored)
+		reply = catalog.AppendReceiptInFormat(reply, entry.Key, stored, s.GetFormatVersion())
 	})
 	return catalog.AppendReceiptSequence(reply, sequence), err
 }

@@ -37,7 +37,7 @@ func decodeRemove(payload []byte) (removeCommand, error) {
 	for r.Len() > 0 {
 		command.keys = append(command.keys, r.Bytes())
 	}
-	if slices.ContainsFunc(command.outcomes, func(outcome byte) bool { return outcome > catalog.OutcomeDeleted }) {
+	if slices.ContainsFunc(command.outcomes, func(outcome byte) bool { return outcome > catalog.OutcomeBodyLost }) {
 		r.Failf("a verdict is unknown")
 	}
 	return command, r.Finish()
@@ -93,7 +93,12 @@ func applyRemove(a *applyContext, command removeCommand) ([]byte, error) {
 		if command.outcomes[i] == catalog.OutcomeKeep {
 			continue
 		}
-		account.addRecord(a.state, entry, a.getCounts(entry.Key, entry.Value), command.outcomes[i])
+		counts := account.addRecord(a.state, entry, a.getCounts(entry.Key, entry.Value), command.outcomes[i])
+		if a.formatVersion >= clustermap.FormatVersion6 && isBodilessMove(entry, command.outcomes[i]) {
+			account.bodiless.Add(counts)
+		} else if a.formatVersion >= clustermap.FormatVersion6 && isDeletedPart(entry, command.outcomes[i]) {
+			account.deletedPartBytes += counts.Bytes
+		}
 		a.accountRecord(entry.Key, entry.Value, record.Value{})
 		if hasOtherRecords {
 			a.delete(entry.Key)
@@ -111,18 +116,31 @@ func applyRemove(a *applyContext, command removeCommand) ([]byte, error) {
 type removalAccount struct {
 	moved, deleted             clustermap.VersionCounts
 	sourceDigest, targetDigest uint64
+	// These are parts of moved and of deleted. They have no encoding, so no unread removal has such a record.
+	bodiless         clustermap.VersionCounts
+	deletedPartBytes int64
 }
 
-func (c *removalAccount) addRecord(state *setState, entry catalog.WalkEntry, counts clustermap.VersionCounts, outcome byte) {
+func isBodilessMove(entry catalog.WalkEntry, outcome byte) bool {
+	return outcome == catalog.OutcomeBodyLost || outcome == catalog.OutcomeMoved && entry.Value.IsBodyLost()
+}
+
+func isDeletedPart(entry catalog.WalkEntry, outcome byte) bool {
+	return outcome == catalog.OutcomeDeleted && entry.Key.Kind() == record.KindPart
+}
+
+// addRecord returns what it has counted.
+func (c *removalAccount) addRecord(state *setState, entry catalog.WalkEntry, counts clustermap.VersionCounts, outcome byte) clustermap.VersionCounts {
 	if state.isKept(entry.Value.Slot()) {
 		counts = clustermap.VersionCounts{} // it was never part of the run's total
 	}
-	if outcome == catalog.OutcomeMoved {
+	if outcome != catalog.OutcomeDeleted {
 		c.moved.Add(counts)
 		c.sourceDigest += record.ComputeDigest(entry.Key, entry.Value)
 	} else {
 		c.deleted.Add(counts)
 	}
+	return counts
 }
 
 func (c *removalAccount) appendTo(dst []byte) []byte {
@@ -137,7 +155,7 @@ func readRemovalAccount(r *codec.Reader) removalAccount {
 	readCounts := func() clustermap.VersionCounts {
 		return clustermap.VersionCounts{Versions: r.Size(), Markers: r.Size(), Tiered: r.Size(), Bytes: r.Size()}
 	}
-	return removalAccount{readCounts(), readCounts(), r.Uint64(), r.Uint64()}
+	return removalAccount{moved: readCounts(), deleted: readCounts(), sourceDigest: r.Uint64(), targetDigest: r.Uint64()}
 }
 
 // finishRemoval follows the deletion of records in [lower, upper), for receipts up to bound.
@@ -150,6 +168,8 @@ func (a *applyContext) finishRemoval(bound catalog.ReceiptBound, lower, upper []
 	a.updateWalkReport(func(report *clustermap.WalkReport) {
 		report.Moved.Add(account.moved)
 		report.Deleted.Add(account.deleted)
+		report.Bodiless.Add(account.bodiless)
+		report.DeletedPartBytes += account.deletedPartBytes
 		report.Remaining.Subtract(account.moved)
 		report.Remaining.Subtract(account.deleted)
 		report.SourceDigest += account.sourceDigest
@@ -203,7 +223,7 @@ func (r *reader) readVerifiedSpan(
 	}
 	hasOtherRecords = skippedCount > 0 || len(command.keys) > 0
 	for _, outcome := range command.outcomes {
-		hasOtherRecords = hasOtherRecords || outcome != catalog.OutcomeMoved && outcome != catalog.OutcomeDeleted
+		hasOtherRecords = hasOtherRecords || outcome == catalog.OutcomeKeep
 	}
 	return entries, hasOtherRecords, nil
 }

@@ -76,7 +76,8 @@ func (u *unreadRemoval) addRecords(view *reader, entries []catalog.WalkEntry, ou
 		if outcomes[i] == catalog.OutcomeKeep {
 			continue
 		}
-		if !catalog.MayRemoveUnread(entry) || view.isListedAsUncounted(key, value) {
+		if !catalog.MayRemoveUnread(entry) || view.isListedAsUncounted(key, value) ||
+			isBodilessMove(entry, outcomes[i]) || isDeletedPart(entry, outcomes[i]) {
 			return false
 		}
 		u.account.addRecord(view.state, entry, builder.addRecord(key, value), outcomes[i])

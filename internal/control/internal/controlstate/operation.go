@@ -70,6 +70,14 @@ const (
 	KindForcedRecovery OperationKind = "cluster recover"
 )
 
+// KindCancelled is the record that keeps a command from being executed, after an operator was told that it had not been.
+const KindCancelled OperationKind = "operation status"
+
+// ActsOnGateway reports whether a command of kind k takes effect on the node that receives it, and not in the control group's log.
+func (k OperationKind) ActsOnGateway() bool {
+	return k == KindScrubStart || k == KindStagingDrain || k == KindReleaseExtents
+}
+
 // IsImportCommand reports whether k is a command of `poolstore import`.
 func (k OperationKind) IsImportCommand() bool { return strings.HasPrefix(string(k), "import ") }
 
@@ -158,6 +166,9 @@ type LeaderRequest struct {
 	// Issuer is that of its session. Both are zero before format version 5.
 	AuthorizedRevision uint64 `json:"AuthorizedRevision,omitempty"`
 	Issuer             string `json:"Issuer,omitempty"`
+	// IsBeginning records a command that ActsOnGateway as pending, and Refusal ends it as refused. Both need format version 6.
+	IsBeginning bool   `json:"IsBeginning,omitempty"`
+	Refusal     string `json:"Refusal,omitempty"`
 }
 
 // OperationState is the outcome of a command.
@@ -225,8 +236,10 @@ func (o *Operation) MarkUnconfirmed() { o.State, o.Message = OperationApplied, u
 // IsUnconfirmed reports whether the record is that of MarkUnconfirmed. Operators see it as pending.
 func (o *Operation) IsUnconfirmed() bool { return o.Message == unconfirmedMessage }
 
+const operationIDLength = 20
+
 // NewOperationID returns a random operation ID.
-func NewOperationID() string { return strings.ToLower(rand.Text()[:20]) }
+func NewOperationID() string { return strings.ToLower(rand.Text()[:operationIDLength]) }
 
 // IsPauseChange reports whether k changes when runs may move data.
 func (k OperationKind) IsPauseChange() bool {

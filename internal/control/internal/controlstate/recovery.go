@@ -80,6 +80,6 @@ func (s *State) applyRestoration(r *Restoration) {
 		})
 	}
 	if active != nil {
-		s.Runs = appendBounded(s.Runs, NewRunRecord(s.Map, ClusterActor), maxRuns)
+		s.appendRun(NewRunRecord(s.Map, ClusterActor))
 	}
 }

@@ -3,6 +3,7 @@ package controlstate
 import (
 	"cmp"
 	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -50,6 +51,8 @@ type RunRecord struct {
 	PoolMachines []Machine `json:"PoolMachines,omitempty"`
 	// Intervals outlasts Reports, for the last maxRunsWithIntervals runs. It is empty before format version 4.
 	Intervals map[clustermap.SetID]MoveInterval `json:"Intervals,omitempty"`
+	// SurvivingMoves replaces Intervals, as the result of countSurvivingMoves. It needs format version 6.
+	SurvivingMoves *clustermap.MoveCounts `json:"SurvivingMoves,omitempty"`
 	// Abandoned is zero unless a set was abandoned while this was the last run, and not completed.
 	Abandoned AbandonedVersions `json:"Abandoned,omitzero"`
 	// LostBodies were given up while this was the last run. A later one moves their records.
@@ -76,6 +79,10 @@ func (r *RunRecord) ListPoolNames() []string {
 		return nil
 	}
 	return append([]string{r.PoolName}, r.OtherPoolNames...)
+}
+
+func (r *RunRecord) sharesPool(other RunRecord) bool {
+	return slices.ContainsFunc(r.ListPools(), func(pool clustermap.PoolID) bool { return slices.Contains(other.ListPools(), pool) })
 }
 
 // FormatPoolNames joins ListPoolNames for a message.
@@ -109,6 +116,8 @@ func (r *RunRecord) mergeReports(reports map[clustermap.SetID]clustermap.WalkRep
 		r.Total.Sealed.Add(report.Sealed)
 		r.Total.Moved.Add(report.Moved)
 		r.Total.Deleted.Add(report.Deleted)
+		r.Total.Bodiless.Add(report.Bodiless)
+		r.Total.DeletedPartBytes += report.DeletedPartBytes
 		r.Total.Remaining.Add(report.Remaining)
 		r.Total.Received.Add(report.Received)
 		r.Total.IsReceivedCounted = r.Total.IsReceivedCounted && report.IsReceivedCounted

@@ -34,7 +34,11 @@ func getMoveIntervals(reports map[clustermap.SetID]clustermap.WalkReport) (inter
 func (s *State) dropOldestIntervals() {
 	if index := len(s.Runs) - maxRunsWithIntervals - 1; index >= 0 {
 		s.Runs = slices.Clone(s.Runs)
-		s.Runs[index].Intervals = nil
+		run := &s.Runs[index]
+		if run.Intervals != nil && s.GetLoggedFormatVersion() >= clustermap.FormatVersion6 {
+			run.SurvivingMoves = new(run.countSurvivingMoves(s.Runs[index+1:]))
+		}
+		run.Intervals = nil
 	}
 }
 
@@ -45,6 +49,9 @@ func getMinimumCounts(a, b clustermap.VersionCounts) clustermap.VersionCounts {
 
 // countSurvivingMoves returns the removals and imports of the run that the sets still had at the start of each of laterRuns.
 func (r *RunRecord) countSurvivingMoves(laterRuns []RunRecord) clustermap.MoveCounts {
+	if r.SurvivingMoves != nil {
+		return *r.SurvivingMoves
+	}
 	kept := clustermap.MoveCounts{Moved: r.Total.Moved, Received: r.Total.Received}
 	for set, interval := range r.Intervals {
 		// A target's last report may predate its last imports. Its start of the next run includes them.
@@ -63,6 +70,9 @@ func (r *RunRecord) countSurvivingMoves(laterRuns []RunRecord) clustermap.MoveCo
 		start, end := interval.Start, interval.End
 		kept.Moved.Subtract(getMinimumCounts(end.Moved.GetExcess(lowest.Moved), end.Moved.GetExcess(start.Moved)))
 		kept.Received.Subtract(getMinimumCounts(end.Received.GetExcess(lowest.Received), end.Received.GetExcess(start.Received)))
+	}
+	for _, set := range r.Abandoned.Sets { // Their versions are counted as abandoned, and not again as missing.
+		kept.Received.Subtract(r.Intervals[set].End.Received.GetExcess(r.Intervals[set].Start.Received))
 	}
 	return kept
 }
@@ -93,9 +103,6 @@ func (s *State) countLosses() map[clustermap.RunID]runLoss {
 		case run.State.IsActive(): // Its reports are from different instants.
 		case run.Total.IsReceivedCounted:
 			kept := run.countSurvivingMoves(runs[index+1:])
-			for _, set := range run.Abandoned.Sets { // Their versions are counted as abandoned, and not again as missing.
-				kept.Received.Subtract(run.Intervals[set].End.Received.GetExcess(run.Intervals[set].Start.Received))
-			}
 			kept.Received.Add(run.Abandoned.Moved)
 			losses[run.ID] = run.computeLoss(kept, duplicates)
 			duplicates.Add(kept.Received)

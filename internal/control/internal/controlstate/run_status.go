@@ -23,6 +23,8 @@ type RunStatus struct {
 	FailedVersions  int64              `json:"failed_versions"`
 	TotalBytes      int64              `json:"total_bytes"`
 	MovedBytes      int64              `json:"moved_bytes"`
+	// BodilessVersions have moved only as records, and are not part of MovedVersions.
+	BodilessVersions int64 `json:"bodiless_versions,omitempty"`
 	// InFlightBytes are copied, but count as moved only once their whole version is verified and removed from its source.
 	InFlightBytes int64 `json:"in_flight_bytes,omitempty"`
 	// UnreadableVersions is a part of FailedVersions. The rest differ on their target.
@@ -54,7 +56,7 @@ type RunStatus struct {
 	Account           RunAccount `json:"account"`
 	// Drain is set only in the first result of a query, if its pool had earlier decommission runs.
 	Drain *DrainAccount `json:"drain,omitempty"`
-	// LostBodies is set only in the first result of a query. Once its versions have moved, they count as moved, with their sizes.
+	// LostBodies is set only in the first result of a query. The cluster's status has only its counts.
 	LostBodies LostBodies `json:"lost_bodies,omitzero"`
 	// SafeToPowerOff is set if the account balances, the pool was proven empty and retired, and no GET needs it.
 	SafeToPowerOff bool `json:"safe_to_power_off"`

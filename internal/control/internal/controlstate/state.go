@@ -9,7 +9,8 @@ import (
 	"github.com/poolstore/poolstore/internal/settings"
 )
 
-// Retention limits of the replicated state. The oldest entries are dropped first.
+// Retention limits of the replicated state. The oldest entries are dropped first. From format version 6,
+// appendOperation and appendRun keep those beyond the limit on which a report or a pending change depends.
 const (
 	maxOperations = 2000
 	maxRuns       = 500
@@ -199,7 +200,7 @@ func (s *State) activatePending() {
 	}
 	if change.Run != nil {
 		s.updateLastRun(func(run *RunRecord) { run.Reports = nil })
-		s.Runs = appendBounded(s.Runs, *change.Run, maxRuns)
+		s.appendRun(*change.Run)
 		s.dropOldestIntervals()
 	}
 	operation := change.Operation
@@ -243,12 +244,34 @@ func (s *State) recordOperation(operation Operation) {
 	}
 	others := slices.DeleteFunc(slices.Clone(*list), func(other Operation) bool { return other.ID == operation.ID })
 	// Any access key can sign out without limit, which must not displace the commands of operators.
-	if len(others) == maxOperations && s.Map != nil && s.Map.GetFormatVersion() >= clustermap.FormatVersion6 {
+	if len(others) >= maxOperations && s.Map != nil && s.Map.GetFormatVersion() >= clustermap.FormatVersion6 {
 		if index := slices.IndexFunc(others, func(other Operation) bool { return other.Kind == KindSessionEnd && !other.IsUnconfirmed() }); index >= 0 {
 			others = slices.Delete(others, index, index+1)
 		}
 	}
-	*list = appendBounded(others, operation, maxOperations)
+	*list = s.appendOperation(others, operation)
+}
+
+// appendOperation may modify list.
+func (s *State) appendOperation(list []Operation, operation Operation) []Operation {
+	if len(list) < maxOperations || operation.Kind.IsBucketChange() || s.GetLoggedFormatVersion() < clustermap.FormatVersion6 {
+		return appendBounded(list, operation, maxOperations) // CanRecordBucketChange protects a pending change of a bucket.
+	}
+	oldCount := len(list) + 1 - maxOperations
+	needed := slices.DeleteFunc(list[:oldCount], func(old Operation) bool {
+		return !old.IsUnconfirmed() && (!old.isSetOverride() || len(s.Runs) == 0 || old.Time.Before(s.Runs[0].StartTime))
+	})
+	return slices.Concat(needed, list[oldCount:], []Operation{operation})
+}
+
+func (s *State) appendRun(run RunRecord) {
+	recent := appendBounded(s.Runs, run, maxRuns)
+	old := s.Runs[:len(s.Runs)+1-len(recent)]
+	// The report of a pool sums all of its runs.
+	first := slices.IndexFunc(old, func(old RunRecord) bool { return slices.ContainsFunc(recent, old.sharesPool) })
+	if s.Runs = recent; first >= 0 && s.GetLoggedFormatVersion() >= clustermap.FormatVersion6 {
+		s.Runs = slices.Concat(old[first:], recent)
+	}
 }
 
 // FindOperation looks a command up by its ID.
