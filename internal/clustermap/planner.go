@@ -1,12 +1,9 @@
 package clustermap
 
 import (
-	"fmt"
 	"maps"
 	"math"
 	"slices"
-
-	"github.com/dustin/go-humanize"
 )
 
 const (
@@ -25,6 +22,7 @@ type Measurements struct {
 	Space map[DriveID]DriveSpace
 	// CatalogSpace is the bytes that each set's catalog has for new records. A missing set has enough.
 	CatalogSpace map[SetID]int64
+	Catalogs     map[SetID]CatalogUsage
 	Unavailable  map[SetID]bool // the sets that do not answer
 	// RefusingSet, if not zero, has just refused a write. That outranks its measurements: the body may be larger than
 	// any margin, or the set may lack a resource that is not measured.
@@ -142,28 +140,10 @@ func (p *planner) computeTargets(sets []SetID, space map[SetID]SetSpace, minimum
 	return targets
 }
 
-// limitByCatalogs lowers each set's available bytes to those of the average versions that its catalog has room for.
-func (p *planner) limitByCatalogs(space map[SetID]SetSpace) map[SetID]SetSpace {
-	var total VersionCounts
-	for _, usage := range p.measured.Usage {
-		for _, counts := range usage.Slots {
-			total.Add(counts.VersionCounts)
-		}
-	}
-	for set, limited := range space {
-		if catalogBytes, isMeasured := p.measured.CatalogSpace[set]; isMeasured && total.Versions > 0 {
-			fittingBytes := float64(catalogBytes) / minRecordBytes * float64(total.GetStoredBytes()) / float64(total.Versions)
-			limited.AvailableBytes = int64(min(float64(limited.AvailableBytes), fittingBytes))
-			space[set] = limited
-		}
-	}
-	return space
-}
-
 // equalizeFill plans a rebalance, and reports whether it improves the balance by more than maxShareError.
 // It changes nothing if every pool and set is already as close to its target as a plan would bring it.
 func (p *planner) equalizeFill() (isImproved bool) {
-	targets := p.computeTargets(p.sets, p.limitByCatalogs(p.m.ComputeSetSpace(p.measured.Space)), nil)
+	targets := p.computeTargets(p.sets, p.limitByCatalogs(p.m.ComputeSetSpace(p.measured.Space), nil), nil)
 	owned := p.sumWeightsByOwner()
 	poolErrors := map[PoolID]float64{}
 	isBalanced := true
@@ -202,31 +182,12 @@ func (p *planner) improveBalance(targets map[SetID]float64) bool {
 // drainPools plans a decommission: only the slots of pools move, to the emptiest sets of targetPools first.
 func (p *planner) drainPools(pools, targetPools []PoolID) error {
 	drained, receivers := p.m.ListPoolSets(pools...), p.m.ListPoolSets(targetPools...)
-	space := p.limitByCatalogs(p.m.computeSpaceAfterDrain(receivers, drained, p.storedBytes, p.measured.Space))
-	var neededBytes, availableBytes float64
-	for _, set := range drained {
-		neededBytes += p.storedBytes[set]
-	}
-	for _, set := range receivers {
-		availableBytes += float64(space[set].AvailableBytes)
-	}
-	if requiredBytes := neededBytes * (1 + fullFraction); requiredBytes > availableBytes {
-		subject, others, remedy := "%s does not fit: it holds", "the other pools have", "add a pool"
-		if len(pools) > 1 {
-			subject = "%s do not fit: they hold"
-		}
-		if len(drained)+len(receivers) < len(p.sets) {
-			others, remedy = "the pools of --to have", "name more pools, add one,"
-		}
-		return fmt.Errorf(subject+" %s, which needs %s of free space with a %.0f%% margin, and %s %s after parity, "+
-			"on their drives and in their catalogs; %s or delete data first", p.m.formatPoolNames(pools), humanize.IBytes(uint64(neededBytes)),
-			humanize.IBytes(uint64(requiredBytes)), 100*fullFraction, others, humanize.IBytes(uint64(availableBytes)), remedy)
-	}
+	driveSpace := p.m.computeSpaceAfterDrain(receivers, drained, p.storedBytes, p.measured.Space)
+	space := p.limitByCatalogs(driveSpace, func(set SetID, _ Slot) bool { return slices.Contains(drained, set) })
 	p.planDivertedDrain(drained, space)
 	owned := p.sumWeightsByOwner()
 	// The other sets neither give nor receive, so the plan is that of a cluster without them.
 	allSets := p.sets
-	defer func() { p.sets = allSets }()
 	p.sets = nil
 	for _, set := range allSets {
 		if slices.Contains(drained, set) || slices.Contains(receivers, set) {
@@ -241,7 +202,8 @@ func (p *planner) drainPools(pools, targetPools []PoolID) error {
 	}
 	p.allowGroupCuts(drained, targets, space)
 	p.moveToTargets(targets)
-	return nil
+	p.sets = allSets
+	return p.checkRoom(pools, drained, driveSpace)
 }
 
 // moveToTargets takes slots from the sets above their targets and gives them to
@@ -260,7 +222,8 @@ func (p *planner) moveToTargets(targets map[SetID]float64) {
 		case surplus > 0:
 			taken, _ := p.cutSlots(slotsByOwner[set], surplus+carriedError)
 			carriedError += surplus - p.sumWeights(taken)
-			released = append(released, taken...)
+			minSlotCount := int(minSlotShare * SlotCount * target / p.totalWeight)
+			released = append(released, p.dropLightSlots(taken, minSlotCount-len(slotsByOwner[set])+len(taken))...)
 		default:
 			deficits = append(deficits, share{set, -surplus})
 		}

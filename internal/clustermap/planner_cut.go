@@ -20,6 +20,8 @@ const (
 	setGroupCutTolerance = 0.04
 	// maxSlotShareError bounds the difference between such a cut's share of the slots, and so of new writes, and of the bytes.
 	maxSlotShareError = 0.15
+	// A set that holds heavy slots keeps minSlotShare of the slots, and so of the new writes, that its share of the bytes stands for.
+	minSlotShare = 0.5
 )
 
 // ChooseSlotGroupWidth returns how many neighbouring slots share an extent in a set that owns slotCount slots.
@@ -64,6 +66,25 @@ func (p *planner) sumWeights(slots []Slot) (sum float64) {
 	return sum
 }
 
+func (p *planner) isHeavy(slot Slot) bool { return p.weights[slot] > 2*p.tolerance }
+
+// dropLightSlots returns slots without the last count light ones. It may reuse slots.
+func (p *planner) dropLightSlots(slots []Slot, count int) []Slot {
+	if count <= 0 {
+		return slots
+	}
+	slices.Reverse(slots)
+	slots = slices.DeleteFunc(slots, func(slot Slot) bool {
+		if count == 0 || p.isHeavy(slot) {
+			return false
+		}
+		count--
+		return true
+	})
+	slices.Reverse(slots)
+	return slots
+}
+
 // cutSlots splits slots into a part that weighs about target and the rest.
 //
 // New writes follow slot counts, while fill follows weights, so a cut should be
@@ -81,7 +102,7 @@ func (p *planner) cutSlots(slots []Slot, target float64) (taken, rest []Slot) {
 	}
 	var heavy, light []Slot
 	for _, slot := range slots {
-		if p.weights[slot] > 2*p.tolerance {
+		if p.isHeavy(slot) {
 			heavy = append(heavy, slot)
 		} else {
 			light = append(light, slot)

@@ -9,8 +9,6 @@ import (
 const (
 	// recordBytes is the approximate cost of one version's replicated catalog record.
 	recordBytes = 256
-	// minRecordBytes is the least that a record takes in a catalog and its reserve, so that no move that fits is refused.
-	minRecordBytes = 200
 	// fullFraction is the free fraction below which a set diverts its slots while no run is active.
 	fullFraction = 0.05
 	// A drive with less than fullDriveBytes refuses a large stripe's cells, and writers go around it.
@@ -24,6 +22,7 @@ func (t VersionCounts) GetStoredBytes() int64 { return t.Bytes + t.Versions*reco
 type DriveSpace struct {
 	TotalBytes, AvailableBytes int64
 	FilesystemID               uint64 // zero if unknown
+	IsFailed                   bool   // writers go around the drive, whose sizes are unknown
 }
 
 // SetSpace is a set's space in usable bytes, which exclude parity.
@@ -63,7 +62,8 @@ func (m *Map) getFilesystemKey(drive *Drive, space map[DriveID]DriveSpace) files
 
 // ComputeSetSpace returns the space of every live set. Drives that share a
 // filesystem get equal parts of it. Every member stores the same amount, so the
-// smallest member decides, unless writers already go around it. A drive without a measurement counts as empty.
+// smallest member decides, unless writers already go around it. They go around failed and evicted members too.
+// A drive without a measurement counts as empty.
 func (m *Map) ComputeSetSpace(space map[DriveID]DriveSpace) map[SetID]SetSpace {
 	return m.computeSpaceOfSets(m.ListLiveSets(), space, nil)
 }
@@ -83,29 +83,38 @@ func (m *Map) computeSpaceOfSets(
 	for _, id := range sets {
 		capacity := int64(math.MaxInt64)
 		var available []int64
+		pool, lostCount := m.GetSetPool(id), 0
 		for _, member := range m.GetSet(id).Members {
 			drive := m.GetDrive(member.Drive)
 			measured, isMeasured := space[drive.ID]
-			if !isMeasured {
+			isLost := measured.IsFailed || m.GetNode(drive.Node).Evicted
+			if !isMeasured || isLost {
 				measured = DriveSpace{TotalBytes: drive.TotalBytes, AvailableBytes: drive.TotalBytes}
 			}
 			key := m.getFilesystemKey(drive, space)
 			capacity = min(capacity, measured.TotalBytes/driveCounts[key])
-			available = append(available, (measured.AvailableBytes+freedBytes[key])/driveCounts[key])
+			// A set that has lost more members is unavailable, and not full.
+			if isLost && lostCount < pool.getMaxSkippedMembers() {
+				available, lostCount = append(available, 0), lostCount+1
+			} else {
+				available = append(available, (measured.AvailableBytes+freedBytes[key])/driveCounts[key])
+			}
 		}
-		pool := m.GetSetPool(id)
 		result[id] = SetSpace{CapacityBytes: capacity * int64(pool.DataShards),
 			AvailableBytes: pool.sumWritableBytes(available)}
 	}
 	return result
 }
 
+// getMaxSkippedMembers returns how many members of a set writers can go around.
+func (p *Pool) getMaxSkippedMembers() int { return min(p.ParityShards, p.DataShards-1) }
+
 // sumWritableBytes returns the bodies that fit before a further member of a set is full.
 // Each member that writers go around costs one data shard.
 func (p *Pool) sumWritableBytes(availableBytes []int64) int64 {
 	slices.Sort(availableBytes)
 	fullCount := 0
-	for fullCount < min(p.ParityShards, p.DataShards-1) && availableBytes[fullCount] < fullDriveBytes {
+	for fullCount < p.getMaxSkippedMembers() && availableBytes[fullCount] < fullDriveBytes {
 		fullCount++
 	}
 	return availableBytes[fullCount] * int64(p.DataShards-fullCount)

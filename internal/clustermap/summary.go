@@ -24,6 +24,8 @@ type SetSummary struct {
 	// CatalogAvailableBytes is the least room that a voter has for new records.
 	CatalogAvailableBytes int64        `json:"CatalogAvailableBytes"`
 	WalkActivity          WalkActivity `json:"WalkActivity"`
+	// CatalogBytes estimates the leader's tables without their deleted records. It needs format version 6.
+	CatalogBytes int64 `json:"CatalogBytes,omitempty"`
 	// IsStagingBlocked means that the set refuses new bodies, because too few of its journals take them.
 	IsStagingBlocked bool       `json:"IsStagingBlocked,omitempty"`
 	Load             LeaderLoad `json:"Load,omitzero"`

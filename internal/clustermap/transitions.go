@@ -190,10 +190,7 @@ func (m *Map) StartDecommission(drain Drain, measured Measurements, startTime ti
 	}
 	for _, id := range pools {
 		if pool := m.GetPool(id); pool.State != PoolDraining {
-			pool.State = PoolDraining
-			pool.FormerAssignments = slices.DeleteFunc(slices.Clone(m.Assignments), func(assignment Assignment) bool {
-				return m.GetSet(assignment.Owner).Pool != id
-			})
+			pool.State, pool.FormerAssignments = PoolDraining, m.listOwnAssignments(id)
 		}
 	}
 	targets, err := m.resolveDrainTargets(pools, drain.Targets)
@@ -210,6 +207,29 @@ func (m *Map) StartDecommission(drain Drain, measured Measurements, startTime ti
 		m.Run.OtherPools = pools[1:]
 	}
 	return planner.describePlan(), nil
+}
+
+// listOwnAssignments returns the assignments to the sets of pool, without the slots that it has from a draining pool.
+func (m *Map) listOwnAssignments(pool PoolID) (own []Assignment) {
+	isInherited := make([]bool, SlotCount)
+	for _, other := range m.Pools {
+		for _, former := range other.FormerAssignments {
+			fillSlots(isInherited, former.Slots, true)
+		}
+	}
+	for _, assignment := range m.Assignments {
+		for slot := int(assignment.Slots.First); slot <= int(assignment.Slots.Last) && m.GetSet(assignment.Owner).Pool == pool; slot++ {
+			if isInherited[slot] {
+				continue
+			}
+			if slot == int(assignment.Slots.First) || isInherited[slot-1] {
+				own = append(own, assignment)
+				own[len(own)-1].Slots.First = Slot(slot)
+			}
+			own[len(own)-1].Slots.Last = Slot(slot)
+		}
+	}
+	return own
 }
 
 // resolveDrainTargets returns the pools that receive the slots of drained, which are draining.

@@ -77,6 +77,7 @@ type Set struct {
 	isStagingFull    atomic.Bool
 	// fullRecordCount is the number of records and tombstones when the catalog last had room, or when it was opened.
 	fullRecordCount atomic.Int64
+	liveBytes       atomic.Int64 // the last result of EstimateLiveBytes
 	// manyTombstonesTime is when the tombstones last exceeded 1/tombstoneDivisor of the records, or nil.
 	manyTombstonesTime atomic.Pointer[time.Time]
 	// purgeCursor is where purgeAbsentSlots continues.

@@ -164,6 +164,9 @@ func (s *Set) GetSummary() clustermap.SetSummary {
 		space.AvailableBytes = s.GetLocalSpace().AvailableBytes
 	}
 	summary.CatalogFull, summary.CatalogAvailableBytes = space.Level >= reserve.LevelFull, space.AvailableBytes
+	if s.server.config.View.GetMap().GetFormatVersion() >= clustermap.FormatVersion6 {
+		summary.CatalogBytes = s.liveBytes.Load()
+	}
 	return summary
 }
 

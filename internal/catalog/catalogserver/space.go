@@ -129,6 +129,7 @@ func (s *Set) superviseSpace() {
 		} else if err != nil {
 			s.logger.Warn("cannot refill the catalog's reserve", "error", err)
 		}
+		s.liveBytes.Store(s.store.EstimateLiveBytes())
 		recordCount, level := s.CountRecords(catalog.GetAllSlots()), s.GetLocalSpace().Level
 		if s.group.IsLeader() {
 			level = max(level, s.group.GetVoterSpace().Level)

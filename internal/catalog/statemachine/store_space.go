@@ -38,6 +38,13 @@ func fitToFilesystem(options *pebble.Options, totalBytes int64) {
 // GetPinnedBytes returns the size of the replaced tables that open iterators keep from being deleted.
 func (s *Store) GetPinnedBytes() int64 { return int64(s.db.Metrics().Table.ZombieSize) }
 
+// EstimateLiveBytes returns about what the tables would have after a compaction.
+func (s *Store) EstimateLiveBytes() int64 {
+	metrics := s.db.Metrics()
+	garbage := metrics.Table.Garbage
+	return max(0, metrics.Total().TablesSize-int64(garbage.PointDeletionsBytesEstimate+garbage.RangeDeletionsBytesEstimate))
+}
+
 // HasOpenSnapshot reports whether a compaction would add its output to the tables in use, and free none.
 func (s *Store) HasOpenSnapshot() bool { return s.openSnapshotCount.Load() > 0 }
 

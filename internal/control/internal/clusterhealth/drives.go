@@ -45,7 +45,7 @@ func (s *Snapshot) IsFormerDrive(report *DriveReport) bool {
 	})
 }
 
-// CollectDriveSpace returns the last measurement of every drive that has one.
+// CollectDriveSpace returns the last measurement of every drive that has one, and marks those that have failed or are missing.
 func CollectDriveSpace(
 	m *clustermap.Map, nodes map[clustermap.NodeID]NodeObservation,
 ) map[clustermap.DriveID]clustermap.DriveSpace {
@@ -56,6 +56,8 @@ func CollectDriveSpace(
 		if report := observation.FindDriveReport(drive); report.HasSizes() {
 			space[drive.ID] = clustermap.DriveSpace{TotalBytes: report.TotalBytes,
 				AvailableBytes: report.AvailableBytes, FilesystemID: report.FilesystemID}
+		} else if report != nil && report.Failed || report == nil && observation.Report.Incarnation != "" {
+			space[drive.ID] = clustermap.DriveSpace{TotalBytes: drive.TotalBytes, AvailableBytes: drive.TotalBytes, IsFailed: true}
 		}
 	}
 	return space
@@ -64,7 +66,8 @@ func CollectDriveSpace(
 // MeasureSpace returns the planner's input, except for the usage of the slots.
 func (s *Snapshot) MeasureSpace() clustermap.Measurements {
 	measured := clustermap.Measurements{Space: s.collectDriveSpace(), Speeds: s.collectSpeeds(),
-		CatalogSpace: map[clustermap.SetID]int64{}, Unavailable: map[clustermap.SetID]bool{}, FullStaging: map[clustermap.SetID]bool{}}
+		CatalogSpace: map[clustermap.SetID]int64{}, Unavailable: map[clustermap.SetID]bool{}, FullStaging: map[clustermap.SetID]bool{},
+		Catalogs: map[clustermap.SetID]clustermap.CatalogUsage{}}
 	for _, set := range s.AssessSets() {
 		measured.Unavailable[set.ID] = s.Sets[set.ID].Err != nil ||
 			set.CountMembers(MemberHealth.IsWorking) < set.Pool.DataShards
@@ -72,6 +75,9 @@ func (s *Snapshot) MeasureSpace() clustermap.Measurements {
 			observation := s.Nodes[member.Node]
 			return observation.HasFault(fault.StagingFull, set.ID)
 		}) > set.Pool.ParityShards
+		if summary := set.summary; summary != nil {
+			measured.Catalogs[set.ID] = clustermap.CatalogUsage{Bytes: summary.CatalogBytes, IsInCatalogDirectory: summary.Archive != nil}
+		}
 		switch summary := set.summary; {
 		case summary == nil:
 		case summary.CatalogFull:
