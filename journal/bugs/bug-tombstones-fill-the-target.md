@@ -15,7 +15,7 @@ On a target of the documented size the tombstones filled the catalog, the run st
 | `LevelCritical` was a share of what the reserve last held, and of nothing after a stop. The catalog had 105 MiB and 73 were left, so a follower could not restore a snapshot. | The level follows the catalog's size. |
 | Tables that a snapshot pinned counted as free, the leader compacted meanwhile, and its own level did not count. It stopped with 47 MiB pinned. | They count as used, the forced compaction waits, and the leader's level counts in a full group. |
 | Clients then purged the target's own versions. The leader dropped the log that a follower needed, pinned its tables for the snapshot, and wrote deletes into its last 4 MiB. | It keeps that log until `LevelDepleted`. Deletes stop at an eighth of the reserve, up to 64 MiB, and slow down while a snapshot pins much. Refusing them then failed `TestSlowVoterOfAFullSetHasRoomForMassDeletes` in 5 of 20 runs. |
-| Writes got 507 for a second after the run had completed, until the purge had freed the space. | They get SlowDown, which SDKs retry. |
+| Writes got 507 for a second after the run had completed, until the purge had made room for staging. | They get SlowDown, which SDKs retry, whether the catalog or its staging is full. A large body, which its gateway stages, still gets 507. |
 
 The first three fixes alone left the replicas stopping. Traces of each replica's levels showed the other causes.
 Another model read the change. It noted that a depleted set cannot merge a source's stored retries, and so cannot drop that source. They are normally merged at the handoff.

@@ -27,7 +27,7 @@ func (q *keyRequest) handleAppended(location record.Location, err error) {
 	case errors.Is(err, extent.ErrStagingFull):
 		q.finish(nil, fmt.Errorf("%w: %v", catalog.ErrOverloaded, err))
 	case errors.Is(err, extent.ErrNoSpace):
-		q.finish(nil, fmt.Errorf("%w: set %d", catalog.ErrFull, q.set.ID()))
+		q.finish(nil, q.set.softenRefusal(fmt.Errorf("%w: set %d", catalog.ErrFull, q.set.ID())))
 	case err != nil:
 		q.finish(nil, fmt.Errorf("%w: append the body: %v", catalog.ErrUnavailable, err))
 	default:

@@ -59,9 +59,14 @@ func (q *keyRequest) checkSpace() error {
 	if q.set.group.GetVoterSpace().Level < reserve.LevelFull {
 		return nil
 	}
-	err := q.set.checkSpace(q.set.store.GetRefusalLevel(&q.KeyOperation))
-	if err != nil && q.set.isFreeingTombstones() {
-		return fmt.Errorf("%w: set %d is freeing the space of deleted versions", catalog.ErrOverloaded, q.set.ID())
+	return q.set.softenRefusal(q.set.checkSpace(q.set.store.GetRefusalLevel(&q.KeyOperation)))
+}
+
+// softenRefusal takes nil or a write's catalog.ErrFull, and returns an error that clients retry if a purge is freeing space.
+// That includes the refusal of a body, because staging shares the catalog's filesystem and stops before it.
+func (s *Set) softenRefusal(err error) error {
+	if err != nil && s.isFreeingTombstones() {
+		return fmt.Errorf("%w: set %d is freeing the space of deleted versions", catalog.ErrOverloaded, s.ID())
 	}
 	return err
 }

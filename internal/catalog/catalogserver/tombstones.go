@@ -9,6 +9,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/reserve"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
@@ -39,7 +40,7 @@ func (s *Set) purgeTombstonesPeriodically(ctx context.Context) {
 
 // purgeTombstones scans only the partitions that still have tombstones when the index has none.
 func (s *Set) purgeTombstones(ctx context.Context, slots clustermap.SlotRange) (err error) {
-	for hasMore := true; hasMore && err == nil; err = wait.Sleep(ctx, purgeInterval) {
+	for hasMore := true; hasMore && err == nil; err = s.waitBetweenPurges(ctx) {
 		if hasMore, err = proposeJSON[bool](ctx, s, catalog.OpPurgeTombstones, slots); err != nil {
 			return err
 		}
@@ -54,10 +55,18 @@ func (s *Set) purgeTombstones(ctx context.Context, slots clustermap.SlotRange) (
 	return err
 }
 
+// waitBetweenPurges gives a purge about half of the applier's time if writes may be waiting for its space.
+func (s *Set) waitBetweenPurges(ctx context.Context) error {
+	if max(s.GetLocalSpace().Level, s.group.GetVoterSpace().Level) > reserve.LevelNormal {
+		return wait.Sleep(ctx, purgeInterval/10)
+	}
+	return wait.Sleep(ctx, purgeInterval)
+}
+
 // purgeByScan takes slots of one partition.
 func (s *Set) purgeByScan(ctx context.Context, slots clustermap.SlotRange) (err error) {
 	var after record.Key
-	for hasMore := true; hasMore && err == nil; err = cmp.Or(err, wait.Sleep(ctx, purgeInterval)) {
+	for hasMore := true; hasMore && err == nil; err = cmp.Or(err, s.waitBetweenPurges(ctx)) {
 		if s.CountTombstones(slots) <= 0 || !s.store.GetSlotState(slots.First).IsAtRest() {
 			return nil
 		}
