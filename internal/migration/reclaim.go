@@ -181,8 +181,10 @@ func (r *reclaimer) removeDeleted(ctx context.Context, fence catalog.Fence, entr
 	for index := range receipts {
 		if !receipts[index].IsTombstone() || !entries[index].Value.IsLive() {
 			receipts[index] = catalog.Receipt{}
-		} else if err := r.dropSegments(ctx, fence, entries[index], entries[index].Value.Location().Size()); err != nil {
-			return err
+		} else if r.mayHaveSegments(entries[index].Value) {
+			if err := r.config.Catalog.DropSegments(ctx, fence, catalog.GetBodyID(entries[index])); err != nil {
+				return err
+			}
 		}
 	}
 	return r.config.Catalog.Remove(ctx, fence, entries, receipts)
@@ -217,13 +219,12 @@ func (r *reclaimer) removeSupersededPage(ctx context.Context, fence catalog.Fenc
 	}
 	var entries []catalog.WalkEntry
 	type sealedRecord struct {
-		isCounted, isRemoved bool
-		bodyBytes            int64
+		isCounted, mayHaveSegments, isRemoved bool
 	}
 	sealed := map[string]*sealedRecord{}
 	err := r.set.VisitCountedRecords(keys, func(key record.Key, value record.Value, isCounted bool) {
 		entries = append(entries, catalog.WalkEntry{Key: key, Value: value.WithoutLocation().Clone()})
-		sealed[string(key)] = &sealedRecord{isCounted: isCounted, bodyBytes: value.Location().Size()}
+		sealed[string(key)] = &sealedRecord{isCounted: isCounted, mayHaveSegments: r.mayHaveSegments(value)}
 	})
 	if err != nil {
 		return err
@@ -231,10 +232,10 @@ func (r *reclaimer) removeSupersededPage(ctx context.Context, fence catalog.Fenc
 	receipts, err := r.config.Catalog.ReadReceipts(ctx, fence, entries)
 	for index := 0; index < len(entries) && err == nil; index++ {
 		stored := sealed[string(entries[index].Key)]
-		if stored.isRemoved = receipts[index].Supersedes(&entries[index]); stored.isRemoved {
-			err = r.dropSegments(ctx, fence, entries[index], stored.bodyBytes)
-		} else {
+		if stored.isRemoved = receipts[index].Supersedes(&entries[index]); !stored.isRemoved {
 			receipts[index] = catalog.Receipt{}
+		} else if stored.mayHaveSegments {
+			err = r.config.Catalog.DropSegments(ctx, fence, catalog.GetBodyID(entries[index]))
 		}
 	}
 	if err == nil {
@@ -278,11 +279,9 @@ func (r *reclaimer) moveTombstones(ctx context.Context, fence catalog.Fence, tom
 	return err
 }
 
-// dropSegments frees what a stopped run has copied of a version. It precedes the removal
-// of the record, after which nothing names those segments. A body that fits any batch has none.
-func (r *reclaimer) dropSegments(ctx context.Context, fence catalog.Fence, removed catalog.WalkEntry, bodyBytes int64) error {
-	if bodyBytes <= min(r.limits.BatchShardBytes, minBatchBytes) {
-		return nil
-	}
-	return r.config.Catalog.DropSegments(ctx, fence, catalog.GetBodyID(removed))
+// mayHaveSegments reports whether a stopped run may have copied a part of value's body, which exceeds a batch or lies
+// in several read ranges. The drop of those segments must precede the removal of the record, after which nothing names them.
+func (r *reclaimer) mayHaveSegments(value record.Value) bool {
+	location := value.Location()
+	return len(location) > 1 || location.Size() > min(r.limits.BatchShardBytes, minBatchBytes)
 }

@@ -41,6 +41,32 @@ func TestReclaimerDropsTheSegmentsOfADeletedVersion(t *testing.T) {
 	})
 }
 
+func TestReclaimerDropsTheSegmentsOfASmallBodyWithSeveralRanges(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		target, data := catalog.Target{Bucket: testBucket, Key: "parts"}, []byte("part")
+		slot, _ := f.client.GetOwner(testBucket, target.Key)
+		writePart := func(set clustermap.SetID) record.Location {
+			writer := f.Gateway.Extents.NewWriter(t.Context(), set, clustermap.SlotRange{First: slot, Last: slot}, int64(len(data)))
+			t.Cleanup(writer.Close)
+			_, err := writer.Write(data)
+			require.NoError(t, err)
+			location, err := writer.Finish()
+			require.NoError(t, err)
+			return location
+		}
+		result, err := f.client.PutVersion(t.Context(), &catalog.PutRequest{Target: target,
+			Body: catalog.Body{Set: 1, Location: append(writePart(1), writePart(1)...)}, Immutable: record.Immutable{Size: 2 * int64(len(data))}})
+		require.NoError(t, err)
+		version := storedVersion{target: target, selector: catalog.Selector{Sequence: result.Sequence}}
+		f.HandOff(catalogtest.GetAllSlots(), 2)
+		fence, entries := f.readEntries(1, version)
+		require.NoError(t, f.client.SaveSegment(t.Context(), fence, catalog.GetBodyID(entries[0]), catalog.Segment{Location: writePart(2)}))
+		f.deleteVersion(version)
+		f.reclaimSealedRanges(1)
+		f.requireReferencedBytes(2, 0)
+	})
+}
+
 // addTiers adds WARM and COLD, and a rule that allows transitions to them.
 func (f *fixture) addTiers() {
 	f.UpdateSettings(func(change *settings.Change) {

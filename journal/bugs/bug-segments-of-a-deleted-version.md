@@ -6,6 +6,6 @@
 
 **Cause.** Only the walk dropped a body's segments. Outside a run, the reclaimer removes the source's record.
 
-**Fix.** The reclaimer drops them first. **Cost.** One log entry at the owner for each deleted version above 48 MiB on a sealed source.
+**Fix.** The reclaimer drops them first. **Cost.** One log entry at the owner for each deleted version above 48 MiB or with several ranges on a sealed source. A model found by reading that the first fix missed the latter.
 
-**Test.** `TestReclaimerDropsTheSegmentsOfADeletedVersion`.
+**Tests.** `TestReclaimerDropsTheSegmentsOfADeletedVersion` and `TestReclaimerDropsTheSegmentsOfASmallBodyWithSeveralRanges`.
