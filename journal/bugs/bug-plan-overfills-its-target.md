@@ -16,4 +16,7 @@ Rebalances use the same room. The check is of the sum of the receivers, because 
 **Cost.** The estimate includes what is not a version, such as stored retries, so a move that barely fits can be refused. Nodes that share one SSD are not detected,
 and a catalog on a data drive is checked separately from the bodies. A set with a failed drive shows less available space, and diverts its writes earlier.
 
+**Review.** Another model read the change. It asked whether a restarting node counts as failed: it opens its drives before it first reports.
+It also noted that a small set's fixed bytes inflate its cost for each version. The total is still at most twice that set's catalog.
+
 **Tests.** `TestDecommissionIsAcceptedExactlyIfItsTargetsHaveRoom`, with 40 seeds, and `TestDecommissionIsRefusedIfOneSlotFitsNoSet`.
