@@ -18,8 +18,8 @@ and a version that returns while the tombstone of its alias survives.
 
 ## Costs and gaps
 
-- Until its scan has ended, a set answers 503 where it would say that an ID does not exist. So a replica takes no new version meanwhile, and a source serves no alias. A new leader starts the scan again.
-- The scan passes no gate, and its duration on a large set was not measured.
+- Until its scan has ended, a set answers 503 where it would say that an ID does not exist. So a replica takes no new version meanwhile, and a source serves no alias. From format version 6, a new leader reads at most 65,536 versions again (`TestAliasScanResumesOnlyAfterTheSameLoss`).
+- The scan passes no gate, which would prolong those 503s. It reads only buckets with external IDs. In one run on a loaded machine, 500,000 versions that lacked no alias took 0.9 s.
 - After the first loss, the import of each such version takes two more lookups, for good.
-- An override is recorded only at the control leader's next maintenance interval. A 404 is possible until then.
+- Before format version 6, an override is recorded only at the control leader's next maintenance interval. A 404 is possible until then.
 - The tests on clusters cover abandonments. None restores or overrides a set with such versions in mid-move.

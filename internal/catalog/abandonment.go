@@ -86,6 +86,14 @@ type RestoreAliasesCommand struct {
 	Aliases []record.Key `json:"Aliases,omitempty"`
 	// CheckedAfter, unless it is zero, states that a scan which began after this loss has ended.
 	CheckedAfter LossID `json:"CheckedAfter,omitzero"`
+	// Progress, unless it is nil, lets the next leader resume the scan. It needs format version 6.
+	Progress *AliasScanProgress `json:"Progress,omitempty"`
+}
+
+// AliasScanProgress states that a scan which began after Loss has restored the aliases of the versions up to LastKey.
+type AliasScanProgress struct {
+	Loss    LossID     `json:"Loss"`
+	LastKey record.Key `json:"LastKey"`
 }
 
 // FenceAbandonedSetsCommand is the payload of OpFenceAbandonedSets. It removes Sets from every source list, voids

@@ -6,11 +6,14 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
-	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/clustermap"
 )
 
 // maxRestoredAliases keeps one command to a few milliseconds of the applier's time.
 const maxRestoredAliases = 256
+
+// aliasPagesPerSave bounds the pages of ListMissingAliases that a new leader reads again.
+const aliasPagesPerSave = 16
 
 // restoreAliasesAfterLosses runs restoreAliases once after each loss of a set's changes, until ctx ends.
 func (s *Set) restoreAliasesAfterLosses(ctx context.Context) {
@@ -32,21 +35,30 @@ func (s *Set) restoreAliasesAfterLosses(ctx context.Context) {
 }
 
 // restoreAliases needs no barrier: this replica has applied the loss, and each later import brings its aliases.
+// It is not throttled, because lookups of absent IDs get 503 until it ends.
 func (s *Set) restoreAliases(ctx context.Context, loss catalog.LossID) error {
-	for after := (record.Key{}); after != nil; {
+	propose := func(command catalog.RestoreAliasesCommand) error {
+		_, err := proposeJSON[struct{}](ctx, s, catalog.OpRestoreAliases, command)
+		return err
+	}
+	for after, pageCount := s.GetAliasScanCursor(loss), 1; ctx.Err() == nil; pageCount++ {
 		missing, resume, err := s.ListMissingAliases(after)
 		if err != nil {
 			return err
 		}
 		for aliases := range slices.Chunk(missing, maxRestoredAliases) {
-			if _, err := proposeJSON[struct{}](ctx, s, catalog.OpRestoreAliases, catalog.RestoreAliasesCommand{Aliases: aliases}); err != nil {
+			if err := propose(catalog.RestoreAliasesCommand{Aliases: aliases}); err != nil {
 				return err
 			}
 		}
-		if after = resume; ctx.Err() != nil {
-			return ctx.Err()
+		if after = resume; after == nil {
+			return propose(catalog.RestoreAliasesCommand{CheckedAfter: loss})
+		}
+		if pageCount%aliasPagesPerSave == 0 && s.store.GetFormatVersion() >= clustermap.FormatVersion6 {
+			if err := propose(catalog.RestoreAliasesCommand{Progress: &catalog.AliasScanProgress{Loss: loss, LastKey: after}}); err != nil {
+				return err
+			}
 		}
 	}
-	_, err := proposeJSON[struct{}](ctx, s, catalog.OpRestoreAliases, catalog.RestoreAliasesCommand{CheckedAfter: loss})
-	return err
+	return ctx.Err()
 }

@@ -48,6 +48,14 @@ func (s LocalReader) FindUncheckedLoss() (_ catalog.LossID, isFound bool) {
 	return state.getLastLoss(), state.hasUncheckedLoss()
 }
 
+// GetAliasScanCursor returns the key after which the scan that follows loss resumes, or nil.
+func (s LocalReader) GetAliasScanCursor(loss catalog.LossID) record.Key {
+	if progress := s.store.state.Load().AliasScan; progress != nil && progress.Loss == loss {
+		return progress.LastKey
+	}
+	return nil
+}
+
 // encodeAliasKey returns the key of a version's alias, or nil if the record is no version that has one.
 func encodeAliasKey(key record.Key, value record.Value) record.Key {
 	if key.Kind() != record.KindVersion || !value.IsLive() || !value.IsImported() || !value.IsIntact() {
@@ -102,7 +110,9 @@ func applyRestoreAliases(a *applyContext, command catalog.RestoreAliasesCommand)
 		a.restoreAlias(key)
 	}
 	if command.CheckedAfter != (catalog.LossID{}) {
-		a.updateState(func(state *setState) { state.AliasesCheckedAfter = command.CheckedAfter })
+		a.updateState(func(state *setState) { state.AliasesCheckedAfter, state.AliasScan = command.CheckedAfter, nil })
+	} else if command.Progress != nil {
+		a.updateState(func(state *setState) { state.AliasScan = command.Progress })
 	}
 	return struct{}{}, nil
 }

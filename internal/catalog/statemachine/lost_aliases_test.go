@@ -105,6 +105,30 @@ func TestNoIDIsAbsentUntilTheAliasesAreRestored(t *testing.T) {
 	require.ErrorIs(t, s.applyCurrentJSON(catalog.OpRestoreAliases, catalog.RestoreAliasesCommand{Aliases: []record.Key{{1}}}), catalog.ErrInvalidRequest)
 }
 
+func TestAliasScanResumesOnlyAfterTheSameLoss(t *testing.T) {
+	s := newAliasStore(t)
+	getCursor := func() record.Key {
+		loss, _ := s.GetLocalReader().FindUncheckedLoss()
+		return s.GetLocalReader().GetAliasScanCursor(loss)
+	}
+	saveCursor := func() {
+		loss, _ := s.GetLocalReader().FindUncheckedLoss()
+		progress := &catalog.AliasScanProgress{Loss: loss, LastKey: record.Key{1}}
+		require.NoError(t, s.applyCurrentJSON(catalog.OpRestoreAliases, catalog.RestoreAliasesCommand{Progress: progress}))
+	}
+	s.recordLoss(abandonedSet)
+	saveCursor()
+	s.testStore = s.restart()
+	require.Equal(t, record.Key{1}, getCursor())
+	require.ErrorIs(t, s.readVersion("a"), catalog.ErrUnavailable)
+
+	s.recordLoss(abandonedSet + 1)
+	require.Nil(t, getCursor())
+	saveCursor()
+	s.restoreAliases()
+	require.Nil(t, getCursor())
+}
+
 // The lost set had the version's tombstone, and that of its alias had not reached it.
 func TestVersionThatReturnsIsFoundThroughItsDeletedAlias(t *testing.T) {
 	s := newAliasStore(t)

@@ -31,6 +31,8 @@ type setState struct {
 	AbandonedSets    []clustermap.SetID `json:"AbandonedSets,omitempty"`
 	// AliasesCheckedAfter is that of the last catalog.RestoreAliasesCommand that had one.
 	AliasesCheckedAfter catalog.LossID `json:"AliasesCheckedAfter,omitzero"`
+	// AliasScan is the Progress of the last such command that had one, until the scan ends.
+	AliasScan *catalog.AliasScanProgress `json:"AliasScan,omitempty"`
 	// UnheldLoss lasts until a catalog.ConfirmHoldCommand. LastOverride is the last that has recorded one.
 	UnheldLoss   clustermap.CatalogLoss `json:"UnheldLoss,omitzero"`
 	LastOverride catalog.Override       `json:"LastOverride,omitzero"`
