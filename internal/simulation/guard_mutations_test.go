@@ -106,6 +106,7 @@ func listGuardGroups() []guardGroup {
 		}},
 		{"catalog/statemachine", "control DeletionHold", [][2]string{{"k.bucket.ObjectLock.Enabled && !version.value.IsMarker()", "false"}}},
 		{"catalog/statemachine", "lifecycle DeletionHold", [][2]string{{"held.keyWrite = &write", ""}}},
+		{"objects", "lifecycle StaleGateway", [][2]string{{"err == nil && applied > revision", "false"}}},
 		{"lifecycle", "Undelete|DeletedDuringAnUpload", [][2]string{
 			{"decided.newerVersion = h.oldestSurvivingVersion", ""},
 			{"d.bucket != nil && !hasSameRules", "false && !hasSameRules"},

@@ -151,7 +151,11 @@ func listSettingsMutations() []mutation {
 			{"catalog/catalogserver", `s\.server\.config\.SyncView != nil`, "false"}, // It also stops a stale leader.
 		}, `has expired although its rule was deleted`},
 		{"transition commits to an old URL", []edit{{"lifecycle", `!d\.isSameTier\(config\)`, "false"}}, unreadable},
-		{"stale gateway believes an old URL", []edit{insertAtStart("objects", "Service", "CheckSettingsRevision", "return nil")}, unreadable},
+		// Either guard protects a GET that begins after the change.
+		{"stale gateway believes an old URL", []edit{
+			insertAtStart("objects", "Service", "CheckSettingsRevision", "return nil"),
+			{"settings", `&& isFenced\(key\.Kind\)`, "&& isFenced(key.Kind) && key.Kind != Tiers.number"},
+		}, unreadable},
 		{"set accepts a revoked key", []edit{{"settings", `return ErrPrincipalRevoked`, "continue"}},
 			`has served the revoked key`},
 	}
