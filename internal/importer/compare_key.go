@@ -17,7 +17,7 @@ func (c *comparer) compareKey(ctx context.Context, job *keyJob, isFromKnownStore
 		return found, err
 	}
 	storedCount := len(history)
-	history = slices.DeleteFunc(history, func(version *storedVersion) bool { return version.external.Pass == 0 })
+	history = slices.DeleteFunc(history, func(version *storedVersion) bool { return !version.isImported() })
 	found.ImportedVersions, found.LocalVersions = int64(len(history)), int64(storedCount-len(history))
 	resolved, err := resolveKey(ctx, c.source, job, history)
 	if err != nil {
@@ -91,14 +91,10 @@ func (c *Comparison) compareOrder(
 func (c *comparer) compareDetails(ctx context.Context, key string, pair versionPair, found *Comparison) (err error) {
 	id, attributes := pair.original.ID, pair.original.Attributes
 	if pair.stored.external.IsUnchecked {
-		cause := "no ETag or checksum could check its body"
+		cause := source.UncheckedBodyCause
 		if !c.skipsAttributes {
-			isIncomplete, err := c.source.HasMissingMetadata(ctx, key, id)
-			if err != nil {
+			if cause, err = c.source.ExplainUnchecked(ctx, key, id, pair.stored.hasParts); err != nil {
 				return err
-			}
-			if isIncomplete {
-				cause = "the source withholds some of its user metadata (x-amz-missing-meta)"
 			}
 		}
 		found.addDifference(key, id, DifferenceUnchecked, cause)
@@ -121,9 +117,11 @@ func (c *comparer) compareDetails(ctx context.Context, key string, pair versionP
 	if c.skipsAttributes || pair.stored.isMarker {
 		return nil
 	}
-	name, err := c.source.FindChangedHeader(ctx, key, pair.original, pair.stored.headers)
-	if name != "" {
-		found.addDifference(key, id, DifferenceChanged, "its header "+name+" differs")
+	changedName, proxyName, err := c.source.CompareHeaders(ctx, key, pair.original, pair.stored.headers)
+	if changedName != "" {
+		found.addDifference(key, id, DifferenceChanged, "its header "+changedName+" differs")
+	} else if proxyName != "" && !pair.stored.external.IsUnchecked {
+		found.addDifference(key, id, DifferenceUnchecked, "a proxy seems to set its header "+proxyName+"; run a pass with the --url of the store itself")
 	}
 	return err
 }

@@ -49,7 +49,7 @@ func (c *comparer) checkObjectStored(ctx context.Context, object source.Object, 
 	var latest *storedVersion
 	if len(stored) > 0 {
 		latest = newStoredVersion(&stored[0].Record)
-		if latest.external.Pass == 0 || !latest.isMarker && latest.etag == object.ETag && latest.size == object.Size &&
+		if !latest.isImported() || !latest.isMarker && latest.etag == object.ETag && latest.size == object.Size &&
 			latest.modTime.Unix() == object.LastModified.Unix() {
 			return nil
 		}

@@ -60,6 +60,8 @@ func (c *Comparison) checkPositions(job *keyJob, copies []versionPair, isFromKno
 			cause = "its position among the noncurrent versions contradicts its time"
 		case contradictsListing[position]:
 			cause = "its position among the noncurrent versions follows its time, and contradicts the listing"
+		case job.IsOrderUnproven && pair.original.IsMarker && len(ordinaryTimes) > 0:
+			cause = "the source may list its markers apart from its versions, and refuses pages of one entry"
 		case !isListedByAge && ordinaryTimes[times[position].UnixNano()]:
 			cause = "it is listed apart from a noncurrent version that has the same time"
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/poolstore/poolstore/internal/encryption"
 	"github.com/poolstore/poolstore/internal/importer/source"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/settings"
 	"github.com/poolstore/poolstore/internal/throttle"
 )
 
@@ -120,6 +121,7 @@ func (b *batchCopy) streamVersion() error {
 			return err
 		}
 		stream.DescribeBody(&copied.Immutable, storedSize, crc)
+		keepKMSEncryption(&copied.Immutable, body)
 		b.completeVersion(&copied.ExternalVersion, pair)
 		return b.appendVersions([]catalog.ExternalVersion{copied.ExternalVersion}, stored)
 	}
@@ -166,9 +168,22 @@ func (b *batchCopy) readSmallVersion(pair versionPair, copied *versionCopy) erro
 		if copied.body, err = b.key.EncryptBody(&copied.Immutable, copied.body); err != nil {
 			return err
 		}
+		keepKMSEncryption(&copied.Immutable, body)
 	}
 	b.completeVersion(&copied.ExternalVersion, pair)
 	return nil
+}
+
+// keepKMSEncryption lets a copy whose ETag is no MD5 because of SSE-KMS still say so. Clients compare the ETag of any other
+// version with its body, and would report this one as corrupt. A plaintext copy cannot say so, and counts as unchecked.
+func keepKMSEncryption(copied *record.Immutable, body *source.Body) {
+	switch key := &copied.Transform.Key; {
+	case !body.HasKMSEncryption() || copied.External.OpaqueETag == "":
+	case key.ID == 0:
+		copied.External.IsUnchecked = true
+	case key.KMSKeyID == "": // SSE-S3 uses the default key
+		key.KMSKeyID = settings.KeyARNPrefix + settings.DefaultKeyName
+	}
 }
 
 // completeVersion adds what the listing says to what the body says.

@@ -61,6 +61,9 @@ func indexStoredVersions(history []*storedVersion) map[string]*storedVersion {
 	return byID
 }
 
+// isImported is false for a version that a client has written, here or at the other site.
+func (v *storedVersion) isImported() bool { return v.external.HasExternalTime() }
+
 func (v *storedVersion) lacksParts() bool { return !v.hasParts && source.CountParts(v.etag) > 0 }
 
 // isCopyOf compares what cannot change in a version. An ID alone proves nothing, because "null" is reused.
@@ -139,7 +142,7 @@ func (k *keyReconciler) reconcile(job *keyJob) error {
 	if err != nil {
 		return err
 	}
-	if index := slices.IndexFunc(history, func(version *storedVersion) bool { return version.external.Pass == 0 }); index >= 0 {
+	if index := slices.IndexFunc(history, func(version *storedVersion) bool { return !version.isImported() }); index >= 0 {
 		k.addFailure(history[index].id, clustermap.FailureUnverified, errWrittenByClient)
 		return nil
 	}

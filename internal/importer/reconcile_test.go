@@ -8,6 +8,12 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 )
 
+func TestVersionOfTheOtherSitesClientIsNotImported(t *testing.T) {
+	for pass, expected := range map[uint32]bool{0: false, 1: true, record.NativePass: false} {
+		require.Equal(t, expected, (&storedVersion{external: record.External{Pass: pass}}).isImported(), pass)
+	}
+}
+
 func TestTransitionAndRestoreChangeNoComparedAttribute(t *testing.T) {
 	local := record.Record{Mutable: record.Mutable{LegalHold: true}}
 	tiered := local

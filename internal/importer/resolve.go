@@ -3,6 +3,7 @@ package importer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -50,9 +51,15 @@ func resolveKey(ctx context.Context, client *source.Client, job *keyJob, history
 	if isListingComplete && (startsWithLatest(job.Versions) || len(job.Versions)+len(history) == 0) {
 		return r.resolvedKey, nil
 	}
-	current, isAnswered, err := r.findVersion("")
-	if !isAnswered {
-		return resolvedKey{errors: r.errors}, err // a stored version keeps the key known to the next pass
+	current, err := client.FindVersion(ctx, r.key, "")
+	// The known order then decides, because MinIO lists in order. But only this request finds a new version of
+	// a key that the listing omits, unless a manifest or the operator names its versions.
+	isCurrentHidden := errors.Is(err, source.ErrDeletePending) && (len(omitted) == 0 || len(job.scanned)+len(job.unlistedIDs) > 0)
+	if isSourceError(err) && !isCurrentHidden {
+		r.addError("", err)
+		return resolvedKey{errors: r.errors}, nil // a stored version keeps the key known to the next pass
+	} else if err != nil && !isCurrentHidden {
+		return resolvedKey{}, err
 	}
 	unlisted, ambiguousID := mergeHistories(scanned, omitted)
 	if ambiguousID != "" && len(job.Versions) == 0 {
@@ -61,7 +68,7 @@ func resolveKey(ctx context.Context, client *source.Client, job *keyJob, history
 		return resolvedKey{errors: r.errors}, nil
 	}
 	r.expected, _ = mergeHistories(job.Versions, unlisted)
-	if !r.moveCurrentFirst(current) {
+	if !isCurrentHidden && !r.moveCurrentFirst(current) {
 		// Ceph RGW and SeaweedFS answer for a marker as for an absent version. Deleting it would revive the key.
 		return resolvedKey{errors: []versionError{{r.expected[0],
 			fmt.Errorf("%w: a GET of the key contradicts the versions that are known", source.ErrChanged)}}}, nil
@@ -79,7 +86,9 @@ func startsWithLatest(listed []source.Version) bool {
 
 // findVersion records an error that concerns only that version, and returns any other.
 func (r *keyResolver) findVersion(id string) (found *source.Version, isAnswered bool, err error) {
-	if found, err = r.client.FindVersion(r.ctx, r.key, id); isSourceError(err) {
+	if found, err = r.client.FindVersion(r.ctx, r.key, id); id != "" && errors.Is(err, source.ErrDeletePending) {
+		return nil, true, nil
+	} else if isSourceError(err) {
 		r.addError(id, err)
 		return nil, false, nil
 	}

@@ -53,6 +53,7 @@ func (r *keyResolver) findScannedVersions(job *keyJob, known []source.Version) (
 			version, err = r.client.FindDoubtfulVersion(r.ctx, r.key, scanned.ID)
 		}
 		switch {
+		case scanned.ID != "" && errors.Is(err, source.ErrDeletePending): // every scan finds it until then
 		case err != nil && !isSourceError(err):
 			return nil, err
 		case scanned.ID == "":

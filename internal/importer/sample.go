@@ -3,11 +3,13 @@ package importer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/importer/source"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
@@ -56,7 +58,9 @@ func (r *keyReader) sampleStoredPage(ctx context.Context, keys clustermap.KeyRan
 	errs := r.requestConcurrently(len(chunks), func(index int) error {
 		entry := &chunks[index][0]
 		found, err := r.source.FindVersion(ctx, entry.Key, record.FormatVersionID(entry.Sequence, entry.Null, entry.External.ID))
-		if isSourceError(err) { // a pass keeps such a version
+		if errors.Is(err, source.ErrDeletePending) {
+			err = nil
+		} else if isSourceError(err) { // a pass keeps such a version
 			return nil
 		}
 		if found == nil && err == nil {

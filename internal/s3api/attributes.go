@@ -49,7 +49,7 @@ func parseStoredHeaders(header http.Header) ([]clustermap.Pair, error) {
 			value = removeChunkedEncoding(value)
 		}
 		if strings.HasPrefix(name, userMetadataPrefix) {
-			userBytes += len(name) - len(userMetadataPrefix) + len(value)
+			userBytes += len(name) - len(userMetadataPrefix) + record.MeasureMetadataValue(value)
 		} else if value == "" {
 			continue
 		}
@@ -82,6 +82,8 @@ func (r *request) setStoredHeaders(pairs []clustermap.Pair) {
 		// Metadata names stay lowercase, because boto3 reports them in the case that it receives.
 		if !strings.HasPrefix(pair.Name, userMetadataPrefix) {
 			pair.Name = http.CanonicalHeaderKey(pair.Name)
+		} else if r.Header[clustermap.ImportIDHeader] == nil { // An import copies the stored bytes.
+			pair.Value = record.EncodeHeaderValue(pair.Name, pair.Value)
 		}
 		r.setHeader(pair.Name, pair.Value)
 	}

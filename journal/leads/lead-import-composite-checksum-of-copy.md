@@ -8,3 +8,5 @@ The original keeps its composite checksum.
 
 **Why the code is unchanged.** The value describes the parts of another version. The copy has no part sizes, so neither the import nor a client can recompute it.
 A record takes the suffix of a composite checksum from its own parts; keeping the value would need a new stored field for a checksum that nothing has verified. The manual now states the case.
+
+**Later.** Such a version now [counts as unchecked](../bugs/bug-import-passes-unproven-versions.md).

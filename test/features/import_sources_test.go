@@ -98,6 +98,13 @@ func TestImportFromStoresThatDifferFromAWS(t *testing.T) {
 		"decompression":     {run: testDecompressedBody},
 		"tags":              {run: testTagsWithoutHeader},
 		"denied-parts":      {run: testDeniedParts},
+		"pending-deletes":   {run: testPendingDeletes},
+		"pending-hidden":    {sourcetest.Behavior{HidesChildren: true}, testPendingDeleteOfHiddenKey},
+		"grouped-skew":      {sourcetest.Behavior{GroupsMarkers: "last"}, testSkewedMarkerOfGroupedPage},
+		"grouped-refusal":   {sourcetest.Behavior{GroupsMarkers: "last"}, testGroupedPageWithoutSingleEntries},
+		"partless-checksum": {run: testCompositeChecksumWithoutParts},
+		"proxy-headers":     {run: testHeadersOfProxy},
+		"non-ascii":         {run: testNonASCIIMetadata},
 		"missing-metadata":  {run: testMissingMetadata},
 		"directory-order": {
 			sourcetest.Behavior{FillsPagesByDirectory: true, Server: "SeaweedFS", MaxPageVersions: 200}, testRandomKeys,

@@ -200,10 +200,33 @@ func hasMissingMetadata(header http.Header) bool {
 	return cmp.Or(header.Get("X-Amz-Missing-Meta"), "0") != "0"
 }
 
-// HasMissingMetadata asks whether the source withholds some of a version's user metadata.
-func (c *Client) HasMissingMetadata(ctx context.Context, key, versionID string) (bool, error) {
-	header, err := c.getHeader(ctx, newVersionRequest(http.MethodHead, key, versionID))
-	return hasMissingMetadata(header), classifyAbsence(err)
+// ExplainUnchecked returns why the copy of a version counts as unchecked. hasParts describes that copy.
+func (c *Client) ExplainUnchecked(ctx context.Context, key, versionID string, hasParts bool) (string, error) {
+	r := newVersionRequest(http.MethodHead, key, versionID)
+	r.header.Set("X-Amz-Checksum-Mode", "ENABLED")
+	header, err := c.getHeader(ctx, r)
+	switch {
+	case err != nil:
+		return "", classifyAbsence(err)
+	case hasMissingMetadata(header):
+		return "the source withholds some of its user metadata (x-amz-missing-meta)", nil
+	case parseChecksum(header).Composite && !hasParts:
+		return "its composite checksum is not kept, because the source does not reveal the parts that it describes", nil
+	case hasKMSEncryption(header):
+		return "its ETag is no MD5 because of SSE-KMS, and it has no checksum or is stored here as plaintext", nil
+	}
+	return UncheckedBodyCause, nil
+}
+
+// UncheckedBodyCause is the result of ExplainUnchecked if it finds no other.
+const UncheckedBodyCause = "no ETag or checksum could check its body"
+
+// ErrDeletePending means that a client has deleted the version, and MinIO keeps it until its replication target has done
+// the same. Meanwhile its listings omit the version, and it answers for it, and for its key, as for a delete marker.
+var ErrDeletePending = fmt.Errorf("%w: a deleted version of the key waits for the source's own replication", ErrUnreadable)
+
+func isDeletePending(answer *statusError) bool {
+	return answer.header.Get("X-Minio-Replication-Delete-Status") != ""
 }
 
 // FindVersion looks up a version that the listing omits, or the key's latest if versionID
@@ -227,6 +250,8 @@ func (c *Client) findVersion(ctx context.Context, key, versionID string, isDoubt
 	answer := getStatusError(err)
 	markerID := cmp.Or(answer.header.Get("X-Amz-Version-Id"), record.NullVersionID)
 	switch {
+	case isDeletePending(answer):
+		return nil, ErrDeletePending
 	case answer.status == http.StatusMethodNotAllowed && versionID != "":
 		return describeUnlisted(versionID, answer.header, true), nil
 	case answer.header.Get("X-Amz-Delete-Marker") == "true" && (versionID == "" || versionID == markerID):
@@ -243,6 +268,8 @@ func (c *Client) findVersion(ctx context.Context, key, versionID string, isDoubt
 	header, err := c.getHeader(ctx, head)
 	if answer.isAbsent() && getStatusError(err).status == http.StatusNotFound {
 		return nil, nil
+	} else if isDeletePending(getStatusError(err)) {
+		return nil, ErrDeletePending
 	} else if err != nil {
 		return nil, err
 	}

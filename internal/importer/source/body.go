@@ -166,6 +166,9 @@ func (b *Body) Close() {
 	}
 }
 
+// HasKMSEncryption reports whether the source serves the version as SSE-KMS, for which S3 defines no ETag.
+func (b *Body) HasKMSEncryption() bool { return hasKMSEncryption(b.header) }
+
 // Describe returns the version's record without its ID and time, after Read has returned io.EOF.
 func (b *Body) Describe() (described record.Record, err error) {
 	attributes := b.version.Attributes
@@ -181,7 +184,7 @@ func (b *Body) Describe() (described record.Record, err error) {
 		}
 	}
 	described.Immutable, described.Mutable = b.digests.describe(b.version), *attributes
-	described.External.IsUnchecked = described.External.IsUnchecked || hasMissingMetadata(b.header)
+	described.External.IsUnchecked = described.External.IsUnchecked || hasMissingMetadata(b.header) || b.digests.dropsChecksum
 	described.Headers = listStoredHeaders(b.header)
 	return described, nil
 }

@@ -23,6 +23,8 @@ type bodyDigests struct {
 	layout
 	expected    record.Checksum
 	isEncrypted bool // with a key that makes the ETag something else than an MD5
+	// dropsChecksum is set if the source's checksum is neither checked nor kept.
+	dropsChecksum bool
 
 	md5, checksum hash.Hash // of the current part; checksum is nil if there is none to recompute
 	hashesParts   bool      // checksum starts anew with each part
@@ -35,16 +37,19 @@ type bodyDigests struct {
 
 func newBodyDigests(header http.Header, parts layout) *bodyDigests {
 	d := &bodyDigests{layout: parts, expected: parseChecksum(header), md5: md5.New()}
-	d.isEncrypted = strings.HasPrefix(header.Get("X-Amz-Server-Side-Encryption"), "aws:kms") ||
-		header.Get("X-Amz-Server-Side-Encryption-Customer-Algorithm") != ""
+	d.isEncrypted = hasKMSEncryption(header) || header.Get("X-Amz-Server-Side-Encryption-Customer-Algorithm") != ""
 	if d.expected.Composite && d.parts == nil { // it means nothing without its parts
-		d.expected = record.Checksum{}
+		d.expected, d.dropsChecksum = record.Checksum{}, true
 	}
 	if algorithm := d.expected.Algorithm; algorithm != record.ChecksumNone {
 		d.checksum = checksum.New(algorithm)
 		d.hashesParts = d.parts != nil && (d.expected.Composite || checksum.SupportsFullObject(algorithm))
 	}
 	return d
+}
+
+func hasKMSEncryption(header http.Header) bool {
+	return strings.HasPrefix(header.Get("X-Amz-Server-Side-Encryption"), "aws:kms")
 }
 
 func parseChecksum(header http.Header) record.Checksum {

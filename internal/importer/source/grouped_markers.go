@@ -66,13 +66,32 @@ func hasDoubtfulMarker(versions []Version) bool {
 	return false
 }
 
-// relistDoubtfulKeys gives each history that has a doubtful marker the order of pages of one entry. Whether a larger
-// page reveals its grouping depends on its other keys, so this runs for every store that is not known to list in order.
+// interleavesMarkers reports whether the page has, within one key, a marker between two versions or the reverse.
+// A store that writes such a page does not group its markers.
+func (p *listingPage) interleavesMarkers() bool {
+	changeCount := 0
+	for index := 1; index < len(p.Elements) && changeCount < 2; index++ {
+		if previous, element := &p.Elements[index-1], &p.Elements[index]; previous.Key != element.Key {
+			changeCount = 0
+		} else if previous.XMLName.Local != element.XMLName.Local {
+			changeCount++
+		}
+	}
+	return changeCount == 2
+}
+
+// mayBeGrouped reports whether a grouping could have changed the order of a key's noncurrent entries.
+func mayBeGrouped(versions []Version) bool {
+	return len(versions) > 2 && slices.ContainsFunc(versions, func(version Version) bool { return version.IsMarker != versions[0].IsMarker })
+}
+
+// relistDoubtfulKeys gives histories the order of pages of one entry. Times that agree with a larger page prove nothing,
+// because clocks can be skewed. So it takes each history that may be grouped, until the store has shown that it groups none.
 func (c *Client) relistDoubtfulKeys(ctx context.Context, histories []History) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxRelistedKeys)
 	for index := range histories {
-		if hasDoubtfulMarker(histories[index].Versions) {
+		if versions := histories[index].Versions; hasDoubtfulMarker(versions) || mayBeGrouped(versions) && !c.interleavesMarkers.Load() {
 			group.Go(func() error { return c.relistKey(ctx, &histories[index]) })
 		}
 	}

@@ -28,6 +28,44 @@ func listStoredHeaders(header http.Header) (headers []clustermap.Pair) {
 func (c *Client) FindChangedHeader(
 	ctx context.Context, key string, version *Version, stored []clustermap.Pair,
 ) (name string, err error) {
+	name, _, err = c.findChangedHeader(ctx, key, version, stored)
+	return name, err
+}
+
+// CompareHeaders is FindChangedHeader for a proof. Without a change, it returns the name of a stored
+// header that a proxy seems to set, which hides whether the version has that header, and its value.
+func (c *Client) CompareHeaders(
+	ctx context.Context, key string, version *Version, stored []clustermap.Pair,
+) (changedName, proxyName string, err error) {
+	changedName, hasProxyExpiry, err := c.findChangedHeader(ctx, key, version, stored)
+	if changedName != "" || err != nil {
+		return changedName, "", err
+	} else if hasProxyExpiry {
+		return "", "expires", nil
+	}
+	candidates := slices.DeleteFunc(slices.Clone(stored), func(pair clustermap.Pair) bool {
+		return !slices.Contains([]string{"cache-control", "content-disposition", "content-language", "expires"}, pair.Name)
+	})
+	if len(candidates) == 0 {
+		return "", "", nil
+	}
+	// No store sends a version's headers with its tags, unless it ignores the subresource and sends the version.
+	header, err := c.getHeader(ctx, newSubresourceRequest(key, version.ID, "tagging"))
+	if answer := getStatusError(err); answer.status == http.StatusNotImplemented || answer.isPermanent() || header.Get("ETag") != "" {
+		return "", "", nil
+	}
+	ofTags := removeExpiry(listStoredHeaders(header))
+	for _, pair := range removeExpiry(candidates) {
+		if slices.Contains(ofTags, pair) {
+			return "", pair.Name, nil
+		}
+	}
+	return "", "", err
+}
+
+func (c *Client) findChangedHeader(
+	ctx context.Context, key string, version *Version, stored []clustermap.Pair,
+) (name string, hasProxyExpiry bool, err error) {
 	// A copy takes its headers from a GET, so that decides if HEAD disagrees.
 	for _, method := range []string{http.MethodHead, http.MethodGet} {
 		r := newVersionRequest(method, key, version.ID)
@@ -38,10 +76,11 @@ func (c *Client) FindChangedHeader(
 		}
 		header, err := c.getHeader(ctx, r)
 		if err != nil {
-			return "", classifyAbsence(err)
+			return "", false, classifyAbsence(err)
 		}
-		current, stored := listStoredHeaders(header), stored
-		if hasRelativeExpiry(header, stored) {
+		// A source may begin to encode its metadata between two passes. Both forms are served alike.
+		current, stored := encodeMetadata(listStoredHeaders(header)), encodeMetadata(stored)
+		if hasProxyExpiry = hasRelativeExpiry(header, stored); hasProxyExpiry {
 			current, stored = removeExpiry(current), removeExpiry(stored)
 		}
 		all := slices.Concat(current, stored)
@@ -49,11 +88,20 @@ func (c *Client) FindChangedHeader(
 			return !slices.Contains(current, pair) || !slices.Contains(stored, pair)
 		})
 		if index < 0 {
-			return "", nil
+			return "", hasProxyExpiry, nil
 		}
 		name = all[index].Name
 	}
-	return name, nil
+	return name, false, nil
+}
+
+// encodeMetadata returns a copy of headers with the values that S3 clients get.
+func encodeMetadata(headers []clustermap.Pair) []clustermap.Pair {
+	headers = slices.Clone(headers)
+	for index, pair := range headers {
+		headers[index].Value = record.EncodeHeaderValue(pair.Name, pair.Value)
+	}
+	return headers
 }
 
 var maxAgePattern = regexp.MustCompile(`\bmax-age=(\d+)`)

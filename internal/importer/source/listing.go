@@ -142,6 +142,10 @@ func (c *Client) listPage(ctx context.Context, query listingQuery) (page listing
 		if _, isSyntaxError := errors.AsType[*xml.SyntaxError](err); isSyntaxError {
 			page, err = c.sendListing(ctx, newListingRequest(query))
 		}
+		// MinIO lists in order, also behind a proxy that hides its name. It would fill a cache for each relisted key.
+		if err == nil && (page.interleavesMarkers() || page.isFromMinIO() || query.cursor.IsCached()) {
+			c.interleavesMarkers.Store(true)
+		}
 		if err == nil && page.IsTruncated {
 			page.NextKeyMarker, err = c.decodeMarker(ctx, query, &page)
 		}

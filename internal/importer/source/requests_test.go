@@ -33,7 +33,7 @@ func TestThrottledHeadRequestNeverFailsItsVersion(t *testing.T) {
 					}
 				}
 			})
-			_, err := client.HasMissingMetadata(t.Context(), "k", "1")
+			_, err := client.ExplainUnchecked(t.Context(), "k", "1", false)
 			require.NoError(t, err, code)
 		})
 	}
@@ -145,7 +145,7 @@ func TestVersionWithoutAReadQuorumFails(t *testing.T) {
 				}
 			}
 		})
-		_, err := client.HasMissingMetadata(t.Context(), "k", "1")
+		_, err := client.ExplainUnchecked(t.Context(), "k", "1", false)
 		require.ErrorIs(t, err, ErrUnreadable)
 	})
 }
