@@ -157,7 +157,8 @@ func buildLargeStatus() control.ClusterStatus {
 			{ID: 1, Pool: "pool-1", State: control.Healthy, HasArchive: true},
 			{ID: 2, Pool: "pool-2", State: control.Degraded, HasArchive: true, RecoveryPointAgeSeconds: new(int64(12))},
 		},
-		Run: &control.RunStatus{RunID: 500, Kind: clustermap.RunDecommission, Pool: "pool-1", State: control.RunFailed, TotalVersions: 60_000_000, MovedVersions: 59_999_999, FailedVersions: 1},
+		Run: &control.RunStatus{RunID: 500, Kind: clustermap.RunDecommission, Pool: "pool-1", State: control.RunFailed, TotalVersions: 60_000_000, MovedVersions: 59_999_997, FailedVersions: 1,
+			BodilessVersions: 2},
 	}
 	for index := range 1000 {
 		node := control.NodeStatus{Name: fmt.Sprint("node-", index+1), Pool: fmt.Sprint("pool-", index/200+1), State: control.HealthUp}
@@ -175,7 +176,7 @@ func buildLargeStatus() control.ClusterStatus {
 			status.Drives = append(status.Drives, control.DriveStatus{Node: node.Name, Pool: node.Pool, Set: 1, Path: fmt.Sprint("/mnt/disk", drive), State: node.State})
 		}
 	}
-	status.Pools[0].AgeSeconds = nil
+	status.Pools[0].AgeSeconds, status.Run.LostBodies.VersionCount = nil, 2
 	status.Drives[701*8].State = control.HealthFailed
 	status.Drives[701*8+1].State = control.HealthRecovering
 	return status
@@ -253,6 +254,7 @@ func TestConsoleShowsAThousandNodesAndKeepsKeysAsText(t *testing.T) {
 	require.Regexp(t, `(?s)pool-1\s.*\sunknown\s.*pool-5\s.*97\.2%`, b.readText("#pools"))
 	require.Equal(t, 1, b.countElements("#pools progress.warning"))
 	require.Contains(t, b.readText("#usage"), "unknown")
+	require.Regexp(t, `(?s)59,999,997 of 60,000,000 moved.*1 failed, 2 lost.*Lost\s+the bodies of 2 versions`, b.readText("#run"))
 	b.saveScreenshot("thousand-nodes")
 	b.clickElement(`[data-node="node-7"]`)
 	require.Equal(t, 8, b.countElements("#drives tbody tr"))
