@@ -115,6 +115,8 @@ type repairQueue struct {
 	mutex   sync.Mutex
 	waiting map[repairState]*roaring64.Bitmap // none is empty
 	running map[record.ExtentID]*runningRepair
+	// drainEnd is above the extents that a drain waits for. Their tails are stuck after one failed repair.
+	drainEnd record.ExtentID
 }
 
 func newRepairQueue() *repairQueue {
@@ -345,7 +347,7 @@ type queueSummary struct {
 	unreferenced map[record.ExtentID]repairState
 }
 
-func (s *queueSummary) addExtents(state repairState, ids *roaring64.Bitmap, offline extent.MemberSet, now time.Duration) {
+func (s *queueSummary) addExtents(state repairState, ids *roaring64.Bitmap, offline extent.MemberSet, now time.Duration, drainEnd record.ExtentID) {
 	if state.isUnreferenced {
 		for id := range roaring64.Values(ids) {
 			s.unreferenced[record.ExtentID(id)] = state
@@ -368,7 +370,16 @@ func (s *queueSummary) addExtents(state repairState, ids *roaring64.Bitmap, offl
 		}
 	} else if state.isRestagingRefused || state.stuckTime != 0 && state.stuckTime <= now {
 		s.stuckTails = appendFirstIDs(s.stuckTails, ids)
+	} else if state.stuckTime != 0 && drainEnd != 0 {
+		s.stuckTails = append(s.stuckTails, slices.DeleteFunc(appendFirstIDs(nil, ids), func(id record.ExtentID) bool { return id >= drainEnd })...)
 	}
+}
+
+// expediteTails ends stuckTailDelay for the extents below end.
+func (q *repairQueue) expediteTails(end record.ExtentID) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.drainEnd = max(q.drainEnd, end)
 }
 
 func appendFirstIDs(dst []record.ExtentID, ids *roaring64.Bitmap) []record.ExtentID {
@@ -383,10 +394,10 @@ func (q *repairQueue) summarize(offline extent.MemberSet) queueSummary {
 	defer q.mutex.Unlock()
 	summary := queueSummary{unreferenced: map[record.ExtentID]repairState{}}
 	for state, ids := range q.waiting {
-		summary.addExtents(state, ids, offline, q.getNow())
+		summary.addExtents(state, ids, offline, q.getNow(), q.drainEnd)
 	}
 	for id, running := range q.running {
-		summary.addExtents(running.repairState, roaring64.BitmapOf(uint64(id)), offline, q.getNow())
+		summary.addExtents(running.repairState, roaring64.BitmapOf(uint64(id)), offline, q.getNow(), q.drainEnd)
 	}
 	slices.Sort(summary.unrecoverable)
 	summary.unrecoverable = summary.unrecoverable[:min(len(summary.unrecoverable), maxListedExtents)]

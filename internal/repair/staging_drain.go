@@ -73,6 +73,7 @@ func (w *setWorker) pollDrain(ctx context.Context, end record.ExtentID) (progres
 	}
 	if progress.StagedExtentCount > 0 {
 		w.repeatCloseRequest(progress.EndExtent)
+		w.queue.expediteTails(progress.EndExtent)
 		return progress, nil
 	}
 	// Each staged byte is on m+1 members, so the others have reported its extent.

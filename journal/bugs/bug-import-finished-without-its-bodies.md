@@ -16,3 +16,6 @@ Reading every body at `finish` was rejected: it would take as long as the import
 **Cost.** `finish` takes as long as `staging drain` more, and fails while any set cannot drain. A pass sends one HEAD for each absent version, and asks each set for its damage once a second from each node.
 
 **Tests.** Those of `internal/archive/import_test.go`, `TestDrainFailsWhileASetCannotWrite` and `TestTierIsRemovedOnlyOnceItsLastDeleteIsArchived` failed before.
+
+Another model then found that `finish` took over 4 minutes while one node was down, as `staging drain` always had: repair waited that long before it moved a tail away from an absent drive.
+A drain now ends that delay for its extents (`TestDrainWaitsForTheTailsThatAnAbsentDriveKeepsStaged`). They become narrow even if the node only restarts.
