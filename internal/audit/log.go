@@ -11,6 +11,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"os"
 	"strings"
 	"sync"
 	"time"
@@ -90,6 +91,8 @@ type Log struct {
 	droppedCount prometheus.Counter
 	stop         context.CancelFunc
 	stopped      chan struct{}
+	// wasInterrupted lasts until a line states that the previous process may have lost entries. Only the writer uses it.
+	wasInterrupted bool
 
 	mutex   sync.Mutex
 	pending bytes.Buffer
@@ -120,6 +123,7 @@ func Open(config Config) (*Log, error) {
 	l.lostCount = losses.storedCount
 	l.encoder = json.NewEncoder(&l.pending)
 	l.encoder.SetEscapeHTML(false) // so that grep finds a key with "&"
+	l.wasInterrupted = createMarker(config.Path)
 	ctx, cancel := context.WithCancel(context.Background())
 	l.stop = cancel
 	go l.runWriter(ctx, files, losses)
@@ -177,6 +181,9 @@ func (l *Log) runWriter(ctx context.Context, files *rotatingFile, losses *lossCo
 		}
 		files.syncIfDue(isLast)
 	}
+	if !l.wasInterrupted {
+		_ = os.Remove(getMarkerPath(l.config.Path)) // A remaining marker only causes a needless line.
+	}
 }
 
 func (l *Log) getLostCount() int {
@@ -193,6 +200,9 @@ func (l *Log) writeBatch(files *rotatingFile, batch *bytes.Buffer) {
 		l.encodeEntryLocked(&Entry{Operation: "AuditLogGap", Detail: fmt.Sprint("dropped=", reportedCount),
 			Result: "Dropped"})
 	}
+	if l.wasInterrupted {
+		l.encodeEntryLocked(&Entry{Operation: "AuditLogGap", Detail: "dropped=unknown", Result: "Dropped"})
+	}
 	batch.Reset()
 	*batch, l.pending = l.pending, *batch
 	l.mutex.Unlock()
@@ -207,7 +217,7 @@ func (l *Log) writeBatch(files *rotatingFile, batch *bytes.Buffer) {
 		l.recordLossLocked(entryCount-writtenCount, err.Error())
 		return
 	}
-	l.lostCount -= reportedCount
+	l.lostCount, l.wasInterrupted = l.lostCount-reportedCount, false
 	if !l.lastLossTime.IsZero() && time.Since(l.lastLossTime) > faultLifetime {
 		l.lastLossTime = time.Time{}
 		l.config.Faults.ClearReport(fault.AuditLogFailing, l.config.Path)

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -16,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/knownissue"
 )
 
 func openLog(t *testing.T, path string, maxBytes int64) *Log {
@@ -134,6 +136,36 @@ func TestGapIsLoggedOnceAfterARestart(t *testing.T) {
 			require.Equal(t, "AuditLogGap dropped=3", entries[0].Operation+" "+entries[0].Detail)
 		}
 	})
+}
+
+// readAfterKill writes one entry, and returns those of a log that is opened on a copy of the files at that moment.
+func readAfterKill(t *testing.T) (entries []Entry) {
+	synctest.Test(t, func(t *testing.T) {
+		directory, copied := t.TempDir(), t.TempDir()
+		log := openLog(t, filepath.Join(directory, "audit.log"), MinBytes)
+		log.WriteEntry(Entry{Operation: "DeleteObject"})
+		require.NoError(t, os.CopyFS(copied, os.DirFS(directory)))
+		require.NoError(t, log.Close())
+		for range 2 {
+			require.NoError(t, openLog(t, filepath.Join(copied, "audit.log"), MinBytes).Close())
+		}
+		entries = readEntries(t, filepath.Join(copied, "audit.log"))
+	})
+	return entries
+}
+
+func TestGapIsLoggedOnceAfterAKill(t *testing.T) {
+	entries := readAfterKill(t)
+	require.Len(t, entries, 1)
+	require.Equal(t, "AuditLogGap dropped=unknown", entries[0].Operation+" "+entries[0].Detail)
+}
+
+func TestKnownIssueKillLosesTheLastEntries(t *testing.T) {
+	var violation error
+	if !slices.ContainsFunc(readAfterKill(t), func(entry Entry) bool { return entry.Operation == "DeleteObject" }) {
+		violation = errors.New("an acknowledged delete has no line")
+	}
+	knownissue.ExpectFailure(t, "bug-kill-loses-audit-lines.md", violation)
 }
 
 func BenchmarkWriteEntry(b *testing.B) {
