@@ -61,7 +61,9 @@ type RestoreStatus struct {
 	AbsentNodes []string `json:"absent_nodes,omitempty"`
 	// AwaitedSets are unavailable while the set is checking. The check may need them, and goes on by itself.
 	AwaitedSets []clustermap.SetID `json:"awaited_sets,omitempty"`
-	Error       string             `json:"error,omitempty"`
+	// Obstacle is the cause and the remedy that `status` has for a set that is still starting.
+	Obstacle string `json:"obstacle,omitempty"`
+	Error    string `json:"error,omitempty"`
 	Report
 }
 
@@ -229,9 +231,22 @@ func (s *Service) GetRestoreStatus(ctx context.Context, query RestoreQuery) (Res
 	if err != nil && len(plan.chain.parts) > 0 && slices.ContainsFunc(slices.Collect(maps.Values(plan.survey.Logs)), func(log clustermap.CommitMark) bool {
 		return log.Generation > plan.chain.parts[0].generation
 	}) {
-		return RestoreStatus{State: RestoreStarting, Report: Report{Set: query.Set}}, nil
+		return RestoreStatus{State: RestoreStarting, Obstacle: s.describeWitnessWait(ctx, query.Set), Report: Report{Set: query.Set}}, nil
 	}
 	return status, err
+}
+
+// describeWitnessWait returns "" unless set waits for other pools, which only the operator can end.
+func (s *Service) describeWitnessWait(ctx context.Context, set clustermap.SetID) string {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	cluster, _ := s.config.Agent.GetStatus(ctx) // The next poll repeats it.
+	for _, problem := range cluster.ProblemDetails {
+		if slices.Contains(problem.Sets, set) && strings.Contains(problem.Remedy, "cluster resume") {
+			return problem.Cause + ". Remedy: " + problem.Remedy + "."
+		}
+	}
+	return ""
 }
 
 func (s *Service) inspectSet(ctx context.Context, query RestoreQuery) (status RestoreStatus, plan restorePlan, err error) {

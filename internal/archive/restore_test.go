@@ -309,3 +309,20 @@ func TestRestoreWaitsForASlowDriveThatHasTheOnlyCopyOfABlock(t *testing.T) {
 		requireBody(c, version, nil)
 	})
 }
+
+func TestRestoreNamesTheCommandThatEndsTheWaitForAnotherPool(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{6, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		drainStaging(c)
+		c.CrashServers(listMembers(c, 3)...)
+		loseSSDs(c, listMembers(c, 2), 0)
+		status := startRestore(c, 2)
+		c.WaitUntil("the restore names its obstacle", func() bool {
+			next, err := c.GetGateway().GetServices().Archive.GetRestoreStatus(t.Context(), archive.RestoreQuery{Set: 2})
+			return err == nil && strings.Contains(next.Obstacle, "poolstore cluster resume")
+		})
+		_, err := c.GetAgent().ResumeSets(t.Context(), control.ResumeRequest{Set: 2})
+		require.NoError(t, err)
+		c.StartServers(listMembers(c, 3)...)
+		followRestore(c, status)
+	})
+}

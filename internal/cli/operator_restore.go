@@ -61,7 +61,7 @@ func restoreSet(s lastResortSession) error {
 	}
 	progress := s.newProgressDisplay()
 	status, err = s.client.FollowRestore(s.ctx, s.clusterSecret, request, status, func(status archive.RestoreStatus, pollErr error) {
-		var notice string
+		notice := status.Obstacle
 		if status.State == archive.RestoreCopying && len(status.AbsentNodes) > 0 {
 			notice = "These voters are absent: " + strings.Join(status.AbsentNodes, ", ") + ". If the set has no other member " +
 				"for their votes, it takes writes only once they are back, replaced or evicted."
