@@ -77,7 +77,7 @@ The cost of [policies](policies.md) was measured again, in one run on 12 reserve
 
 - No command encrypts older bodies, or re-encrypts those of a compromised key. A copy does, as a new version.
 - Secrets from before the root key stay in the control log and the settings' files until those are rewritten.
-- The history keeps a hash of each command, and the map one of the first admin secret. Both let a weak, hand-chosen secret be guessed from a drive.
+- The history keeps a hash of each command, and the map one of the first admin secret. Both let a weak, hand-chosen secret be guessed from a drive. [Later fixed](bugs/bug-drives-confirm-guessed-secrets.md).
 - `encryption status` does not count the parts of open uploads, nor the versions of an abandoned root key.
 - A gateway that has missed the start of encryption in an existing cluster writes plain bodies until it learns of it.
 - A node without the root key that leads a set stalls its transitions, events and replication, and does not hand the set over.

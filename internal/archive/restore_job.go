@@ -272,10 +272,8 @@ func (j *restoreJob) logRestore(ctx context.Context, store *statemachine.Store, 
 	if err := j.config.Agent.HoldDeletionsForRestore(ctx, j.set, j.listAffectedSlots(store)); err != nil {
 		return err
 	}
-	if held := store.ListEncryptionKeys(); len(held.Keys) > 0 {
-		if err := j.config.Agent.RecoverEncryptionKeys(ctx, held); err != nil {
-			return err
-		}
+	if err := j.recoverKeys(ctx, store); err != nil {
+		return err
 	}
 	writer := entryWriter{store: store}
 	// The skip comes first. An entry before it would take the position of a lost state, whose receipts would then count.
@@ -348,5 +346,17 @@ func (w *entryWriter) applyCommand(op catalog.Opcode, payload []byte) {
 	if commands[0].Data, w.err = w.store.EncodeCommand(op, payload); w.err == nil {
 		err := w.store.Apply(commands, commands[0].Index)
 		_, w.err = statemachine.UnpackResult(commands[0].Result, err)
+	}
+}
+
+// recoverKeys gives the control group the encryption keys and revocations that only store has, without which that refuses its settings.
+func (j *restoreJob) recoverKeys(ctx context.Context, store *statemachine.Store) error {
+	for held := store.ListEncryptionKeys(); ; held.Keys = nil {
+		if held.RevokedKeyIDs = store.ListLostRevocations(j.config.View.GetSettings()); len(held.Keys)+len(held.RevokedKeyIDs) == 0 {
+			return nil
+		}
+		if err := j.config.Agent.RecoverEncryptionKeys(ctx, held); err != nil {
+			return err
+		}
 	}
 }

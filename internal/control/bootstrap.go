@@ -3,7 +3,6 @@ package control
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -42,8 +41,8 @@ func (e *enrollment) createCluster(ctx context.Context, request controlstate.Req
 		return err
 	}
 	// Clients know neither input, so they cannot choose keys that share a slot.
-	hashKey := sha256.Sum256([]byte(request.ID + key.Secret))
-	m, err := clustermap.New(request.ID, binary.LittleEndian.Uint64(hashKey[:]), spec)
+	hashKey := e.config.RootKeys.HashSecret([]byte(request.ID + key.Secret))
+	m, err := clustermap.New(request.ID, binary.LittleEndian.Uint64(hashKey), spec)
 	if err != nil {
 		return err
 	}

@@ -228,13 +228,13 @@ func (c *coordinator) handleRecoverKeys(ctx context.Context, held settings.Recov
 	return struct{}{}, c.settings.commitOwnChange(ctx, held)
 }
 
-// applySettings gives set the present settings. If those lack keys of the set, it adds the keys, and the next call succeeds.
+// applySettings gives set the present settings. If those lack keys or revocations of the set, it adds them, and the next call succeeds.
 func (u *setUpdater) applySettings(ctx context.Context, set clustermap.SetID, current *settings.Settings) error {
 	err := u.catalogs.ApplySettings(ctx, set, current)
-	if !errors.Is(err, settings.ErrKeysDropped) {
+	if !errors.Is(err, settings.ErrKeysDropped) && !errors.Is(err, settings.ErrRevocationLost) {
 		return err
 	}
-	u.logger.Warn("recovering the encryption keys that only a set holds", "set", set, "cause", err)
+	u.logger.Warn("recovering the encryption keys or revocations that only a set holds", "set", set, "cause", err)
 	held, recoveryErr := u.catalogs.ListEncryptionKeys(ctx, set)
 	if recoveryErr == nil {
 		recoveryErr = u.settings.commitOwnChange(ctx, held)

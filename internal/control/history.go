@@ -1,11 +1,11 @@
 package control
 
 import (
-	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
 
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 )
 
@@ -21,9 +21,21 @@ func (c *coordinator) newOperation(request controlstate.Request) (controlstate.O
 		request.Force, request.Replacement = false, ""
 	}
 	encoded, err := json.Marshal(request)
-	digest := sha256.Sum256(encoded)
-	operation.Digest = hex.EncodeToString(digest[:16])
+	rootKeys := c.agent.config.RootKeys
+	if c.getState().GetFormatVersion() < clustermap.FormatVersion6 { // An earlier release would take a retry for another command.
+		rootKeys = nil
+	}
+	operation.Digest = string(rootKeys.GetCurrentID()) + hex.EncodeToString(rootKeys.HashSecret(encoded)[:digestBytes])
 	return operation, err
+}
+
+// digestBytes is the length of the hash in an operation's Digest, which follows the ID of its root key, if it has one.
+const digestBytes = 16
+
+// haveDifferentHashes is false if a digest is missing, or if the two were computed with different root keys.
+func haveDifferentHashes(left, right string) bool {
+	idLength := len(left) - 2*digestBytes
+	return idLength >= 0 && len(left) == len(right) && left[:idLength] == right[:idLength] && left != right
 }
 
 // checkOperationID returns an error if the history has another command under the ID of operation.
@@ -32,7 +44,7 @@ func (c *coordinator) checkOperationID(operation controlstate.Operation) error {
 	previous, exists := c.getState().FindOperation(operation.ID)
 	operation.Truncate()
 	if exists && (previous.Kind != operation.Kind ||
-		previous.Digest != "" && operation.Digest != "" && previous.Digest != operation.Digest ||
+		haveDifferentHashes(previous.Digest, operation.Digest) ||
 		operation.Kind == controlstate.KindKeyRevoke && previous.Subject != operation.Subject) {
 		return fmt.Errorf("operation ID %s was already used for another command: `%s` of %q", previous.ID, previous.Kind,
 			previous.Subject)

@@ -1,6 +1,9 @@
 package control_test
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
 	"encoding/json"
 	"net/http"
 	"strings"
@@ -54,6 +57,32 @@ func TestOperationIDOfAnotherCommandIsRefused(t *testing.T) {
 		creation.Key.Secret = "another-secret"
 		_, err := c.GetAgent().Execute(t.Context(), creation)
 		require.ErrorContains(t, err, "already used")
+	})
+}
+
+func TestDrivesOfAnEncryptingClusterConfirmNoGuessOfASecret(t *testing.T) {
+	nodetest.RunWithEncryption(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		creation := newKeyRequest("guessed")
+		creation.ID = "creation"
+		c.RequireApplied(creation)
+		encoded, err := json.Marshal(creation)
+		require.NoError(t, err)
+		digest := sha256.Sum256(encoded)
+		assert.Empty(t, c.FindStoredTexts(hex.EncodeToString(digest[:16])))
+		m := c.GetAgent().GetMap()
+		digest = sha256.Sum256([]byte(m.ClusterID + nodetest.SecretKey))
+		assert.NotEqual(t, binary.LittleEndian.Uint64(digest[:]), m.SlotHashKey)
+
+		other := creation
+		other.Key.Secret = "another-secret"
+		_, err = c.GetAgent().Execute(t.Context(), other)
+		require.ErrorContains(t, err, "already used")
+
+		rootKeys := nodetest.GenerateRootKeys(t)
+		rootKeys.Previous = c.Servers[0].RootKeys.Current
+		c.RestartWithRootKeys(rootKeys, c.Servers...)
+		c.WaitUntilHealthy()
+		c.RequireApplied(creation)
 	})
 }
 

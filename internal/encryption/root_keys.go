@@ -13,6 +13,7 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
+	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
@@ -39,6 +40,8 @@ type RootKeyID string
 type RootKey struct {
 	id   RootKeyID
 	aead cipher.AEAD
+	// macKey is that of HashSecret.
+	macKey []byte
 }
 
 // GenerateRootKey returns the text of a new root key.
@@ -67,8 +70,12 @@ func ParseRootKey(text string) (*RootKey, error) {
 	if err != nil {
 		return nil, err
 	}
+	macKey, err := hkdf.Key(sha256.New, material, nil, "poolstore hash key v1", keyBytes)
+	if err != nil {
+		return nil, err
+	}
 	aead, err := cipher.NewGCMWithRandomNonce(block)
-	return &RootKey{RootKeyID(hex.EncodeToString(derived[keyBytes:])), aead}, err
+	return &RootKey{RootKeyID(hex.EncodeToString(derived[keyBytes:])), aead, macKey}, err
 }
 
 // GetID returns "" for a nil key.
@@ -109,6 +116,16 @@ func (r *RootKeys) GetCurrentID() RootKeyID {
 		return ""
 	}
 	return r.Current.GetID()
+}
+
+// HashSecret returns the HMAC-SHA256 of text under Current, so that a stored result confirms no guess. Without that key it returns the SHA-256.
+func (r *RootKeys) HashSecret(text []byte) []byte {
+	digest := sha256.New()
+	if r.GetCurrentID() != "" {
+		digest = hmac.New(sha256.New, r.Current.macKey)
+	}
+	digest.Write(text)
+	return digest.Sum(nil)
 }
 
 // FindKey returns the root key with id, or nil.

@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -36,7 +37,7 @@ func applySettingsDelta(a *applyContext, delta *settings.Delta) ([]byte, error) 
 	}
 	next, err := a.state.settings.ApplyDelta(delta)
 	if err == nil && delta.ReplacesAll() { // No change deletes a key, so only another history can lack one.
-		err = a.state.settings.CheckKeysPreserved(next)
+		err = cmp.Or(a.checkRevocationsPreserved(next), a.state.settings.CheckKeysPreserved(next))
 	}
 	if err != nil {
 		return nil, err
@@ -60,6 +61,18 @@ func applySettingsDelta(a *applyContext, delta *settings.Delta) ([]byte, error) 
 	}
 	a.updateState(func(state *setState) { state.settings = next })
 	return nil, nil
+}
+
+// checkRevocationsPreserved returns ErrRevocationLost if next revives access keys, which ListEncryptionKeys then names.
+func (a *applyContext) checkRevocationsPreserved(next *settings.Settings) error {
+	if a.formatVersion < clustermap.FormatVersion6 {
+		return nil
+	}
+	ids := a.state.settings.ListLostRevocations(next)
+	if a.store.lostRevocations.Store(&ids); len(ids) > 0 {
+		return fmt.Errorf("%w: %s", settings.ErrRevocationLost, ids[0])
+	}
+	return nil
 }
 
 // encodeSettingsKey returns the database key of a record of the settings. That of their document is the bare prefix.
@@ -101,9 +114,18 @@ func (s *setState) checkSettingsRevision(required uint64) error {
 	return nil
 }
 
-// ListEncryptionKeys returns the wrapped keys of the locally applied settings.
+// ListLostRevocations compares the locally applied settings with next.
+func (s *Store) ListLostRevocations(next *settings.Settings) []string {
+	return s.state.Load().settings.ListLostRevocations(next)
+}
+
+// ListEncryptionKeys returns the wrapped keys of the locally applied settings, and the access keys for which it has last refused others.
 func (s *Store) ListEncryptionKeys() settings.RecoverKeys {
-	return settings.RecoverKeys{Keys: s.state.Load().settings.ListWrappedKeys()}
+	held := settings.RecoverKeys{Keys: s.state.Load().settings.ListWrappedKeys()}
+	if ids := s.lostRevocations.Load(); ids != nil {
+		held.RevokedKeyIDs = *ids
+	}
+	return held
 }
 
 func serveListEncryptionKeys(s *Store, _ struct{}) (settings.RecoverKeys, error) {

@@ -39,6 +39,8 @@ type Store struct {
 	readers   *wait.Gate
 
 	removeTable func(name string) error // may be nil
+	// lostRevocations is not stored, because the sender of refused settings repeats them.
+	lostRevocations atomic.Pointer[[]string]
 
 	// health is cancelled, with its cause, by the first storage error.
 	health context.Context

@@ -1,0 +1,38 @@
+package settings
+
+import (
+	"strings"
+
+	"github.com/poolstore/poolstore/internal/rpc"
+)
+
+// `key revoke` returns once every set lacks the key, so a set outlasts a control group that loses the revocation.
+// It refuses the restored settings, and their sender repeats the revocation with RecoverKeys.
+
+// ErrRevocationLost is a set's refusal of settings with an access key whose revocation it has applied. It needs format version 6.
+var ErrRevocationLost = rpc.NewError("settings.revocation_lost", "the settings have an access key that was revoked")
+
+// maxLostRevocations bounds one RecoverKeys. The next refusal names the others.
+const maxLostRevocations = 1000
+
+// ListLostRevocations returns the first access keys that next has from revisions which s has passed, and that s lacks.
+// A key that was created after the loss has a higher revision, because ContinueAfterLoss skips the lost ones.
+func (s *Settings) ListLostRevocations(next *Settings) (ids []string) {
+	if !s.HasDigest() || restorations.Count(next) == 0 {
+		return nil
+	}
+	lastRevision := s.Revision
+	for name, base := range restorations.List(s) {
+		if restorations.Get(next, name) == nil { // s has skipped the revisions after base, which next may have.
+			lastRevision = min(lastRevision, base.Revision)
+		}
+	}
+	for id := range keySummaries.List(next) {
+		if isAccessKey := !strings.Contains(id, "/"); isAccessKey && !s.HasKey(id) && keySummaries.GetRevision(next, id) <= lastRevision {
+			if ids = append(ids, id); len(ids) == maxLostRevocations {
+				break
+			}
+		}
+	}
+	return ids
+}
