@@ -97,7 +97,7 @@ func (s *Service) handleStartRestore(_ context.Context, _ clustermap.NodeID, set
 
 func (j *restoreJob) run(ctx context.Context) error {
 	startTime := time.Now()
-	plan, err := j.planRestore(ctx, j.set)
+	plan, err := j.planWithRetries(ctx)
 	if err != nil {
 		return err
 	}
@@ -121,7 +121,7 @@ func (j *restoreJob) run(ctx context.Context) error {
 		return err
 	}
 	// The generation was chosen before this check. So if another restore passes its own later, that one has the higher generation.
-	if current, err := j.planRestore(ctx, j.set); err != nil {
+	if current, err := j.planWithRetries(ctx); err != nil {
 		return fmt.Errorf("the set has changed during the restore: %w", err)
 	} else if current.chain.parts[0].lineage != plan.chain.parts[0].lineage || plan.chain.last.Index < current.chain.last.Index {
 		return errors.New("a drive with a newer part of the archive has returned; repeat the command")
@@ -129,6 +129,16 @@ func (j *restoreJob) run(ctx context.Context) error {
 	j.config.Logger.Warn("restored the catalog from its archive", "set", j.set, "index", seed.Last.Index,
 		"generation", seed.Generation, "recovery_point", plan.chain.recoveryPoint, "duration", time.Since(startTime))
 	return j.site.InstallRestored(ctx)
+}
+
+// planWithRetries waits for enough drives, because this node may not have reconnected to one that has answered the command.
+func (j *restoreJob) planWithRetries(ctx context.Context) (restorePlan, error) {
+	for deadline := time.Now().Add(blockRetryDuration); ; {
+		plan, err := j.planRestore(ctx, j.set)
+		if plan.isListed || plan.survey.Leader != 0 || time.Now().After(deadline) || wait.Sleep(ctx, time.Second) != nil {
+			return plan, err
+		}
+	}
 }
 
 // prepareDirectory keeps the database of an earlier attempt only if that had the same goal.

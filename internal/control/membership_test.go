@@ -252,7 +252,9 @@ func TestForcedRecoveryAfterLosingMostControlVoters(t *testing.T) {
 		c.StartServers(c.Servers[:3]...)
 		time.Sleep(30 * time.Second)
 		for _, name := range fenced {
-			c.RequireApplied(control.Request{Kind: control.KindDriveReplace, Name: name + ":/d1", Force: true})
+			// Once the other drives are replaced, the last one may be adopted before its command.
+			operation := c.ExecuteCommand(control.Request{Kind: control.KindDriveReplace, Name: name + ":/d1", Force: true})
+			require.True(t, operation.State == control.OperationApplied || name == fenced[2], operation.Message)
 		}
 		require.Equal(t, lastDriveID+3, c.GetAgent().GetMap().LastIDs.Drive)
 		time.Sleep(10 * time.Second)

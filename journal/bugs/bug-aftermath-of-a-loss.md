@@ -22,3 +22,5 @@ Letting `--force` replace a dead node was not taken: it would also give up bodie
 A write of the `null` version still leaves an orphan behind 100 versions, until that delete.
 
 Another model read the change. It found that an intact extent with one emptied drive and m absent ones could count as unrecoverable, so the drives' listings must now confirm that its end was never written. It also asked for the warning before `release-hold control`.
+
+That test was flaky, and showed that a restore failed at once if its node had just started and had not reconnected to another. It now waits for enough drives.
