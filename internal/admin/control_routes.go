@@ -49,11 +49,23 @@ func (h *Handler) executeCommand(
 		request.Force, err = h.checkTier(ctx, request.Tier)
 	case settings.AddProviderCommand:
 		err = checkProvider(request)
+	case control.KindPoolRemove, control.KindNodeEvict, control.KindNodeReplace:
+		h.flushTraffic(ctx)
 	}
 	if err != nil {
 		return control.Operation{}, err
 	}
 	return h.config.Agent.ExecuteIdempotently(ctx, request)
+}
+
+// flushTraffic precedes a command after which a node can no longer report what it has counted. It is usually for a node that is down.
+func (h *Handler) flushTraffic(ctx context.Context) {
+	const timeout = 2 * time.Second
+	if meter := h.config.GetDataServices().Meter; meter != nil {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		meter.FlushCluster(ctx)
+	}
 }
 
 func (h *Handler) actOnCommand(ctx context.Context, request control.Request) error {

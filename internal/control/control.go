@@ -115,10 +115,17 @@ type SetClient interface {
 	CheckEmpty(context.Context, clustermap.SetID) (string, error)
 }
 
+// PropertyClient stores the copy of the traffic totals. *catalogclient.ReportClient implements it.
+type PropertyClient interface {
+	ListProperties(ctx context.Context, set clustermap.SetID, prefix string) ([]catalog.Property, error)
+	SetProperty(context.Context, clustermap.SetID, catalog.Property) error
+}
+
 // Services are the parts of a node that exist once it has an identity.
 type Services struct {
-	Replicas *replica.Host
-	Catalog  SetClient
+	Replicas   *replica.Host
+	Catalog    SetClient
+	Properties PropertyClient
 	// IsBucketEmpty reports whether no set holds a version of the bucket.
 	IsBucketEmpty func(context.Context, clustermap.BucketID) (bool, error)
 	// IsTierInUse reports whether any record refers to an object in the named tier.

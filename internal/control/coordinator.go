@@ -100,6 +100,7 @@ func (c *coordinator) coordinateCluster() error {
 	c.workers.Go(c.settings.watchForOverriddenSets)
 	c.workers.Go(c.settings.maintainEncryption)
 	c.workers.Go(c.runMaintenanceLoop)
+	c.workers.Go(c.maintainTrafficCopy)
 	c.workers.Go(c.runs.runProgressLoop)
 	c.agent.voterHost.coordinator.Store(c)
 	for {

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 
+	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 )
@@ -21,6 +22,15 @@ func (n *Node) getShardHealth(ctx context.Context, set clustermap.SetID) (contro
 func (n *Node) compareDrives(ctx context.Context, set clustermap.SetID) (control.ShardComparison, error) {
 	comparison, err := n.services.Load().Repair.CompareDrives(ctx, set)
 	return control.ShardComparison(comparison), err
+}
+
+func (n *Node) listReplicaUsage(id clustermap.SetID) (catalog.SetUsageReport, error) {
+	for _, local := range n.drives {
+		if set := local.getReplica(); set != nil && set.ID() == id && set.GetSummary().SettingsRevision > 0 { // An empty replica knows nothing.
+			return set.ListBucketUsage()
+		}
+	}
+	return catalog.SetUsageReport{}, catalog.ErrUnavailable
 }
 
 func (n *Node) listReplicas() (replicas []control.LocalReplica) {

@@ -96,6 +96,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	n.workers.Go(func() { s.Meter.RunFlushes(n.ctx) })
 	quotas := usage.NewQuotas(usage.QuotaConfig{
 		Transport: transport, View: view, ListBucketUsage: s.Catalog.ListBucketUsage, CountDeletedBytes: s.Catalog.CountDeletedBytes,
+		ListReplicaUsage: n.listReplicaUsage,
 	})
 	s.Replication = replication.New(replication.Config{
 		Agent: view, Objects: s.Objects, Catalog: s.Catalog.GetReplicationClient(), Outbox: s.Catalog.GetOutboxClient(), Reports: s.Catalog.ReportClient,
@@ -165,7 +166,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	return control.Services{Replicas: s.Replicas, Catalog: s.Catalog.ControlClient, IsBucketEmpty: s.Catalog.IsBucketEmpty, IsTierInUse: s.Catalog.IsTierInUse,
 		HasTierVersions:   s.Catalog.HasTierVersions,
 		WaitUntilArchived: s.Catalog.WaitUntilStateArchived, FindNewerArchive: s.Archive.FindNewerArchive, IsRestoredCompletely: s.Archive.IsRestoredCompletely,
-		FindScrubBlocker: findRetirementBlocker, DeleteRetainedCatalogs: n.deleteRetainedCatalogs,
+		Properties: s.Catalog.ReportClient, FindScrubBlocker: findRetirementBlocker, DeleteRetainedCatalogs: n.deleteRetainedCatalogs,
 		GetShardHealth: n.getShardHealth, CompareDrives: n.compareDrives, ListReplicas: n.listReplicas, ListReadSets: s.Objects.ListReadSets}, nil
 }
 

@@ -4,14 +4,17 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/admin"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
 
@@ -89,5 +92,50 @@ func TestTrafficOfManyKeysHasBoundedSeriesAndRowsAndKeepsItsSum(t *testing.T) {
 		require.Equal(t, clustermap.Traffic{Requests: keyCount, SentBytes: keyCount}, sum)
 		require.LessOrEqual(t, len(rows), 15001)
 		require.Equal(t, 1001, strings.Count(c.Servers[0].ScrapeMetrics(), "poolstore_bucket_requests_total{"))
+	})
+}
+
+func countRequests(c *nodetest.Cluster) (requestCount int64) {
+	for _, row := range getTrafficRows(c, nodetest.BucketName) {
+		requestCount += row.Requests
+	}
+	return requestCount
+}
+
+func TestRemovedPoolReportsItsLastTraffic(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.RequireApplied(control.Request{Kind: control.KindDecommissionStart, Name: "pool-1"})
+		c.RequireRunCompletes()
+		require.Empty(t, c.Servers[5].GetServices().Meter.FlushCluster(t.Context()))
+		expectedCount := countRequests(c) + 1
+		require.Equal(t, http.StatusOK, c.Servers[0].SendS3Request(http.MethodHead, "/"+nodetest.BucketName, nil).Code)
+		response := c.Servers[5].SendS3Request(http.MethodPost, admin.PathPrefix+"v1/execute", []byte(`{"operation_id":"removal","command":"pool remove","name":"pool-1"}`))
+		require.Contains(t, response.Body.String(), `"applied"`)
+		c.CrashServers(c.Servers[:3]...)
+		require.Equal(t, expectedCount, countRequests(c))
+	})
+}
+
+func TestTrafficOutlastsTheLossOfTheControlLog(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{6, 6, 6}, func(t *testing.T, c *nodetest.Cluster) {
+		time.Sleep(6 * time.Minute)
+		expectedCount, voters := countRequests(c), c.ListControlVoters()
+		require.Positive(t, expectedCount)
+		gateway := c.Servers[slices.IndexFunc(c.Servers, func(s *nodetest.Server) bool { return !slices.Contains(voters, s) })]
+		c.CrashServers(voters...)
+		var request control.RecoveryRequest
+		for _, s := range voters {
+			request.Fence, s.Drives[0] = append(request.Fence, s.Name), drivetest.NewFS()
+		}
+		time.Sleep(15 * time.Second)
+		_, err := gateway.GetAgent().ForceRecovery(t.Context(), request)
+		require.NoError(t, err)
+		c.StartServers(voters...)
+		c.WaitUntil("the totals are restored", func() bool { return countRequests(c) == expectedCount })
+		leader := c.GetLeader()
+		c.CrashServers(leader)
+		c.StartServers(leader)
+		time.Sleep(time.Minute)
+		require.Equal(t, expectedCount, countRequests(c), "the next leader adds nothing")
 	})
 }

@@ -35,6 +35,7 @@ const (
 	methodClaim = rpc.MethodBaseUsage + iota
 	methodRelease
 	methodFlushTraffic
+	methodReadReplicaCounters
 )
 
 const (
@@ -43,8 +44,9 @@ const (
 	claimLifetime = 15 * time.Second
 	// settleTimeout is how long a claim that fits only without other claims waits for their outcome.
 	settleTimeout = 2 * time.Second
-	// arbiterTimeout covers that and one more reading, with its count of deleted bytes. A node that exceeds it is avoided for arbiterPenalty.
-	arbiterTimeout, arbiterPenalty = settleTimeout + 3*setTimeout, 10 * time.Second
+	// arbiterTimeout covers that and one more reading, with its calls to replicas and its count of deleted bytes.
+	// A node that exceeds it is avoided for arbiterPenalty.
+	arbiterTimeout, arbiterPenalty = settleTimeout + 4*setTimeout, 10 * time.Second
 )
 
 // ErrQuotaExceeded refuses a write.
@@ -56,6 +58,8 @@ type QuotaConfig struct {
 	View      clustermap.View
 	// ListBucketUsage reads a set's counters linearizably.
 	ListBucketUsage func(context.Context, clustermap.SetID, ...clustermap.BucketID) (catalog.SetUsageReport, error)
+	// ListReplicaUsage reads the counters that this node's replica of a set has applied. It fails if the node has none.
+	ListReplicaUsage func(clustermap.SetID) (catalog.SetUsageReport, error)
 	// CountDeletedBytes returns what a set's sources still count of the versions that it has deleted.
 	CountDeletedBytes func(context.Context, clustermap.SetID, clustermap.BucketID) (int64, error)
 }
@@ -86,6 +90,7 @@ func NewQuotas(config QuotaConfig) *Quotas {
 		q.releaseClaim(request)
 		return struct{}{}, nil
 	})
+	rpc.HandleJSON(config.Transport, methodReadReplicaCounters, q.handleReadReplicaCounters)
 	return q
 }
 
@@ -166,6 +171,8 @@ func (q *Quotas) decideRequest(ctx context.Context, request claimRequest) (Claim
 			return held, nil
 		} else if errors.Is(err, ErrQuotaExceeded) {
 			return Claim{}, err
+		} else if errors.Is(err, catalog.ErrUnavailable) { // This node may have the counters that the arbiter lacks.
+			break
 		}
 		if q.ReleaseRoom(held, false); ctx.Err() != nil {
 			return Claim{}, ctx.Err()
@@ -188,6 +195,9 @@ func (q *Quotas) grantLocally(request claimRequest) (isGranted, needsReading boo
 	if age > refreshAge && !q.isRefreshing {
 		q.isRefreshing = true
 		go func() { _ = q.waitForReading(context.Background()) }() // only its context can fail
+	}
+	if l.uncountedSet != 0 {
+		return false, false
 	}
 	roomBytes := request.QuotaBytes - l.readBytes
 	if request.ID == 0 {
@@ -229,6 +239,10 @@ func (q *Quotas) arbitrate(ctx context.Context, request claimRequest) error {
 		storedBytes, pendingBytes := l.readBytes, l.countPendingBytes()
 		roomBytes := request.QuotaBytes - storedBytes
 		isGranted := request.Bytes <= roomBytes && (request.ID == 0 || pendingBytes+request.Bytes <= roomBytes)
+		if set := l.uncountedSet; isGranted && set != 0 {
+			q.mutex.Unlock()
+			return newUnknownSizeError(set)
+		}
 		if isGranted && request.ID != 0 {
 			l.addClaim(request.ID, request.Bytes)
 		}

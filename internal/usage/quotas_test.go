@@ -246,3 +246,55 @@ func TestDeleteOfAnUnmovedVersionMakesRoomAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestQuotaHoldsAfterAnEarlierOutageOfItsSet(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		gateway := c.Servers[0]
+		createLimitedBucket(c, 0)
+		require.True(t, putObject(t, gateway, "first"))
+		applyCommand(c, settings.SetQuota{Bucket: "limited", Bytes: 100 * objectBytes})
+		require.True(t, putObject(t, gateway, "second"))
+		time.Sleep(10 * time.Second)
+		for _, s := range c.Servers[1:] {
+			c.Pause(s.Address)
+		}
+		time.AfterFunc(3*time.Second, c.Heal)
+		gateway.SendS3Request(http.MethodPut, "/limited/in-the-outage", nil)
+		time.Sleep(10 * time.Second)
+		c.WaitUntilHealthy()
+		require.Equal(t, http.StatusOK, c.Servers[1].SendS3Request(http.MethodPut, "/limited/rest", make([]byte, 98*objectBytes)).Code)
+		require.False(t, putObject(t, gateway, "excess"))
+	})
+}
+
+func TestSilentSetNeverCountsAsEmpty(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{7, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		const storedCount, idleTimeout = 5, time.Minute
+		createLimitedBucket(c, 100)
+		c.CrashServers(c.Servers[7:]...)
+		require.True(t, putObject(t, c.Servers[0], "first"), "set 2 has never owned a slot")
+		c.StartServers(c.Servers[7:]...)
+		c.WaitUntilHealthy()
+		c.RequireApplied(control.Request{Kind: control.KindRebalanceStart})
+		c.RequireRunCompletes()
+		bucketID, keysBySet := c.GetAgent().GetSettings().GetBucket("limited").ID, map[clustermap.SetID][]string{}
+		for index := range 10000 {
+			_, owner := c.GetGateway().GetServices().Objects.GetOwner(bucketID, fmt.Sprint(index))
+			keysBySet[owner] = append(keysBySet[owner], fmt.Sprint(index))
+		}
+		for _, key := range keysBySet[2][:storedCount] {
+			require.True(t, putObject(t, c.Servers[0], key))
+		}
+		applyCommand(c, settings.SetQuota{Bucket: "limited", Bytes: (storedCount + 2) * objectBytes})
+		time.Sleep(2 * idleTimeout)
+
+		c.CrashServers(c.Servers[8:]...)
+		require.True(t, putObject(t, c.Servers[0], keysBySet[1][0]), "one replica of set 2 has its counters")
+		require.False(t, putObject(t, c.Servers[1], keysBySet[1][1]))
+		c.CrashServers(c.Servers[7])
+		require.False(t, putObject(t, c.Servers[1], keysBySet[1][1]), "the last counters stand in")
+		time.Sleep(2 * idleTimeout)
+		require.Equal(t, http.StatusServiceUnavailable, c.Servers[1].SendS3Request(http.MethodPut, "/limited/"+keysBySet[1][1], make([]byte, objectBytes)).Code)
+		time.Sleep(idleTimeout) // The call to set 2 ends.
+	})
+}

@@ -32,6 +32,8 @@ type ledger struct {
 	// subtracts those only within maxReadingAge of lastFullTime, when a write last lacked room, because that takes a scan.
 	lastFullTime                     time.Time
 	hasSources, hasSubtractedDeleted bool // as of the last reading
+	// uncountedSet, unless zero, is missing from readBytes.
+	uncountedSet clustermap.SetID
 	// claims has the writes that are being committed. claimedBytes is their sum.
 	claims       map[uint64]claim
 	claimedBytes int64
@@ -66,7 +68,9 @@ type setCounters struct {
 	bytes      map[clustermap.BucketID]int64
 	hasSources bool
 	// isCalled means that a call is in progress. isLate means that the last one has failed or exceeded setTimeout.
-	isCalled, isLate bool
+	isCalled, isLate   bool
+	endTime            time.Time // of the last call
+	replicaFailureTime time.Time // belongs to readCounters
 }
 
 // getLedger needs q.mutex.
@@ -89,7 +93,7 @@ func (q *Quotas) waitForReading(ctx context.Context) error {
 	return err
 }
 
-// readCounters runs one call at a time. A set that does not answer accepts no writes either, so its previous counters stand in.
+// readCounters runs one call at a time.
 func (q *Quotas) readCounters() {
 	sets := q.config.View.GetMap().ListLiveSets()
 	// The sets scan for deleted versions for at most half of the time.
@@ -100,7 +104,8 @@ func (q *Quotas) readCounters() {
 	case <-answered:
 	case <-time.After(setTimeout):
 	}
-	storedBytes, owners, fullBuckets := q.sumCounters(releasedBytes)
+	q.readMissingCounters(slices.Sorted(maps.Keys(releasedBytes)))
+	storedBytes, uncountedSets, owners, fullBuckets := q.sumCounters(releasedBytes)
 	countStartTime := time.Now()
 	deletedBytes := q.countDeletedBytes(owners, fullBuckets)
 	q.lastCountDuration = time.Since(countStartTime)
@@ -109,6 +114,7 @@ func (q *Quotas) readCounters() {
 	for bucket, includedBytes := range releasedBytes {
 		l := q.ledgers[bucket]
 		l.readBytes, l.readTime, l.includedBytes = max(storedBytes[bucket]-deletedBytes[bucket], 0), q.lastReadingTime, includedBytes
+		l.uncountedSet = uncountedSets[bucket]
 		l.hasSources, l.hasSubtractedDeleted = len(owners) > 0, slices.Contains(fullBuckets, bucket)
 	}
 	q.isRefreshing = false
@@ -116,18 +122,21 @@ func (q *Quotas) readCounters() {
 
 // sumCounters ends the calls of a reading of the keys of buckets. owners are the sets that have sources, and have answered.
 func (q *Quotas) sumCounters(buckets map[clustermap.BucketID]int64) (
-	storedBytes map[clustermap.BucketID]int64, owners []clustermap.SetID, fullBuckets []clustermap.BucketID,
+	storedBytes map[clustermap.BucketID]int64, uncountedSets map[clustermap.BucketID]clustermap.SetID,
+	owners []clustermap.SetID, fullBuckets []clustermap.BucketID,
 ) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	storedBytes = map[clustermap.BucketID]int64{}
+	storedBytes, uncountedSets = map[clustermap.BucketID]int64{}, map[clustermap.BucketID]clustermap.SetID{}
 	for set, counters := range q.sets {
 		counters.isLate = counters.isLate || counters.isCalled
 		if counters.hasSources && !counters.isLate && q.config.View.GetMap().GetFormatVersion() >= clustermap.FormatVersion6 {
 			owners = append(owners, set)
 		}
 		for bucket := range buckets {
-			storedBytes[bucket] += counters.bytes[bucket]
+			if storedBytes[bucket] += counters.bytes[bucket]; q.lacksCounters(set, bucket) {
+				uncountedSets[bucket] = max(uncountedSets[bucket], set)
+			}
 		}
 	}
 	for bucket := range buckets {
@@ -135,7 +144,7 @@ func (q *Quotas) sumCounters(buckets map[clustermap.BucketID]int64) (
 			fullBuckets = append(fullBuckets, bucket)
 		}
 	}
-	return storedBytes, owners, fullBuckets
+	return storedBytes, uncountedSets, owners, fullBuckets
 }
 
 // countDeletedBytes must follow the reading of the counters: a source gains no record, so they include all that it finds.
@@ -186,6 +195,7 @@ func (q *Quotas) beginReading(sets []clustermap.SetID) (map[clustermap.BucketID]
 		if counters == nil {
 			counters = &setCounters{}
 		}
+		counters.expireCounters()
 		switch q.sets[set] = counters; {
 		case counters.isCalled:
 		case counters.isLate:
@@ -211,10 +221,16 @@ func (q *Quotas) readSet(set clustermap.SetID, buckets []clustermap.BucketID, co
 	report, err := q.config.ListBucketUsage(ctx, set, buckets...)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	counters.endTime = time.Now()
 	if counters.isCalled, counters.isLate = false, err != nil || time.Since(startTime) > setTimeout; err == nil {
-		counters.bytes, counters.hasSources = map[clustermap.BucketID]int64{}, report.HasSources
+		// A bucket whose ledger is newer than the call keeps what the replicas have reported.
+		maps.DeleteFunc(counters.bytes, func(bucket clustermap.BucketID, _ int64) bool { return q.ledgers[bucket] == nil })
+		counters.hasSources = report.HasSources
+		for _, bucket := range buckets {
+			counters.storeBytes(bucket, 0)
+		}
 		for _, counted := range report.Buckets {
-			counters.bytes[counted.Bucket] = counted.CountBytes()
+			counters.storeBytes(counted.Bucket, counted.CountBytes())
 		}
 	}
 }

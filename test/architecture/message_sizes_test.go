@@ -176,6 +176,7 @@ func listMessageRows() []messageRow {
 		{directory: "importer", names: "methodGetActivity", bound: scalars},
 		{directory: "throttle", names: "methodGetTotal methodGetShares methodGetPriority", bound: "a number for each set"},
 		{directory: "usage", names: "methodClaim methodRelease methodFlushTraffic", bound: scalars},
+		{directory: "usage", names: "methodReadReplicaCounters", bound: "an ID for each bucket"},
 		{directory: "node", names: "methodGetPeerMark", bound: scalars},
 		{directory: "rpc", names: "methodCount", bound: "no message"},
 		{directory: "s3api", names: "methodCopy", bound: "no message"},

@@ -97,3 +97,33 @@ func (l TrafficLedger) applyUpdate(update *TrafficUpdate) TrafficLedger {
 	}
 	return l
 }
+
+// ListMissingRows returns what l lacks of copied, which has earlier values of month. A row may occur more than once in it.
+func (l TrafficLedger) ListMissingRows(month string, copied []clustermap.TrafficRow) (missing []clustermap.TrafficRow) {
+	highest, surplusRequests := MonthTraffic{}, int64(0)
+	for _, row := range copied {
+		if highest[row.Bucket] == nil {
+			highest[row.Bucket] = map[string]clustermap.Traffic{}
+		}
+		if row.Requests > highest[row.Bucket][row.Principal].Requests {
+			highest[row.Bucket][row.Principal] = row.Traffic
+		}
+	}
+	for _, row := range highest.ListRows("") {
+		held := l.Months[month][row.Bucket][row.Principal]
+		if surplusRequests += row.Requests; row.Requests > held.Requests {
+			row.Traffic = clustermap.Traffic{Requests: row.Requests - held.Requests,
+				ReceivedBytes: max(row.ReceivedBytes-held.ReceivedBytes, 0), SentBytes: max(row.SentBytes-held.SentBytes, 0)}
+			missing = append(missing, row)
+		}
+	}
+	for _, row := range l.Months[month].ListRows("") {
+		surplusRequests -= row.Requests
+	}
+	// A full month may have the rows under clustermap.OtherTraffic, and a full ledger has dropped its oldest months.
+	isDropped := l.Months[month] == nil && len(l.Months) >= maxTrafficMonths && month < slices.Min(slices.Collect(maps.Keys(l.Months)))
+	if isDropped || l.Months[month].countRows() >= maxNamedRows && surplusRequests <= 0 {
+		return nil
+	}
+	return missing
+}
