@@ -57,7 +57,6 @@ func Open(filesystem FS) (*Drive, error) {
 	d.FS = d.WatchReads(filesystem)
 	d.failure, d.fail = context.WithCancelCause(context.Background())
 	d.continuity = NewContinuityMarker(d.FS, continuityName)
-	_ = d.continuity.Verify(true) // The next call repeats the comparison.
 	return d, nil
 }
 

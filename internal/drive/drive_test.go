@@ -163,6 +163,7 @@ func TestDriveNoticesThatACopyHasReplacedIt(t *testing.T) {
 			opened, err := drive.Open(filesystem)
 			require.NoError(t, err)
 			defer func() { require.NoError(t, opened.Close()) }()
+			opened.VerifyIdentity() // as a node does before it stores anything
 			require.NoError(t, os.CopyFS(image, os.DirFS(root)))
 			require.NoError(t, drive.WriteFile(opened, "new", 1, nil))
 			opened.VerifyIdentity()

@@ -299,6 +299,7 @@ func (d *localDrive) serveSet(opened *drive.Drive, assigned clustermap.Drive) {
 	}
 	defer d.endAttachment(attached)
 
+	opened.VerifyIdentity() // writes the first marker; drive.Open must not, because the node may still refuse the drive's format
 	if ssd := d.node.config.CatalogFS; ssd != nil {
 		marker := drive.NewContinuityMarker(ssd, getSSDMarkerName(opened.GetUUID()))
 		defer marker.Close()
