@@ -168,11 +168,11 @@ func (c *condition) holds(value *Value, principal *Principal, isDeny bool) bool 
 	}
 	// Without a set operator, a negated operator is the negation of "any value matches". Of tags whose
 	// keys differ only in letter case, none may lift a Deny or earn an Allow for another.
-	needsAll := c.isNegated
+	needsAll := c.isForAll || c.isNegated && !c.isForAny
 	if c.key == KeyRequestTag || c.key == KeyExistingTag {
 		needsAll = !isDeny
 	}
-	if c.isForAll || needsAll && !c.isForAny {
+	if needsAll {
 		return matchCount == len(value.Texts)
 	}
 	return matchCount > 0

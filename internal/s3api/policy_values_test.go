@@ -83,6 +83,8 @@ func TestTagKeyOfAConditionMatchesInAnyLetterCase(t *testing.T) {
 	runWithStorage(t, func(t *testing.T, g *testGateway) {
 		for name, statements := range map[string][]string{
 			"Allow":        {allowAllActions + `,'Condition':{'StringEquals':{'KEY/Class':'open'}}`},
+			"ForAnyValue":  {allowAllActions + `,'Condition':{'ForAnyValue:StringEquals':{'KEY/Class':'open'}}`},
+			"ForAllValues": {allowAllActions, denyEveryone + `'Action':'*','Condition':{'ForAllValues:StringEquals':{'KEY/Class':'closed'}}`},
 			"negated":      {allowAllActions + `,'Condition':{'StringNotEquals':{'KEY/Class':'closed'}}`},
 			"Deny":         {allowAllActions, denyEveryone + `'Action':'*','Condition':{'StringEquals':{'KEY/Class':'closed'}}`},
 			"negated Deny": {allowAllActions, denyEveryone + `'Action':'*','Condition':{'StringNotEquals':{'KEY/Class':'open'}}`},

@@ -8,7 +8,7 @@
 | So did the `NextVersionIdMarker` of an imported version. | Only a mirror's lookup refused the sequence of such a version. | From format 6, every bucket with external IDs does. |
 | `If-None-Match` with any ETag passed a write-once policy. An entry's ETag in DeleteObjects was no `s3:if-match`. | Both keys came from the raw headers. | They come from the `catalog.Conditions` that the owner decides. A write has `s3:if-none-match` only for the wildcard. |
 | `If-Match` confirmed guesses of a body that the key could not read. | No action was required. | `authorization.evaluate` requires `s3:GetObject` whenever the conditions compare an ETag, so no route can forget it. |
-| The tag `embargo` passed a Deny on `Embargo`. | Tag keys were compared exactly. | They match in any case. With several matches an Allow needs all and a Deny one; otherwise a second tag would earn an Allow for the first. |
+| The tag `embargo` passed a Deny on `Embargo`. | Tag keys were compared exactly. | They match in any case. With several matches an Allow needs all and a Deny one; otherwise a second tag would earn an Allow for the first. A model that read the fix found that `ForAnyValue` and `ForAllValues` bypassed this; they no longer do. |
 | A presigned PUT passed a Deny of `UNSIGNED-PAYLOAD`. | The value was the header. | It is the hash that the body's reader enforces. |
 | Parts were denied for an encryption header that nobody sent. | They were judged by the upload's key. | From format 6 the upload records what was asked for. |
 | Forged continuation tokens revealed a key below a common prefix by binary search. | A resume position was plain text. | From format 6 it is sealed with AES-GCM, bound to the bucket, prefix and delimiter. Signing would not do: the position itself can be a hidden key's name. |
