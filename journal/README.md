@@ -74,6 +74,7 @@ of writing; [docs/](../docs) describes the current product.
 | [audit-log](audit-log.md) | A log that never blocks a request, and where append keys are enforced |
 | [catalog-design](catalog-design.md) | Merged key operations, request IDs, counters and long histories |
 | [format-versions](format-versions.md) | Strict decoding, the cluster format version, and testing two releases |
+| [format-6](format-6.md) | The fixtures of 86652148, and the releases from which a rolling upgrade works |
 | [compaction](compaction.md) | An index of extents, record lists, and a year of churn |
 | [drive-scheduler](drive-scheduler.md) | Clients first on a hard disk; telling one from an SSD; hung drives |
 | [import](import.md) | Foreign version IDs, reconciling a live source, splitting its keys, and speed |
