@@ -60,7 +60,7 @@ func TestReceiptCoversOnlyAnEquivalentRecord(t *testing.T) {
 	}
 }
 
-func TestOnlyALaterRevisionWithoutABodySupersedesARecord(t *testing.T) {
+func TestReceiptSupersedesARecordOnlyByALaterRevisionWithoutABody(t *testing.T) {
 	key := (&record.Identity{Kind: record.KindVersion, Bucket: 1, Key: "key"}).AppendKey(nil)
 	encodeTiered := func(position uint64, modTime int64) record.Value {
 		return encodeChanged(func(r *record.Record) {

@@ -20,4 +20,4 @@ If the source's leader fails between them and the slot has a second source, that
 **Review.** Another model read the change, and found no fault.
 
 **Tests.** `TestSourceRemovesTheRecordsThatTheOwnerHasTiered`, `TestOwnerCountsARevisionWhoseReclaimWasInterrupted`, `TestVersionOfTwoSourcesIsCountedOnceWhileTheyReclaimIt`,
-and `TestOnlyALaterRevisionWithoutABodySupersedesARecord` with two mutations.
+and `TestReceiptSupersedesARecordOnlyByALaterRevisionWithoutABody` with two mutations.
