@@ -37,6 +37,7 @@ const (
 
 // siteRequest is a request between the sites, which a test can deliver at any time.
 type siteRequest struct {
+	host   string
 	route  string
 	header http.Header
 	body   []byte
@@ -50,6 +51,8 @@ type site struct {
 	isUnreachable atomic.Bool
 	receivedBytes atomic.Int64
 	receiver      atomic.Pointer[nodetest.Server] // nil selects the gateway
+	// badServer, unless nil, answers in place of the site at badHost.
+	badServer atomic.Pointer[serverFunc]
 
 	mutex     sync.Mutex
 	intercept func(siteRequest) error // an error replaces the delivery
@@ -88,8 +91,11 @@ func (s *site) setInterceptor(intercept func(siteRequest) error) {
 }
 
 func (s *site) RoundTrip(request *http.Request) (*http.Response, error) {
+	if serve := s.badServer.Load(); serve != nil && request.URL.Host == badHost {
+		return (*serve)(request)
+	}
 	body, err := io.ReadAll(request.Body)
-	received := siteRequest{strings.TrimPrefix(request.URL.Path, replication.PathPrefix), request.Header, body}
+	received := siteRequest{request.URL.Host, strings.TrimPrefix(request.URL.Path, replication.PathPrefix), request.Header, body}
 	s.mutex.Lock()
 	intercept := s.intercept
 	s.mutex.Unlock()
@@ -106,7 +112,7 @@ func (s *site) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 func (s *site) deliverRequest(received siteRequest) *httptest.ResponseRecorder {
-	request := httptest.NewRequest(http.MethodPost, "http://"+s.name+replication.PathPrefix+received.route, bytes.NewReader(received.body))
+	request := httptest.NewRequest(http.MethodPost, "http://"+received.host+replication.PathPrefix+received.route, bytes.NewReader(received.body))
 	request.Header = received.header.Clone()
 	return s.serveRequest(request)
 }

@@ -25,6 +25,16 @@ var ErrSiteUnavailable = errors.New("is unavailable")
 // errSiteRefuses marks a reply that the other site would repeat.
 var errSiteRefuses = errors.New("refuses")
 
+// otherServerError is an answer from a server that is no node of the site.
+type otherServerError struct{ error }
+
+func (e otherServerError) Unwrap() error { return e.error }
+
+// isURLFailure reports whether another URL of the site may succeed after err.
+func isURLFailure(err error) bool {
+	return errors.Is(err, ErrSiteUnavailable) || errors.As(err, new(otherServerError))
+}
+
 // siteClient sends requests to the nodes of one site, in turn. Every request may be repeated.
 type siteClient struct {
 	service *Service
@@ -77,21 +87,45 @@ func (s *Service) getSiteClient(clusterID string) (*siteClient, error) {
 	return c, nil
 }
 
-// selectURL returns the index of the next URL that has not failed recently, or else that of the next.
+// selectURL returns the index of the next URL that has answered since its last failure, or else that of the next.
 func (c *siteClient) selectURL() int {
+	if len(c.site.URLs) == 1 {
+		return 0
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for range len(c.site.URLs) + 1 {
-		if c.nextIndex = (c.nextIndex + 1) % len(c.site.URLs); c.urlFailures.GetRemainingPenalty(c.nextIndex, time.Now()) == 0 {
+		index := (c.nextIndex + 1) % len(c.site.URLs)
+		if c.nextIndex = index; !c.urlFailures.IsAvoidedUntilProbed(index, failedURLDelay, func() error { return c.probeURL(index) }) {
 			break
 		}
 	}
 	return c.nextIndex
 }
 
+// probeURL succeeds if a node of the site answers at the URL with index, even with a refusal.
+func (c *siteClient) probeURL(index int) error {
+	ctx, cancel := context.WithTimeout(c.service.ctx, failedURLDelay)
+	defer cancel()
+	body := []byte("{}") // describes no bucket
+	if _, err := c.sendToURL(ctx, index, routeDescribe, bytes.NewReader(body), int64(len(body)), auth.HashPayload(body)); isURLFailure(err) {
+		return err
+	}
+	return nil
+}
+
 // sendRequest sends a request to one node. digest is that of the signed part of body: see PathPrefix.
 func (c *siteClient) sendRequest(ctx context.Context, route string, body io.Reader, size int64, digest string) ([]byte, error) {
-	index := c.selectURL()
+	index, startTime := c.selectURL(), time.Now()
+	reply, err := c.sendToURL(ctx, index, route, body, size, digest)
+	// A caller that gives up early says nothing about the URL. One whose timeout is below the transport's still finds a silent node.
+	if isURLFailure(err) && (ctx.Err() == nil || time.Since(startTime) >= failedURLDelay) {
+		c.urlFailures.RecordFailure(index, failedURLDelay)
+	}
+	return reply, err
+}
+
+func (c *siteClient) sendToURL(ctx context.Context, index int, route string, body io.Reader, size int64, digest string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.site.URLs[index]+PathPrefix+route, body)
 	if err != nil {
 		return nil, err
@@ -103,11 +137,7 @@ func (c *siteClient) sendRequest(ctx context.Context, route string, body io.Read
 		digest = auth.UnsignedPayload
 	}
 	c.signer.Sign(request, digest, c.service.config.Now())
-	reply, err := c.readResponse(c.http.Do(request))
-	if errors.Is(err, ErrSiteUnavailable) && ctx.Err() == nil {
-		c.urlFailures.RecordFailure(index, failedURLDelay)
-	}
-	return reply, err
+	return c.readResponse(c.http.Do(request))
 }
 
 func (c *siteClient) readResponse(response *http.Response, err error) ([]byte, error) {
@@ -122,9 +152,13 @@ func (c *siteClient) readResponse(response *http.Response, err error) ([]byte, e
 	case response.StatusCode >= http.StatusInternalServerError:
 		return nil, fmt.Errorf("site %s %w: HTTP status %d: %.300q", c.site.Name, ErrSiteUnavailable, response.StatusCode, bytes.TrimSpace(reply))
 	case response.Header.Get(clusterHeader) == "":
-		return nil, fmt.Errorf("site %s answers with HTTP status %d, but not as a poolstore with format version 5", c.site.Name, response.StatusCode)
+		return nil, otherServerError{fmt.Errorf("site %s answers with HTTP status %d, but not as a poolstore with format version 5", c.site.Name, response.StatusCode)}
 	case response.StatusCode != http.StatusOK:
-		return nil, fmt.Errorf("site %s %w: %.1000s", c.site.Name, errSiteRefuses, bytes.TrimSpace(reply))
+		err = fmt.Errorf("site %s %w: %.1000s", c.site.Name, errSiteRefuses, bytes.TrimSpace(reply))
+		if c.site.ClusterID != "" && response.Header.Get(clusterHeader) != c.site.ClusterID {
+			err = otherServerError{err}
+		}
+		return nil, err
 	}
 	return reply, nil
 }
@@ -133,7 +167,7 @@ func (c *siteClient) readResponse(response *http.Response, err error) ([]byte, e
 func (c *siteClient) postBody(ctx context.Context, route string, body []byte) (reply []byte, err error) {
 	digest := auth.HashPayload(body)
 	for range min(len(c.site.URLs), 3) {
-		if reply, err = c.sendRequest(ctx, route, bytes.NewReader(body), int64(len(body)), digest); !errors.Is(err, ErrSiteUnavailable) {
+		if reply, err = c.sendRequest(ctx, route, bytes.NewReader(body), int64(len(body)), digest); !isURLFailure(err) || ctx.Err() != nil {
 			break
 		}
 	}

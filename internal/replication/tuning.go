@@ -40,7 +40,7 @@ const (
 	maxRequestBytes = 32 << 20
 	// maxReplyBytes covers the history of a key with several million versions.
 	maxReplyBytes = 512 << 20
-	// failedURLDelay is how long a site's URL is tried last after a failure.
+	// failedURLDelay is the interval and the timeout of the probes of a site's URL, which is tried last from a failure until it answers one.
 	failedURLDelay = 10 * time.Second
 	// streamIdleTimeout ends the receipt of a body that makes no progress. It outlasts a sender's failover.
 	streamIdleTimeout = time.Minute

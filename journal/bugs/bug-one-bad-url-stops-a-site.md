@@ -1,13 +1,17 @@
-# Open: one bad URL of three stops a site
+# One bad URL of three stopped a site
 
-**Found by** models that tested two sites on real processes. The causes, all in `replication/site_client.go`, come from reading.
+**Fixed, except for one stall of 60 s when a node falls silent.**
 
-| How it shows | Cause | Intended fix |
-|---|---|---|
-| One paused node stops all replication for 60 of every 70 s. | A request waits 60 s for its response. After a penalty of 10 s, the URL gets real requests again. | Send requests only to URLs that have just answered, as [an import does](bug-import-waits-for-a-silent-url.md). |
-| PutBucketReplication with a timeout below 60 s never succeeds. | A caller's timeout records no failure, and the remaining attempts move the round robin back to the silent URL. | Stop when the context has ended. |
-| A URL that leads to another server fails every comparison, and a scan stays at 0 keys. | Its 4xx is not `ErrSiteUnavailable`, so it causes no penalty and no retry. | Treat every answer without the expected cluster ID as unavailable. |
+**Found by** models that tested two sites on real processes. The causes were in `replication/site_client.go`.
 
-**The rule to build.** One choice among URLs, for sites, import sources and the CLI.
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| One paused node stopped all replication for 60 of every 70 s. | After a penalty of 10 s, the URL got real requests again. | A URL that has failed is tried last until it answers a probe. | `TestSilentURLGetsNoMessageUntilItAnswers` |
+| PutBucketReplication with a timeout below 60 s never succeeded. | A caller's timeout recorded no failure, and the remaining attempts moved the round robin back to the silent URL. | The attempts stop with the context, and a request that is given up after 10 s counts as a failure. | `TestPairingThatTimesOutOnASilentURLSucceedsWhenRepeated` |
+| A URL that led to another server failed every comparison, and a scan stayed at 0 keys. | Its 4xx caused no penalty and no retry. | An answer without the site's cluster ID is a failure of its URL. | `TestURLOfAnotherServerIsSkipped` |
 
-**Tests.** [Known issues](../../docs/known-issues.md#stalled-background-work) names them.
+**Cost.** While it has requests for the site, each node probes a failed URL every 10 s.
+
+**What stays open.** Until the first request to a silent node has timed out after 60 s, that URL still gets its turns, and the keys of those requests wait.
+The intended fix is to send only to URLs that have just answered, as [an import does](bug-import-waits-for-a-silent-url.md), and to repeat a request elsewhere once its URL fails a probe.
+Cancelling by probe alone was rejected on paper: on a saturated link it would cancel every long stream. Expected to fail: `TestKnownIssueSilentURLStallsReplicationUntilItsFirstTimeout`.
