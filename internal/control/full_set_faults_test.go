@@ -16,6 +16,7 @@ import (
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
@@ -105,6 +106,16 @@ func TestStreamedPutStoresNothingAndCanBeRepeatedWhenItsSetFills(t *testing.T) {
 		require.Equal(t, http.StatusNotFound, c.GetGateway().SendS3Request(http.MethodHead, largePath, nil).Code)
 		require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, largePath, c.Objects[largePath]).Code)
 		c.RequireObjectsReadable()
+	})
+}
+
+func TestKnownIssueStreamedPutDoesNotContinueInAnotherSet(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		var violation error
+		if response := putWhileDrivesFill(c, generateStreamedBody(), 3); response.Code != http.StatusOK {
+			violation = fmt.Errorf("the PUT got status %d while another pool had room", response.Code)
+		}
+		knownissue.ExpectFailure(t, "bug-set-fills-during-upload.md", violation)
 	})
 }
 

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"path"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
 
@@ -48,21 +50,41 @@ func TestReplicaWithoutReserveOrFreeSpaceKeepsItsFilesUntilAnOperatorRemovesThem
 }
 
 // A voter lacks room for a snapshot if its SSD is smaller than its peers', or was filled from outside.
+// restartVoterWithoutRoomForASnapshot returns a voter that needs a snapshot, which fits only in place of the catalog in directory.
+func restartVoterWithoutRoomForASnapshot(c *nodetest.Cluster) (lagging *nodetest.Server, directory string) {
+	lagging = c.Servers[2]
+	c.CrashServers(lagging)
+	writeUntilLogIsTruncated(c)
+	directory = path.Dir(path.Dir(nodetest.ListCatalogFiles(lagging, "/log/")[0]))
+	var isFormerCatalogRemoved atomic.Bool
+	lagging.SSD.SetFaultHook(func(operation drivetest.Operation, name string) error {
+		isFormerCatalogRemoved.CompareAndSwap(false, strings.Contains(name, ".removed-"))
+		if operation == drivetest.OperationWrite && strings.Contains(name, "/restore/") && !isFormerCatalogRemoved.Load() {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	c.StartServers(lagging)
+	return lagging, directory
+}
+
+func TestKnownIssueVoterWithoutRoomForASnapshotStaysStopped(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		restartVoterWithoutRoomForASnapshot(c)
+		time.Sleep(2 * time.Minute)
+		var violation error
+		for _, problem := range c.GetStatus().ProblemDetails {
+			if problem.Kind == fault.KindCatalogStopped {
+				violation = errors.New("the replica is still stopped after 2 minutes")
+			}
+		}
+		knownissue.ExpectFailure(t, "bug-snapshot-needs-room-for-two-catalogs.md", violation)
+	})
+}
+
 func TestVoterWithoutRoomForASnapshotRecoversByTheAdviceOfStatus(t *testing.T) {
 	nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
-		lagging := c.Servers[2]
-		c.CrashServers(lagging)
-		writeUntilLogIsTruncated(c)
-		directory := path.Dir(path.Dir(nodetest.ListCatalogFiles(lagging, "/log/")[0]))
-		var isFormerCatalogRemoved atomic.Bool
-		lagging.SSD.SetFaultHook(func(operation drivetest.Operation, name string) error {
-			isFormerCatalogRemoved.CompareAndSwap(false, strings.Contains(name, ".removed-"))
-			if operation == drivetest.OperationWrite && strings.Contains(name, "/restore/") && !isFormerCatalogRemoved.Load() {
-				return syscall.ENOSPC
-			}
-			return nil
-		})
-		c.StartServers(lagging)
+		lagging, directory := restartVoterWithoutRoomForASnapshot(c)
 		require.Contains(t, c.WaitForProblem(fault.KindCatalogStopped).Remedy, "move the directory "+directory)
 
 		c.CrashServers(lagging)

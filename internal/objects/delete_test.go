@@ -13,6 +13,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
 
@@ -40,6 +41,28 @@ func TestConcurrentBatchDeletesShareABoundedNumberOfGoroutines(t *testing.T) {
 		c.Network.Resume(rpctest.GetAddress(c.Gateway.ID))
 		batches.Wait()
 		require.Less(t, addedCount, 5000)
+	})
+}
+
+// A flood of batches is too large for a test, so the slots that they would share are taken beforehand.
+func TestKnownIssueBatchDeleteInAnOverloadOutlastsItsClient(t *testing.T) {
+	const clientTimeout = time.Minute
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		c.putObject("key", nil)
+		requests := make([]catalog.DeleteRequest, 1000)
+		for index := range requests {
+			requests[index].Target = newTarget(fmt.Sprint("key-", index))
+		}
+		c.OccupySharedDeleteSlots()
+		c.Network.SetLinkConditions(rpctest.GetAddress(c.Gateway.ID), rpctest.GetAddress(c.WaitForLeader(1).ID), rpctest.Conditions{Delay: 200 * time.Millisecond})
+		startTime := time.Now()
+		c.DeleteVersions(t.Context(), requests) // A refusal in time is correct.
+		var violation error
+		if duration := time.Since(startTime); duration > clientTimeout {
+			violation = fmt.Errorf("a batch of %d keys got its answer after %v", len(requests), duration)
+		}
+		knownissue.ExpectFailure(t, "bug-requests-are-not-admitted-by-cost.md", violation)
 	})
 }
 

@@ -3,6 +3,7 @@ package replication_test
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/md5"
 	"encoding/xml"
 	"fmt"
@@ -53,6 +54,8 @@ type site struct {
 	receiver      atomic.Pointer[nodetest.Server] // nil selects the gateway
 	// badServer, unless nil, answers in place of the site at badHost.
 	badServer atomic.Pointer[serverFunc]
+	// responseTimeout, unless zero, cancels a request that the site is still serving.
+	responseTimeout atomic.Int64
 
 	mutex     sync.Mutex
 	intercept func(siteRequest) error // an error replaces the delivery
@@ -114,6 +117,11 @@ func (s *site) RoundTrip(request *http.Request) (*http.Response, error) {
 func (s *site) deliverRequest(received siteRequest) *httptest.ResponseRecorder {
 	request := httptest.NewRequest(http.MethodPost, "http://"+received.host+replication.PathPrefix+received.route, bytes.NewReader(received.body))
 	request.Header = received.header.Clone()
+	if timeout := time.Duration(s.responseTimeout.Load()); timeout > 0 {
+		ctx, cancel := context.WithTimeout(request.Context(), timeout)
+		defer cancel()
+		request = request.WithContext(ctx)
+	}
 	return s.serveRequest(request)
 }
 

@@ -12,6 +12,9 @@ func (t *Transport) BackdateLastTick(duration time.Duration) {
 	lastTickTime.Store(new(lastTickTime.Load().Add(-duration)))
 }
 
+// AddActiveBytes gives the transport the state that it has while its handlers hold further requests of byteCount bytes.
+func (t *Transport) AddActiveBytes(byteCount int64) { t.activeBytes.Add(byteCount) }
+
 // The tests of package rpc_test call these.
 func (t *Transport) CallThroughRelay(relay, node clustermap.NodeID, method Method, callback Callback, parts ...[]byte) {
 	t.callThroughRelay(relay, node, method, callback, parts...)

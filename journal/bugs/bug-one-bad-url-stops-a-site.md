@@ -12,6 +12,8 @@
 
 **Cost.** While it has requests for the site, each node probes a failed URL every 10 s.
 
+Another model read the fix, and found no defect. It noted that another cluster's refusal in the last attempt hides an earlier timeout, as any refusal did before; a pairing then asks the site for its state.
+
 **What stays open.** Until the first request to a silent node has timed out after 60 s, that URL still gets its turns, and the keys of those requests wait.
 The intended fix is to send only to URLs that have just answered, as [an import does](bug-import-waits-for-a-silent-url.md), and to repeat a request elsewhere once its URL fails a probe.
 Cancelling by probe alone was rejected on paper: on a saturated link it would cancel every long stream. Expected to fail: `TestKnownIssueSilentURLStallsReplicationUntilItsFirstTimeout`.

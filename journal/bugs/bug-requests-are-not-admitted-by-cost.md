@@ -15,4 +15,5 @@
 
 **The rule to build.** Every request is admitted by its cost, at the gateway and at the leader, and has a deadline. Overload ends when the load falls.
 
-**Tests.** [Known issues](../../docs/known-issues.md#overload) names them.
+**Tests.** [Known issues](../../docs/known-issues.md#overload) names them. They count scans, bytes or simulated time, at a small size. Those of uploads and batch deletes start from the state that a flood leaves in the transport or in the delete slots, so
+a fix in another layer must move them there. The delimiter's test has no reclaimer: a source now removes deleted versions in every state of a run, and the 107 s were measured before that.

@@ -1,4 +1,4 @@
-# Accepted: a streamed PUT gets 503 if its set fills meanwhile
+# Open: a streamed PUT gets 503 if its set fills meanwhile
 
 **Found by** a model reading the journal.
 
@@ -12,6 +12,4 @@ its writes from memory, so after more than m of them have failed one, those byte
 
 **Tried.** Allocating the claimed space also on an SSD with ample room. The test still got 503 in 3 of 3 runs. A drive also holds at most 512 MiB for all claims, and nothing for a body of unknown size.
 
-**Test.** `TestStreamedPutContinuesInAnotherSetWhenItsSetFills`, an expected failure.
-
-**Accepted,** not fixed. [Guarantees](../../docs/guarantees.md#fault-model) states the behaviour, and `TestStreamedPutStoresNothingAndCanBeRepeatedWhenItsSetFills` replaces the expected failure.
+**Tests.** `TestKnownIssueStreamedPutDoesNotContinueInAnotherSet` is expected to fail. `TestStreamedPutStoresNothingAndCanBeRepeatedWhenItsSetFills` asserts what [Guarantees](../../docs/guarantees.md#fault-model) states.

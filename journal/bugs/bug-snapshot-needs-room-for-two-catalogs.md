@@ -14,4 +14,4 @@ The leader would have to tell it the snapshot's size, which was not built.
 
 **Fix.** The reserve now holds room for a second copy, and a set is full without it: see [catalog-space](../catalog-space.md#room-for-a-second-copy).
 
-**Tests.** `TestVoterOfAFullSetHasRoomForASnapshot` failed 3 of 3 runs before. `TestVoterWithoutRoomForASnapshotRecoversByTheAdviceOfStatus` covers an SSD that is smaller than its peers'.
+**Tests.** `TestVoterOfAFullSetHasRoomForASnapshot` failed 3 of 3 runs before. `TestVoterWithoutRoomForASnapshotRecoversByTheAdviceOfStatus` covers an SSD that is smaller than its peers'. That such a voter needs an operator is open: `TestKnownIssueVoterWithoutRoomForASnapshotStaysStopped`.

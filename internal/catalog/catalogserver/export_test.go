@@ -55,6 +55,9 @@ func (s *Server) BlockEvaluations(ctx context.Context, ordinals ...int64) {
 	}
 }
 
+// DisableCache evicts every cached block, and caches no other until enable is called.
+func (s *Server) DisableCache() (enable func()) { return s.cache.Reserve(2 * SmallCacheBytes) }
+
 // SkipPositions advances the position as count commands would.
 func (s *Set) SkipPositions(count uint64) error { return s.skipPositions(s.ctx, count) }
 
