@@ -60,7 +60,6 @@ func (a *Agent) changeBucket(
 		request.Attempt = sdkattempt.GetAttempt(ctx)
 		if a.GetMap().GetFormatVersion() >= clustermap.FormatVersion6 {
 			request.Write = sdkattempt.GetWrite(ctx)
-			request.Write.AddPause(a.config.Transport.GetPauseSince(request.Write.ArrivalTime))
 		}
 	}
 	if err := a.authorizeBucketChange(ctx, &request); err != nil {

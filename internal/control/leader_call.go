@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/control/internal/phrase"
+	"github.com/poolstore/poolstore/internal/control/internal/controlstate"
 	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/socket"
 )
@@ -176,6 +177,10 @@ func retryOnLeader[Reply any](
 			if method == methodExecute {
 				if err := socket.CheckClient(ctx); err != nil {
 					return reply, fmt.Errorf("%w: %w", failure, err)
+				}
+				if change, isChange := request.(controlstate.LeaderRequest); isChange && !change.Write.IsZero() {
+					change.Write.AddOutage(a.config.Transport.GetOutageSince(change.Write.ArrivalTime))
+					request = change
 				}
 			}
 			reply, err = callWhileLeading[Reply](ctx, a, address, method, request)

@@ -54,6 +54,13 @@ func (t *processTable) isKnown(node clustermap.NodeID, incarnation uint64) bool 
 	return current != nil && current.incarnation == incarnation || slices.Contains(t.superseded[node], incarnation)
 }
 
+// hasRestarted reports whether node has connected as a new process after sequence.
+func (t *processTable) hasRestarted(node clustermap.NodeID, sequence uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.superseded[node]) > 0 && t.current[node].sequence > sequence
+}
+
 // admitProcess makes incarnation the current one of node. startSequence is t.sequence before the handshake.
 // It returns nil for the incarnation zero, which a probe states.
 func (t *processTable) admitProcess(node clustermap.NodeID, incarnation, startSequence uint64) (*peerProcess, error) {

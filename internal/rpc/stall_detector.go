@@ -58,8 +58,8 @@ func (t *Transport) GetRecentPause() (waitDuration, drainDuration time.Duration)
 	return 0, 0
 }
 
-// GetPauseSince returns how much of the process's last pause has followed startTime.
-func (t *Transport) GetPauseSince(startTime time.Time) time.Duration {
+// getPauseSince returns how much of the process's last pause has followed startTime.
+func (t *Transport) getPauseSince(startTime time.Time) time.Duration {
 	d := &t.stalls
 	pauseStart, pauseEnd := d.lastTickTime.Load(), time.Now()
 	if pauseStart == nil || pauseEnd.Sub(*pauseStart) <= maxTickInterval {

@@ -65,6 +65,8 @@ type Transport struct {
 	losses   lossDetector
 	faults   *fault.Registry
 
+	isolation isolationDetector
+
 	startTime      time.Time
 	incarnation    uint64 // random, and never zero
 	processes      processTable
@@ -251,6 +253,7 @@ func (t *Transport) monitorConnections() {
 			return
 		}
 		t.stalls.recordTick()
+		t.isolation.recordTick(t)
 		for client := range t.iterateClients {
 			client.checkSilence()
 		}

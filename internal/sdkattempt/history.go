@@ -28,6 +28,8 @@ const (
 	retryPeriod = 30 * time.Second
 	// maxSearchDuration is how long a gateway needs to find a new leader, or a way around a failed link.
 	maxSearchDuration = 2 * time.Second
+	// maxClusterWait is how long an upload can wait for admission and the disks. The shortest default timeout of an SDK is 30 s.
+	maxClusterWait = 24 * time.Second
 	// generationLength makes the latest writes take at most 16 MiB.
 	generationLength = 100_000
 )
@@ -111,9 +113,9 @@ func (h *History) Admit(subject uint64, w *Write, stored StoredChange, now time.
 	key, arrival, age := subject^w.Client, w.ArrivalTime.Sub(h.startTime), now.Sub(w.ArrivalTime)
 	latest, isKnown := h.latest.get(key)
 	// A wait for a leader or for the disks delays the writes of waiting clients too, and releases them in any order. So only the
-	// time counts in which the body was missing, or in which the gateway was cut off from this leader.
+	// time counts in which the body was missing or the gateway was paused or cut off, and the time beyond maxClusterWait.
 	cutOffDuration := arrival + w.SearchEnd - max(arrival+w.SearchStart, h.takeoverTime) - maxSearchDuration
-	ownAge := w.BodyWait + max(0, cutOffDuration)
+	ownAge := max(w.BodyWait+max(0, cutOffDuration), age-maxClusterWait)
 	isOvertaken, needsStoredChange := isKnown && latest.overtakes(w, arrival, ownAge), false
 	if delay := max(w.Pause, w.Delay); !isOvertaken && ownAge+delay > MaxOvertakingAge && arrival-delay < h.completeSince &&
 		(!isKnown || latest.admission < h.completeSince) {

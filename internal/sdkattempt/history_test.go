@@ -51,6 +51,15 @@ func TestOnlyAWaitForTheBodyOrACutOffGatewayMakesAWriteLate(t *testing.T) {
 	}
 }
 
+func TestEveryWaitThatOutlastsAClientsDefaultTimeoutMakesAWriteLate(t *testing.T) {
+	arrivalTime := time.Unix(1_800_000_000, 0)
+	for age, expected := range map[time.Duration]error{maxClusterWait: nil, 30 * time.Second: ErrOvertaken} {
+		history, now := NewHistory(arrivalTime.Add(-time.Hour)), arrivalTime.Add(age)
+		require.NoError(t, history.Admit(0, &Write{Client: 1, RequestID: 2, ArrivalTime: now}, StoredChange{}, now))
+		require.ErrorIs(t, history.Admit(0, &Write{Client: 1, ArrivalTime: arrivalTime}, StoredChange{}, now), expected, age)
+	}
+}
+
 func FuzzReadWrite(f *testing.F) {
 	now := time.Unix(1_800_000_000, 0)
 	f.Add((&Write{1, 2, 3, 4, now.Add(-time.Second), time.Minute, 5, 6, 7, 8}).AppendTo(nil, now))

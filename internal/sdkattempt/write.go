@@ -24,7 +24,7 @@ type Write struct {
 	Pause time.Duration
 	// Delay is how long before ArrivalTime a request with a SigningTime may have been sent, by ClockOffsets.
 	Delay time.Duration
-	// BodyWait is how long the gateway has waited for the bytes of the body, or was paused after ArrivalTime.
+	// BodyWait is how long the gateway has waited for the bytes of the body, or was paused or cut off after ArrivalTime.
 	BodyWait time.Duration
 	// The gateway has tried in vain to reach a leader from SearchStart until SearchEnd. Both count from ArrivalTime.
 	SearchStart, SearchEnd time.Duration
@@ -33,8 +33,8 @@ type Write struct {
 // IsZero reports whether no client has sent the write.
 func (w *Write) IsZero() bool { return w.Client == 0 }
 
-// AddPause records a pause of the gateway after ArrivalTime, which may have been a part of its wait for the body.
-func (w *Write) AddPause(duration time.Duration) { w.BodyWait = max(w.BodyWait, duration) }
+// AddOutage records that the gateway was paused or cut off after ArrivalTime, which may have been a part of its wait for the body.
+func (w *Write) AddOutage(duration time.Duration) { w.BodyWait = max(w.BodyWait, duration) }
 
 // AppendTo appends the encoding of w: is-set [client(8) content(8) request-id(8) signing-time elapsed pause delay body-wait search-start search-end].
 // elapsed is the time from w.ArrivalTime to now, so the clocks of two nodes are never compared.

@@ -383,10 +383,14 @@ func (c *router) attemptKeyCall(
 		request = origin.AppendTo(attempt.AppendTo(request))
 		request[0] = catalog.RequestVersionWithConfirmation
 	}
+	var onTimeSince time.Time // zero unless the request describes a client's write that nothing has held up
 	if !isRead && !call.write.IsZero() && format >= clustermap.FormatVersion6 {
 		write, now := call.write, time.Now()
 		write.SearchEnd = now.Sub(write.ArrivalTime)
-		write.AddPause(c.transport.GetPauseSince(write.ArrivalTime))
+		write.AddOutage(c.transport.GetOutageSince(write.ArrivalTime))
+		if write.BodyWait <= sdkattempt.MaxOvertakingAge {
+			onTimeSince = now
+		}
 		request = write.AppendTo(request, now)
 		request[0] = catalog.RequestVersionWithWrite
 	}
@@ -395,7 +399,7 @@ func (c *router) attemptKeyCall(
 	reply, err := route.callLeader(ctx, leaderCall{rpc.ClassInteractive, catalog.MethodKeyOperation, isRead}, request,
 		call.body.Data)
 	if err == nil && hasConfirmations {
-		reply, err = route.confirmWhileQueued(ctx, reply)
+		reply, err = route.confirmWhileQueued(ctx, reply, onTimeSince)
 	}
 	switch {
 	case err == nil && len(reply) >= revisionBytes+positionBytes:
