@@ -93,11 +93,21 @@ func checkAvailability(h *history) (found violations) {
 		for id, set := range sets {
 			isExcused = isExcused || !set.toleratesFaults(hasUnplannedFault) && (len(blamedSets) == 0 || slices.Contains(blamedSets, id))
 		}
-		if !isExcused {
+		if !isExcused && !h.provesOvertaken(o) {
 			found.addf("unavailable", o.Key, "with the faulty nodes %v: %s", slices.Sorted(maps.Keys(isFaulty)), o)
 		}
 	}
 	return found
+}
+
+// provesOvertaken reports whether o has the one refusal that the guarantees allow for a waiting client: it has taken over a second,
+// and a write of its key that was signed no earlier has begun meanwhile. All recorded writes have one principal and address.
+func (h *history) provesOvertaken(o *operation) bool {
+	const second = 1_000_000 // microseconds, and the resolution of a signing time
+	return o.isRefusedAsOvertaken() && o.End-o.Start > second && slices.ContainsFunc(h.operations, func(later *operation) bool {
+		return later.Key == o.Key && later.IsReplica == o.IsReplica && later.isWrite() && !later.IsUnsent && !later.isRefusedAsOvertaken() &&
+			later.Start/second >= o.Start/second && later.Start <= o.End && later.End >= o.Start
+	})
 }
 
 // checkCoverage requires that each of requiredFaults began during a move in every phase. It judges the test, not the cluster.

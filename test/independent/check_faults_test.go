@@ -41,6 +41,27 @@ func TestFailureNeedsAFaultOfItsNodeOrOfMoreNodesThanTheParity(t *testing.T) {
 	}
 }
 
+func TestRefusalAsOvertakenNeedsASlowWriteAndALaterOneOfItsKey(t *testing.T) {
+	const second = 1_000_000
+	for name, test := range map[string]struct {
+		change     func(refused, later *operation)
+		isExpected bool
+	}{
+		"overtaken":      {func(_, _ *operation) {}, true},
+		"other error":    {func(refused, _ *operation) { refused.Message = "timeout" }, false},
+		"fast":           {func(refused, later *operation) { refused.End, later.Start = 11*second, 11*second-1 }, false},
+		"other key":      {func(_, later *operation) { later.Key = "b/other" }, false},
+		"read":           {func(_, later *operation) { later.Kind = kindGet }, false},
+		"signed earlier": {func(_, later *operation) { later.Start = 9 * second }, false},
+		"afterwards":     {func(_, later *operation) { later.Start, later.End = 15*second, 16*second }, false},
+	} {
+		refused := &operation{Kind: kindPut, Key: "b/key", Start: 10 * second, End: 14 * second, Status: 503, Message: overtakenMessage}
+		later := &operation{Kind: kindPut, Key: "b/key", Start: 12 * second, End: 13 * second, Status: 200}
+		test.change(refused, later)
+		require.Equal(t, test.isExpected, len(checkAvailability(&history{operations: []*operation{refused, later}})) == 0, name)
+	}
+}
+
 func TestOnlyFaultsDuringMovesAreCounted(t *testing.T) {
 	f := &fixture{command: map[string]*command{}}
 	addFault := func(fault string) { f.marks = append(f.marks, &outageMark{Fault: fault, Time: f.advanceTime()}) }

@@ -197,6 +197,7 @@ func TestEachWrongReplyIsFound(t *testing.T) {
 		{"not-linearizable", "repeated delete", func(o *operation) { o.Received.IsMarker = true }},
 		{"not-linearizable", "add marker", func(o *operation) { o.Received.IsMarker = false }},
 		{"unexpected-version", "unknown put", func(o *operation) { o.IsUnsent = true }},
+		{"unexpected-version", "unknown put", func(o *operation) { o.Message = overtakenMessage }},
 		{"body", "get", func(o *operation) { o.BodyCRC++ }},
 		{"metadata", "get", func(o *operation) { o.Headers = "" }},
 		{"etag", "put", func(o *operation) { o.Received.ETag = "other" }},

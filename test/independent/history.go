@@ -127,9 +127,16 @@ func (o *operation) isUpdate() bool {
 // isFailure reports whether o got no answer or an incomplete one.
 func (o *operation) isFailure() bool { return o.isUnknown() || o.isSuccess() && o.Error != "" }
 
+const overtakenMessage = "its client may have sent a later write since"
+
+// isRefusedAsOvertaken reports whether o is a write that the cluster has taken for an abandoned one. It must have had no effect.
+func (o *operation) isRefusedAsOvertaken() bool {
+	return o.isWrite() && o.isUnknown() && strings.Contains(o.Message, overtakenMessage)
+}
+
 // mayHaveApplied reports whether o is a write that was acknowledged or has an unknown outcome.
 func (o *operation) mayHaveApplied() bool {
-	return o.isWrite() && !o.IsUnsent && (o.isSuccess() || o.isUnknown())
+	return o.isWrite() && !o.IsUnsent && !o.isRefusedAsOvertaken() && (o.isSuccess() || o.isUnknown())
 }
 
 // getDeadline returns the latest time at which o can have taken effect.

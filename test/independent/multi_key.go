@@ -76,10 +76,10 @@ func (w *workload) deleteBatch(first *keyState, endpoint string) {
 
 // deleteResult is a Deleted or an Error element of a reply to DeleteObjects.
 type deleteResult struct {
-	Key, Code string
-	VersionID string `xml:"VersionId"`
-	IsMarker  bool   `xml:"DeleteMarker"`
-	MarkerID  string `xml:"DeleteMarkerVersionId"`
+	Key, Code, Message string
+	VersionID          string `xml:"VersionId"`
+	IsMarker           bool   `xml:"DeleteMarker"`
+	MarkerID           string `xml:"DeleteMarkerVersionId"`
 }
 
 // executeDeletes sends deletes, which have distinct keys, in one request and records each with its own result.
@@ -113,7 +113,7 @@ func (c *client) executeDeletes(endpoint, bucket string, deletes []*operation) {
 			o.Error = "the reply omits this key"
 		}
 		if o.isSuccess() && slices.Contains([]string{"ServiceUnavailable", "SlowDown", "InternalError"}, o.Error) {
-			o.Status = http.StatusServiceUnavailable
+			o.Status, o.Message = http.StatusServiceUnavailable, reply.Results[index].Message
 		} else if o.isSuccess() && o.Error == "AccessDenied" {
 			o.Status = http.StatusForbidden
 		} else if o.isSuccess() && o.Error == "InvalidBucketState" {

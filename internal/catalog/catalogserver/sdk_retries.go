@@ -49,28 +49,35 @@ func (q *keyRequest) checkAttemptAtSources(sources []clustermap.Source, epoch cl
 func (q *keyRequest) writeWithStoredChange() {
 	now := q.set.server.config.Now()
 	q.storedChange = sdkattempt.StoredChange{ReadTime: now, Time: now}
-	if changeTime, isKnown := q.readChangeTime(); isKnown {
+	changeTime, isKnown, err := q.readChangeTime()
+	if err != nil { // That is no evidence of a later write, and the gateway sends this one again.
+		q.finish(nil, fmt.Errorf("%w: read the key's last change: %v", catalog.ErrUnavailable, err))
+		return
+	}
+	if isKnown {
 		q.storedChange.Time = changeTime
 	}
 	q.proposeWrite()
 }
 
-func (q *keyRequest) readChangeTime() (changeTime time.Time, isKnown bool) {
+func (q *keyRequest) readChangeTime() (changeTime time.Time, isKnown bool, _ error) {
 	request := catalog.GetRequest{Target: catalog.Target{Bucket: q.Header.Bucket, Key: q.Header.Key}, AllowsPlaceholder: true}
 	switch q.Op {
 	case catalog.OpPutPart: // CompleteMultipartUpload compares each part's ETag
-		return time.Time{}, true
+		return time.Time{}, true, nil
 	case catalog.OpUpdateVersion:
 		request.Version = catalog.ReadSelector(codec.NewReader(q.Header.Payload))
 	}
 	ctx, cancel := context.WithTimeout(q.set.ctx, lateWriteReadTimeout)
 	defer cancel()
 	version, err := q.set.server.config.Client.ReadVersion(ctx, &request)
-	if err != nil {
-		return time.Time{}, errors.Is(err, catalog.ErrNoSuchKey) || errors.Is(err, catalog.ErrNoSuchVersion)
+	if errors.Is(err, catalog.ErrUnavailable) || errors.Is(err, catalog.ErrOverloaded) || errors.Is(err, context.DeadlineExceeded) {
+		return time.Time{}, false, err
+	} else if err != nil {
+		return time.Time{}, errors.Is(err, catalog.ErrNoSuchKey) || errors.Is(err, catalog.ErrNoSuchVersion), nil
 	}
 	// A change of the tags, the retention or the legal hold stores no time.
-	return time.Unix(0, version.ModTime), q.Op != catalog.OpUpdateVersion || version.Revision.IsZero()
+	return time.Unix(0, version.ModTime), q.Op != catalog.OpUpdateVersion || version.Revision.IsZero(), nil
 }
 
 type retryCopyName struct {

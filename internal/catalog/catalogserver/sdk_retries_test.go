@@ -256,3 +256,17 @@ func TestWriteOfAGatewayThatWasCutOffDoesNotFollowItsClientsLaterOne(t *testing.
 		require.ErrorIs(t, <-result, sdkattempt.ErrOvertaken)
 	})
 }
+
+func TestFailedReadOfTheKeysLastChangeDoesNotMakeAWriteOvertaken(t *testing.T) {
+	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
+		f.putVersion("key", "first")
+		time.Sleep(time.Second)
+		write := &sdkattempt.Write{Client: 1, ArrivalTime: time.Now(), BodyWait: 2 * time.Second}
+		time.Sleep(write.BodyWait)
+		f.HandOff(catalogtest.GetAllSlots(), 2)
+		f.pauseSet(1)
+		time.AfterFunc(5*time.Second, f.Network.Heal)
+		_, err := f.client.PutVersion(sdkattempt.WithWrite(t.Context(), write), newPutRequest("key", "second"))
+		require.NoError(t, err)
+	})
+}
