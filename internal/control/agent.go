@@ -35,17 +35,17 @@ type Agent struct {
 	store          viewStore
 	undecidedTimer *time.Timer
 
-	nodeID         atomic.Uint32
-	view           atomic.Pointer[viewState]
-	undecided      atomic.Pointer[undecidedSlots]
-	undecidedTime  atomic.Pointer[time.Time] // at which undecidedTimer is due
-	lastActivation atomic.Pointer[activationSighting]
-	leaderAddress  atomic.Pointer[string]
-	isClusterFull  atomic.Bool // as the leader last reported
-	isStopping     atomic.Bool
-	changed        broadcaster
-	services       Services      // set before joined is closed
-	joined         chan struct{} // closed once OnJoin has succeeded
+	nodeID        atomic.Uint32
+	view          atomic.Pointer[viewState]
+	undecided     atomic.Pointer[undecidedSlots]
+	undecidedTime atomic.Pointer[time.Time]            // at which undecidedTimer is due
+	activations   atomic.Pointer[[]activationSighting] // oldest first
+	leaderAddress atomic.Pointer[string]
+	isClusterFull atomic.Bool // as the leader last reported
+	isStopping    atomic.Bool
+	changed       broadcaster
+	services      Services      // set before joined is closed
+	joined        chan struct{} // closed once OnJoin has succeeded
 
 	diversionCalls singleflight.Group
 	driveCalls     singleflight.Group

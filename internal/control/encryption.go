@@ -49,12 +49,28 @@ type activationSighting struct {
 	settings  *settings.Settings
 }
 
+// maxActivationSightings is how many activations an upload can span. Each keeps a revision of the settings in memory.
+const maxActivationSightings = 16
+
+// recordActivation keeps the latest sighting of each activation. Only the refresher calls it.
+func (a *Agent) recordActivation(sighting activationSighting) {
+	var kept []activationSighting
+	if known := a.activations.Load(); known != nil {
+		kept = slices.DeleteFunc(slices.Clone(*known), func(earlier activationSighting) bool {
+			return earlier.settings.GetPendingRevision() == sighting.settings.GetPendingRevision()
+		})
+	}
+	a.activations.Store(new(append(kept[max(0, len(kept)+1-maxActivationSightings):], sighting)))
+}
+
 // MayUsePreviousKey reports whether a request that arrived at arrivalTime precedes the end of the activation that has replaced
 // the generation id of choice. If not, the node had missed that activation, and an operator may have been told that it was complete.
 func (a *Agent) MayUsePreviousKey(ctx context.Context, arrivalTime time.Time, choice clustermap.EncryptionChoice, id record.KeyID) bool {
 	isSighted := func() bool {
-		sighting := a.lastActivation.Load()
-		return sighting != nil && !sighting.startTime.Before(arrivalTime) && sighting.settings.AllowsPreviousKey(choice, id)
+		sightings := a.activations.Load()
+		return sightings != nil && slices.ContainsFunc(*sightings, func(sighting activationSighting) bool {
+			return !sighting.startTime.Before(arrivalTime) && sighting.settings.AllowsPreviousKey(choice, id)
+		})
 	}
 	if !a.hasJoined() || a.GetMap().GetFormatVersion() < clustermap.FormatVersion6 || isSighted() {
 		return true

@@ -127,7 +127,7 @@ func (r *refresher) runRefreshLoop() {
 			startTime := time.Now()
 			if scheduled.err = r.fetchView(); scheduled.err == nil {
 				if current := r.agent.GetSettings(); current != nil && current.HasActivatingKey() {
-					r.agent.lastActivation.Store(&activationSighting{startTime, current})
+					r.agent.recordActivation(activationSighting{startTime, current})
 				}
 			}
 			scheduled.err = cmp.Or(r.config.Transport.GetDuplicateError(), scheduled.err)

@@ -54,11 +54,10 @@ func runWithMissedEncryptionStart(t *testing.T, test func(t *testing.T, c *nodet
 
 func TestStaleGatewayStoresNoPlainBodyAfterEncryptionBegins(t *testing.T) {
 	runWithMissedEncryptionStart(t, func(t *testing.T, c *nodetest.Cluster, gateway *nodetest.Server) {
-		response := gateway.SendS3Request(http.MethodPut, archivePath+"/first", generateMaster(1000))
-		require.Equal(t, http.StatusServiceUnavailable, response.Code)
-		require.Equal(t, http.StatusNotFound, gateway.SendS3Request(http.MethodHead, archivePath+"/first", nil).Code)
-		requireEncryption(t, requireS3Success(t, gateway, http.MethodPut, archivePath+"/first", string(generateMaster(1000))), "AES256", "")
+		response := gateway.SendS3Request(http.MethodPut, archivePath+"/first", generateMaster(1<<20)) // the gateway stores it before its commit
 		require.Empty(t, c.FindStoredTexts(plaintextProbe))
+		require.Equal(t, http.StatusOK, response.Code)
+		requireEncryption(t, response.Header(), "AES256", "")
 	})
 }
 
@@ -93,6 +92,8 @@ func TestRotationRefusesOnlyTheUploadsThatBeginAfterItOnAStaleNode(t *testing.T)
 
 		require.Equal(t, http.StatusServiceUnavailable, stale.SendS3Request(http.MethodPut, archivePath+"/new", []byte("body")).Code)
 		requireS3Success(t, stale, http.MethodPut, archivePath+"/new", "body")
+		c.Heal()
+		c.CreateEncryptionKey("later")
 		_, err = bodyWriter.Write([]byte("body"))
 		require.NoError(t, errors.Join(err, bodyWriter.Close()))
 		require.Equal(t, http.StatusOK, <-status)

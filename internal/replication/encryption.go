@@ -77,6 +77,11 @@ func (a *keyAuthorizer) Authorize(ctx context.Context, isOutdated bool) (_ catal
 
 // selectKey returns this site's key with the name of the version's, or else the default of the bucket.
 func (a *keyAuthorizer) selectKey(ctx context.Context, bucketID clustermap.BucketID, version *catalog.MirroredVersion) (encryption.Key, error) {
+	if len(a.selected) == 0 && a.config.Agent.GetSettings().MayMissEncryptionStart() {
+		if err := a.config.Agent.ConfirmKey(ctx, "", keyConfirmationTimeout); err != nil {
+			return encryption.Key{}, err
+		}
+	}
 	current := a.config.Agent.GetSettings()
 	var choice clustermap.EncryptionChoice
 	if settings.NamedKeys.GetOrZero(current, settings.ParseKeyName(version.KMSKeyID)).ActiveID != 0 {

@@ -67,7 +67,7 @@ func (h *Handler) selectEncryptionKey(r *request) (record.KeyReference, error) {
 	}
 	current := h.cluster.GetSettings()
 	key, err := current.SelectKey(choice)
-	if err != nil && !r.areSettingsConfirmed.Load() { // The key may be new.
+	if (err != nil || current.MayMissEncryptionStart()) && !r.areSettingsConfirmed.Load() { // The key may be new.
 		if err := r.access.confirmSettings(r.Context()); err != nil {
 			return key, err
 		}

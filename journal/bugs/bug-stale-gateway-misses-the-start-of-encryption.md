@@ -22,3 +22,10 @@ An import's worker confirms its settings before each batch, because no set fence
 **Cost.** `encryption rotate` and `create-key` take a second and one wait for the archives more. A stale node's first PUTs get 503. It needs format version 6.
 
 **Tests.** `TestStaleGatewayStoresNoPlainBodyAfterEncryptionBegins`, `TestStaleGatewayCreatesNoPlainUploadAfterEncryptionBegins`, `TestRotationRefusesOnlyTheUploadsThatBeginAfterItOnAStaleNode`.
+
+A model that tested this on real processes found two more faults.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| The refused PUTs of a paused node left their plain bytes in shards and journals. | A set refuses only the commit. | A node that has a root key, and would store a plain body, first confirms its settings. Until encryption begins, that costs a round trip for each PUT. A node without any root key cannot know, if an operator starts encryption while it is away. | `TestStaleGatewayStoresNoPlainBodyAfterEncryptionBegins`, which now expects 200; none for a replica |
+| A PUT that spanned two activations got 503. | A node kept one sighting. | It keeps those of 16 activations. | `TestRotationRefusesOnlyTheUploadsThatBeginAfterItOnAStaleNode` |
