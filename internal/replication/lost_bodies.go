@@ -134,11 +134,19 @@ func (s *Service) isBodyDamaged(ctx context.Context, version *catalog.Version, r
 
 // isRemoteObjectGone is false for an object that its tier denies or has archived, which may be intact.
 func (s *Service) isRemoteObjectGone(ctx context.Context, version *catalog.Version) bool {
+	return provesLoss(s.readStoredBody(ctx, version))
+}
+
+func (s *Service) readStoredBody(ctx context.Context, version *catalog.Version) error {
 	body, err := s.config.Objects.OpenStoredBody(ctx, version, 0, version.GetStoredSize())
 	if err == nil {
 		_, err = io.Copy(io.Discard, body)
 		_ = body.Close() // the read has reported any error
 	}
+	return err
+}
+
+func provesLoss(err error) bool {
 	return objects.ProvesDamage(err) && !matchesAny(err, tier.ErrAccessDenied, tier.ErrObjectArchived)
 }
 

@@ -15,9 +15,10 @@ import (
 	"github.com/poolstore/poolstore/internal/checksum"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/iam"
-	"github.com/poolstore/poolstore/internal/objects"
+	"github.com/poolstore/poolstore/internal/lifecycle"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/settings"
+	"github.com/poolstore/poolstore/internal/tier"
 )
 
 // A quarantine is an ordinary bucket at the replica's site, so S3 lists and reads it, and moves and repair need nothing for it.
@@ -125,10 +126,10 @@ func (s *Service) copyToQuarantine(ctx context.Context, bucket *clustermap.Bucke
 	copyVersion := func(version *catalog.Version) error {
 		return s.copyHeldVersion(ctx, target, s.newQuarantineMessage(quarantine, newMirroredVersion(version, !isBodyLost(version))), version)
 	}
-	if err = copyVersion(version); err != nil && !version.IsTiered() && s.config.Objects.CheckBodyDamaged(ctx, version) == nil {
+	if err = copyVersion(version); err != nil && s.isDamageProven(ctx, version) {
 		if err = s.salvageBody(ctx, bucket, version); err == nil {
 			withoutBody := *version
-			withoutBody.Location = nil
+			withoutBody.Location, withoutBody.Remote = nil, record.Remote{}
 			err = copyVersion(&withoutBody)
 		}
 	}
@@ -136,6 +137,25 @@ func (s *Service) copyToQuarantine(ctx context.Context, bucket *clustermap.Bucke
 		return fmt.Errorf("copy version %s of key %q to bucket %s: %w", version.VersionID(), version.Key, quarantine.Name, err)
 	}
 	return nil
+}
+
+// isDamageProven needs the scrub's listing for a missing remote object, because one 404 can come from a tier that is being restored.
+func (s *Service) isDamageProven(ctx context.Context, version *catalog.Version) bool {
+	if !version.IsTiered() {
+		return s.config.Objects.CheckBodyDamaged(ctx, version) == nil
+	}
+	err := s.readStoredBody(ctx, version)
+	if !errors.Is(err, tier.ErrObjectLost) {
+		return provesLoss(err)
+	}
+	_, owner := s.config.Objects.GetOwner(version.Bucket, version.Key)
+	entries, listErr := lifecycle.ListLostVersions(ctx, s.config.Reports, owner)
+	for _, entry := range entries {
+		if entry.Bucket == version.Bucket && entry.Key == version.Key && entry.Sequence == version.Sequence {
+			return listErr == nil && provesLoss(err)
+		}
+	}
+	return false
 }
 
 func (s *Service) newQuarantineMessage(quarantine *clustermap.Bucket, version catalog.MirroredVersion) catalog.MirrorVersions {
@@ -146,7 +166,9 @@ func (s *Service) newQuarantineMessage(quarantine *clustermap.Bucket, version ca
 func (s *Service) salvageBody(ctx context.Context, bucket *clustermap.Bucket, version *catalog.Version) error {
 	for offset := int64(0); offset < version.Size; {
 		piece := &catalog.Version{Record: record.Record{Immutable: record.Immutable{ModTime: version.ModTime}, Location: record.Location{{}}}}
-		if err := s.measureReadableRange(ctx, version, offset, &piece.Immutable); err != nil {
+		if err := s.measureReadableRange(ctx, version, offset, &piece.Immutable); errors.Is(err, tier.ErrObjectLost) {
+			return nil // The remote object has no further byte.
+		} else if err != nil {
 			return err
 		}
 		if piece.Size > 0 {
@@ -174,7 +196,7 @@ func (s *Service) measureReadableRange(ctx context.Context, version *catalog.Ver
 		digest.Write(buffer[:count])
 		piece.BodyCRC = checksum.UpdateCRC64(piece.BodyCRC, buffer[:count])
 	}
-	if digest.Sum(piece.MD5[:0]); errors.Is(err, io.EOF) || objects.ProvesDamage(err) {
+	if digest.Sum(piece.MD5[:0]); errors.Is(err, io.EOF) || provesLoss(err) && (piece.Size > 0 || !errors.Is(err, tier.ErrObjectLost)) {
 		return nil
 	}
 	return err

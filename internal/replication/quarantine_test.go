@@ -209,6 +209,28 @@ func TestLostRemoteObjectIsNamedAndReplaced(t *testing.T) {
 	})
 }
 
+func TestLostRemoteObjectOfAFormerPrimaryDoesNotStopTheScan(t *testing.T) {
+	runWithReplica(t, []int{3}, func(t *testing.T, east, west *site) {
+		setPartition(true, east, west)
+		path := east.putVersion("key", "body")
+		east.transitionVersions(bucketName, 1)
+		east.Tier.DeniesAccess.Store(true)
+		west.requirePromotion(true)
+		setPartition(false, east, west)
+		time.Sleep(30 * time.Second)
+		require.True(t, east.getVersion(path).IsTiered(), "a denied object may be intact")
+		east.Tier.SetObjects(map[string][]byte{})
+		east.Tier.DeniesAccess.Store(false)
+		time.Sleep(30 * time.Second)
+		require.True(t, east.getVersion(path).IsTiered(), "no scrub has confirmed the loss")
+		require.NoError(t, lifecycle.StartRemoteScrub(t.Context(), east.GetGateway().GetServices().Catalog.ReportClient, 1))
+		west.requireMirrored(bucketName, 0)
+		versions := east.listVersions(east.openQuarantine())
+		require.Len(t, versions, 1)
+		require.Equal(t, getVersionID(path), versions[0].VersionID)
+	})
+}
+
 func TestBodyThatARestoreHasLostIsNamedAndDroppedOnlyForAnIntactOne(t *testing.T) {
 	for _, isIntactAtPrimary := range []bool{true, false} {
 		runWithReplica(t, []int{3}, func(t *testing.T, east, west *site) {

@@ -81,6 +81,10 @@ func (s *Service) SyncSettings(ctx context.Context, request SyncRequest) (SyncRe
 
 // addItem keeps the first item of a subject, which several requests can report.
 func (y *settingsSender) addItem(item SyncItem) {
+	if item.Action == SyncKept && strings.HasPrefix(item.Subject, formatKeySubject("")) && y.current.MayHaveForgottenRevocations() {
+		item.Action, item.Message = SyncFailed, "only the other site has it, and this site has revoked too many keys to tell whether it is one of them; "+
+			"--prune revokes it there, or create it here with the same secret"
+	}
 	if earlier, isListed := y.actions[item.Subject]; !isListed || item.Action == SyncFailed && earlier != SyncFailed {
 		y.items, y.actions[item.Subject] = append(y.items, item), item.Action
 	}

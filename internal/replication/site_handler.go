@@ -23,6 +23,7 @@ import (
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/encryption"
+	"github.com/poolstore/poolstore/internal/replica"
 	"github.com/poolstore/poolstore/internal/settings"
 	"github.com/poolstore/poolstore/internal/wait"
 )
@@ -237,8 +238,11 @@ func (s *Service) applyMessage(ctx context.Context, m *message, keyID string, bo
 			return 0, cmp.Or(err, errLocalFlag)
 		}
 		for ids := range slices.Chunk(deletes.IDs, maxEntryVersions) {
-			deletes.IDs = ids
-			if err := s.config.Catalog.MirrorDeletes(ctx, target, &deletes); err != nil {
+			err := applyInHalves(ids, func(part []string) error {
+				deletes.IDs = part
+				return s.config.Catalog.MirrorDeletes(ctx, target, &deletes)
+			})
+			if err != nil {
 				return 0, err
 			}
 		}
@@ -259,6 +263,17 @@ func (s *Service) applyMessage(ctx context.Context, m *message, keyID string, bo
 	}
 	lastCount, err := s.applyVersions(ctx, target, request, body)
 	return count + lastCount, err
+}
+
+// applyInHalves splits ids while their log entry is too large. During a move, that has the record of each unmoved version.
+func applyInHalves(ids []string, apply func([]string) error) error {
+	if err := apply(ids); !errors.Is(err, replica.ErrTooLarge) || len(ids) == 1 {
+		return err
+	}
+	if err := applyInHalves(ids[:len(ids)/2], apply); err != nil {
+		return err
+	}
+	return applyInHalves(ids[len(ids)/2:], apply)
 }
 
 // applyVersions applies request with one log entry, and with a second one if it stops at a retained version.

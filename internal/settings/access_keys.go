@@ -69,6 +69,11 @@ func (s *Settings) ListRevokedKeyIDs() (ids []string) {
 	return ids
 }
 
+// MayHaveForgottenRevocations reports whether ListRevokedKeyIDs may lack a revoked key.
+func (s *Settings) MayHaveForgottenRevocations() bool {
+	return revokedKeys.Count(s) >= maxForgettableKeys
+}
+
 // HasKey also works on a set's copy of the settings.
 func (s *Settings) HasKey(id string) bool { return keySummaries.Get(s, id) != nil }
 

@@ -21,6 +21,7 @@ The others only name their bound, which I checked by reading.
 
 **Review.** Another model read the change, and found no fault.
 
-**Left.** A second site's message of deletes carries each version that is still on a source there. If those exceed 16 MiB, it is repeated until they have moved.
+**Later.** A second site's message of deletes carries each version that is still on a source there. If those exceeded 16 MiB, it was repeated until they had moved. The replica now halves it.
+`TestDeletesThatExceedALogEntryAreHalved` tests the halving alone; no test builds such an entry.
 
 **Tests.** `TestLargeRecordsWithoutBodiesAreCutIntoBatches`, `TestSegmentsOfAReadRangeAreCutIntoRequests`, `TestCompleteIsRepeatedBehindLargeUnmovedVersions`, `TestReplyMayExceedAFrame`, `TestLargestMessagesOfTheWalkFit`.

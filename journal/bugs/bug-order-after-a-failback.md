@@ -11,3 +11,4 @@ A prefix of the generation and the bucket's ID fails once a promoted bucket is c
 
 **Cost.** One more read for such a listing. An event has 8 more bytes. A forced promotion and a new bucket rely on the clock.
 The ID of a version that was stored again and then deleted still selects its first position, because a `NextVersionIdMarker` has the same form. That marker is always right.
+A fix needs a record of each such deleted ID, and was not tried: `TestKnownIssueIDOfAReorderedAndDeletedVersionSkipsOlderOnesAsAMarker`.

@@ -12,6 +12,6 @@
 
 The sender makes all checks but the second, so they also hold for a site of commit 86652148. That site takes every request for the whole list of identities, so it gets those in one.
 
-**Cost.** A sync takes at least three requests. A withheld bucket gets none of its settings. A revocation that is older than the last 10,000 is still not sent: the key is listed as kept.
+**Cost.** A sync takes at least three requests. A withheld bucket gets none of its settings. A revocation that is older than the last 10,000 is still not sent. Once that can be the case, a key that only the other site has fails the sync, also if it is that site's own: `TestKeyOfTheOtherSiteFailsASyncOnceRevocationsMayBeForgotten`.
 
 Another model read the change, and found no fault. It noted that a withheld bucket does not get a new Deny either.

@@ -100,7 +100,7 @@ func listMessageRows() []messageRow {
 			return countKeyWriteBytes((&catalog.ExternalAppend{Versions: versions}).Encode())
 		}},
 		{directory: "catalog", names: "OpMirrorVersions", countBytes: func() int { return countKeyWriteBytes(make([]byte, catalog.MaxReadRecordsBytes)) }},
-		{directory: "catalog", names: "OpMirrorDeletes", bound: "MaxMirroredVersions IDs; a message whose unmoved versions exceed an entry is repeated until they have moved"},
+		{directory: "catalog", names: "OpMirrorDeletes", bound: "MaxMirroredVersions IDs; a message whose unmoved versions exceed an entry is halved"},
 		{directory: "catalog", names: "OpStorePlaceholder", countBytes: func() int { return countJSONBytes([][]byte{largestKey, largest.Encode().Bytes()}) }},
 		{directory: "catalog", names: "OpLeaseExtents OpPinExtents", countBytes: func() int {
 			return countJSONBytes(slices.Repeat([]record.ExtentID{math.MaxUint64}, len(largest.Location)))
