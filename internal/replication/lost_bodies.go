@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -10,8 +11,10 @@ import (
 	"github.com/poolstore/poolstore/internal/archive"
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/lifecycle"
 	"github.com/poolstore/poolstore/internal/objects"
+	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/tier"
 )
 
@@ -41,7 +44,7 @@ type damagePage struct {
 	Next     archive.LossQuery `json:"next"` // has the set 0 after the last page
 }
 
-// lostBodiesRequest names the versions that the primary has intact or, before format version 6, one page of the replica's losses.
+// lostBodiesRequest names one page of the replica's losses and, from format version 6, those of its versions that the primary has intact.
 // The reply is the next page, or has the set 0.
 type lostBodiesRequest struct {
 	Bucket   clustermap.PeerBucket `json:"bucket"`
@@ -60,8 +63,7 @@ func (s *Service) replaceDamagedBodies(ctx context.Context, bucket *clustermap.B
 	site, peer, err := s.describePeer(ctx, bucket, false)
 	request := lostBodiesRequest{Bucket: pair.replica.bucket, Link: bucket.Replication.Link}
 	for next := (archive.LossQuery{Set: 1}); next.Set != 0 && err == nil; {
-		if !peer.hasFormat6() {
-			request.Query = next
+		if request.Query = next; !peer.hasFormat6() {
 			next, err = callSite[archive.LossQuery](ctx, site, routeLostBodies, request)
 			continue
 		}
@@ -129,7 +131,22 @@ func (s *Service) isBodyDamaged(ctx context.Context, version *catalog.Version, r
 	if errors.Is(err, objects.ErrBodyNotLost) {
 		return false, nil
 	}
+	if errors.Is(err, extent.ErrUnavailable) && ctx.Err() == nil && s.isShortAfterRestore(ctx, version) {
+		return true, nil
+	}
 	return err == nil, err
+}
+
+// isShortAfterRestore reports whether the body is in an extent whose end the drives lacked after a restore with absent members.
+// No read can prove that their journals lack it too, and they may never return. A body that was sent again is in a newer extent.
+func (s *Service) isShortAfterRestore(ctx context.Context, version *catalog.Version) bool {
+	if version.IsTiered() {
+		return false
+	}
+	var short []record.ExtentID
+	properties, _ := s.config.Reports.ListProperties(ctx, version.BodySet, catalog.ShortExtentsProperty) // the caller returns the read's error
+	return len(properties) > 0 && json.Unmarshal(properties[0].Value, &short) == nil &&
+		slices.ContainsFunc(version.Location, func(span record.Range) bool { return slices.Contains(short, span.Extent) })
 }
 
 // isRemoteObjectGone is false for an object that its tier denies or has archived, which may be intact.
@@ -203,7 +220,7 @@ func (s *Service) listLostRemoteObjects(ctx context.Context, bucket clustermap.B
 	return names, err
 }
 
-// findDamagedBodies names a listed version only if a new read proves the damage, because a scan may have replaced its body.
+// findDamagedBodies names a listed version only if a new read shows the damage, because a scan may have replaced its body.
 func (s *Service) findDamagedBodies(ctx context.Context, query damageQuery) (page damagePage, err error) {
 	if query.Page.Set != 0 {
 		if query.Versions, page.Next, err = s.listLossPage(ctx, query.Bucket, query.Page); err != nil {
@@ -216,17 +233,26 @@ func (s *Service) findDamagedBodies(ctx context.Context, query damageQuery) (pag
 	return page, err
 }
 
-// dropDamagedBodies first copies the readable ranges to the quarantine, unless the primary has confirmed that it has the body.
+// dropDamagedBodies drops only bodies that this site lists as lost, whatever the primary names.
+// It first copies the readable ranges to the quarantine, unless the primary has confirmed that it has the body.
 func (s *Service) dropDamagedBodies(ctx context.Context, request lostBodiesRequest) (next archive.LossQuery, _ error) {
 	bucket, err := s.findReplica(request.Bucket, request.Link)
-	isConfirmed := request.Query.Set == 0
-	if err == nil && !isConfirmed {
-		request.Versions, next, err = s.listLossPage(ctx, request.Bucket, request.Query)
-	}
 	if err != nil {
 		return next, err
 	}
-	_, err = s.filterVersions(ctx, bucket.ID, request.Versions, func(ctx context.Context, version *catalog.Version) (bool, error) {
+	names, next, err := s.listLossPage(ctx, request.Bucket, request.Query)
+	if err != nil {
+		return next, err
+	}
+	isConfirmed := len(request.Versions) > 0
+	if isConfirmed {
+		isListed := make(map[versionName]bool, len(names))
+		for _, name := range names {
+			isListed[name] = true
+		}
+		names = slices.DeleteFunc(request.Versions, func(name versionName) bool { return !isListed[versionName{Key: name.Key, ID: name.ID}] })
+	}
+	_, err = s.filterVersions(ctx, bucket.ID, names, func(ctx context.Context, version *catalog.Version) (bool, error) {
 		isDamaged, err := s.isBodyDamaged(ctx, version, true)
 		if !isDamaged || version.IsTiered() && (!isConfirmed || !s.isRemoteObjectGone(ctx, version)) {
 			return false, err

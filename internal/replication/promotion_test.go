@@ -302,6 +302,11 @@ func TestRetainedVersionsMoveUpWithTheReplicasOwnBodies(t *testing.T) {
 
 // restoreFromArchive runs unarchived, loses every SSD, and restores the site's one set.
 func (s *site) restoreFromArchive(unarchived func()) {
+	s.restoreOnServers(s.Servers, unarchived)
+}
+
+// restoreOnServers is restoreFromArchive, but restarts only the servers in restarted.
+func (s *site) restoreOnServers(restarted []*nodetest.Server, unarchived func()) {
 	time.Sleep(20 * time.Second) // more than the time between two blocks of the archive
 	for _, server := range s.Servers {
 		server.Drives[0].SetFaultHook(func(operation drivetest.Operation, name string) error {
@@ -316,7 +321,7 @@ func (s *site) restoreFromArchive(unarchived func()) {
 	for _, server := range s.Servers {
 		server.SSD = drivetest.NewFS()
 	}
-	s.StartServers(s.Servers...)
+	s.StartServers(restarted...)
 	var status archive.RestoreStatus
 	request := archive.RestoreRequest{Set: 1}
 	s.WaitUntil("the restore starts", func() bool {
