@@ -13,6 +13,7 @@ import (
 	"github.com/poolstore/poolstore/internal/archive"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/tier/tiertest"
 )
@@ -199,5 +200,24 @@ func TestUncommittedTailDoesNotOutrankTheArchive(t *testing.T) {
 		installSSDs(c, append(others, deposed), []*drivetest.FS{drivetest.NewFS(), drivetest.NewFS(), tail})
 		restoreSet(c, 1)
 		requireBody(c, archived, nil)
+	})
+}
+
+func TestKnownIssueRestoreBringsBackTheVersionsOfADeletedBucket(t *testing.T) {
+	nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		sendRequest(c, http.StatusOK, http.MethodPut, "/masters", nil)
+		sendRequest(c, http.StatusOK, http.MethodPut, "/masters/key", []byte("body"))
+		time.Sleep(archiveDelay)
+		members := listMembers(c, 1)
+		blockArchive(members)
+		sendRequest(c, http.StatusNoContent, http.MethodDelete, "/masters/key", nil)
+		isDeleted := c.GetGateway().SendS3Request(http.MethodDelete, "/masters", nil).Code == http.StatusNoContent
+		loseSSDs(c, members, 0)
+		restoreSet(c, 1)
+		var violation error
+		if count := getSummary(c, 1).Stored.Versions - int64(len(c.Objects)); isDeleted && count > 0 {
+			violation = fmt.Errorf("the restored set has %d versions of a bucket whose deletion was acknowledged", count)
+		}
+		knownissue.ExpectFailure(t, "bug-aftermath-of-a-loss.md", violation)
 	})
 }

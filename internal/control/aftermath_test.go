@@ -16,6 +16,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/record"
 )
@@ -52,36 +53,54 @@ func TestPartsWithoutAnUploadArePurgedAfterAnAbandonment(t *testing.T) {
 	})
 }
 
+// orphanNullVersion leaves /masters/key two null versions with 120 others between them, by the loss of the tombstone of the older.
+func orphanNullVersion(c *nodetest.Cluster) {
+	setVersioning := func(status string) {
+		requireResponse(c, http.StatusOK, http.MethodPut, "/masters?versioning", "<VersioningConfiguration><Status>"+status+"</Status></VersioningConfiguration>")
+	}
+	requireResponse(c, http.StatusOK, http.MethodPut, "/masters", "")
+	drainStaging(c)
+	requireResponse(c, http.StatusOK, http.MethodPut, "/masters/key", "oldest")
+	drainStaging(c)
+	damageBody(c, "masters", "key") // It stays on pool-1.
+	c.RequireApplied(control.Request{Kind: control.KindDecommissionStart, Drain: clustermap.Drain{Pools: []string{"pool-1"}, Targets: []string{"pool-2"}}})
+	c.WaitUntil("the run fails", func() bool { return c.GetStatus().Run.State == control.RunFailed })
+	c.RequireApplied(pauseMigration)
+	requireResponse(c, http.StatusOK, http.MethodPut, "/masters/key", "lost")
+	requireAccepted(c, control.Request{Kind: control.KindDecommissionStart, Drain: clustermap.Drain{Pools: []string{"pool-1", "pool-2"}}})
+	setVersioning("Enabled")
+	for range 120 {
+		requireResponse(c, http.StatusOK, http.MethodPut, "/masters/key", "")
+	}
+	setVersioning("Suspended")
+	requireResponse(c, http.StatusOK, http.MethodPut, "/masters/key", "newest")
+	losePool(c, "pool-2")
+	abandonPool(c, "pool-2")
+	requireAccepted(c, control.Request{Kind: control.KindDecommissionStop, Name: "pool-1"})
+	require.Equal(c.T, 2, countNullVersions(c))
+}
+
+func countNullVersions(c *nodetest.Cluster) int {
+	return strings.Count(requireResponse(c, http.StatusOK, http.MethodGet, "/masters?versions", ""), "<VersionId>null<")
+}
+
 func TestDeleteRemovesANullVersionBehindManyOthers(t *testing.T) {
 	nodetest.RunWithoutReclaimer(t, []int{3, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
-		setVersioning := func(status string) {
-			requireResponse(c, http.StatusOK, http.MethodPut, "/masters?versioning", "<VersioningConfiguration><Status>"+status+"</Status></VersioningConfiguration>")
-		}
-		requireResponse(c, http.StatusOK, http.MethodPut, "/masters", "")
-		drainStaging(c)
-		requireResponse(c, http.StatusOK, http.MethodPut, "/masters/key", "oldest")
-		drainStaging(c)
-		damageBody(c, "masters", "key") // It stays on pool-1.
-		c.RequireApplied(control.Request{Kind: control.KindDecommissionStart, Drain: clustermap.Drain{Pools: []string{"pool-1"}, Targets: []string{"pool-2"}}})
-		c.WaitUntil("the run fails", func() bool { return c.GetStatus().Run.State == control.RunFailed })
-		c.RequireApplied(pauseMigration)
-		requireResponse(c, http.StatusOK, http.MethodPut, "/masters/key", "lost")
-		requireAccepted(c, control.Request{Kind: control.KindDecommissionStart, Drain: clustermap.Drain{Pools: []string{"pool-1", "pool-2"}}})
-		setVersioning("Enabled")
-		for range 120 {
-			requireResponse(c, http.StatusOK, http.MethodPut, "/masters/key", "")
-		}
-		setVersioning("Suspended")
-		requireResponse(c, http.StatusOK, http.MethodPut, "/masters/key", "newest")
-		losePool(c, "pool-2")
-		abandonPool(c, "pool-2")
-		requireAccepted(c, control.Request{Kind: control.KindDecommissionStop, Name: "pool-1"})
-		countNullVersions := func() int {
-			return strings.Count(requireResponse(c, http.StatusOK, http.MethodGet, "/masters?versions", ""), "<VersionId>null<")
-		}
-		require.Equal(t, 2, countNullVersions())
+		orphanNullVersion(c)
 		requireResponse(c, http.StatusNoContent, http.MethodDelete, "/masters/key?versionId=null", "")
-		require.Zero(t, countNullVersions())
+		require.Zero(t, countNullVersions(c))
+	})
+}
+
+func TestKnownIssueWriteKeepsANullVersionBehindManyOthers(t *testing.T) {
+	nodetest.RunWithoutReclaimer(t, []int{3, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		orphanNullVersion(c)
+		requireResponse(c, http.StatusOK, http.MethodPut, "/masters/key", "replacement")
+		var violation error
+		if count := countNullVersions(c); count > 1 {
+			violation = fmt.Errorf("the key has %d null versions after a write of its null version", count)
+		}
+		knownissue.ExpectFailure(t, "bug-aftermath-of-a-loss.md", violation)
 	})
 }
 

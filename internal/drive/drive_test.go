@@ -18,6 +18,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/knownissue"
 )
 
 func TestBothFilesystemsBehaveAlike(t *testing.T) {
@@ -174,4 +175,21 @@ func TestDriveNoticesThatACopyHasReplacedIt(t *testing.T) {
 			require.True(t, opened.WasReplaced())
 		})
 	}
+}
+
+// A node verifies each drive every 3 s. Both the copy and the later write fall between two of those checks.
+func TestKnownIssueDriveMissesARestoreOfAVeryRecentCopy(t *testing.T) {
+	filesystem := drivetest.NewFS()
+	opened, err := drive.Open(filesystem)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, opened.Close()) }()
+	opened.VerifyIdentity()
+	require.NoError(t, drive.WriteFile(opened, "new", 1, nil))
+	require.NoError(t, filesystem.Remove("new")) // all that the restore changes
+	opened.VerifyIdentity()
+	var violation error
+	if opened.Err() == nil {
+		violation = errors.New("a drive that has lost a synced file passes its verification")
+	}
+	knownissue.ExpectFailure(t, "bug-damage-that-goes-unnoticed.md", violation)
 }

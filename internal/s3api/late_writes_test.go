@@ -259,3 +259,18 @@ func TestKnownIssueAbandonedPutFollowsAPermanentDeleteAndAnElection(t *testing.T
 		knownissue.ExpectFailure(t, "bug-abandoned-put-follows-a-forgotten-delete.md", violation)
 	})
 }
+
+// `rclone rcat --size` cannot send its body again, so this refusal fails the command.
+func TestKnownIssueSlowPutOfAWaitingClientIsRefusedAfterAFasterOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateway, _ := newStorageGateway(t, Config{})
+		status := gateway.sendDelayed(signWrite(http.MethodPut, lateKeyPath, "slow", 0), 0, 5*time.Second)
+		time.Sleep(time.Second)
+		gateway.requireWrite(t, http.MethodPut, lateKeyPath, "faster")
+		var violation error
+		if code := <-status; code != http.StatusOK {
+			violation = fmt.Errorf("a PUT whose client is still waiting got status %d", code)
+		}
+		knownissue.ExpectFailure(t, "bug-valid-requests-are-refused.md", violation)
+	})
+}

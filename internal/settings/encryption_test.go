@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/encryption"
+	"github.com/poolstore/poolstore/internal/knownissue"
 )
 
 func generateRootKey(t *testing.T) *encryption.RootKey {
@@ -229,4 +231,23 @@ func TestFoundRootKeyIsNeededUntilItsRewrapIsStored(t *testing.T) {
 	require.Equal(t, lost.GetID(), s.GetEncryption().PreviousRootKeyID)
 	require.Equal(t, s.Revision, s.GetReleaseRevision())
 	require.Empty(t, mustApplyToSettings(t, s, ReleasePreviousRootKey{Revision: s.Revision}).GetEncryption().PreviousRootKeyID)
+}
+
+func TestKnownIssueSetAcceptsKeysFromBeforeARewrapAtFormatVersion5(t *testing.T) {
+	first, second := generateRootKey(t), generateRootKey(t)
+	original := buildEncryptingSettings(t, first, 1)
+	rotation := reloadWithRootKeys(t, original, second, first).BeginChange(clustermap.FormatVersion5)
+	require.NoError(t, RotateKeys{}.Apply(rotation))
+	rotated, err := rotation.Commit()
+	require.NoError(t, err)
+	newGeneration := copyToSet(t, rotated).ListWrappedKeys()
+	for id := range copyToSet(t, original).ListWrappedKeys() {
+		delete(newGeneration, id)
+	}
+	recovered := applyAtNewestFormat(t, reloadWithRootKeys(t, original, second, nil), RecoverKeys{Keys: newGeneration})
+	var violation error
+	if copyToSet(t, rotated).CheckKeysPreserved(recovered) == nil {
+		violation = errors.New("a set replaces its rewrapped key by a copy that only the previous root key unwraps")
+	}
+	knownissue.ExpectFailure(t, "bug-recoveries-lost-encryption-state.md", violation)
 }

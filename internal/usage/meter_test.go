@@ -15,6 +15,7 @@ import (
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
+	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
 
@@ -137,5 +138,21 @@ func TestTrafficOutlastsTheLossOfTheControlLog(t *testing.T) {
 		c.StartServers(leader)
 		time.Sleep(time.Minute)
 		require.Equal(t, expectedCount, countRequests(c), "the next leader adds nothing")
+	})
+}
+
+func TestKnownIssueKilledNodeLosesItsLastTraffic(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		require.Empty(t, c.Servers[0].GetServices().Meter.FlushCluster(t.Context()))
+		expectedCount := countRequests(c) + 1
+		require.Equal(t, http.StatusOK, c.Servers[2].SendS3Request(http.MethodHead, "/"+nodetest.BucketName, nil).Code)
+		c.CrashServers(c.Servers[2])
+		c.StartServers(c.Servers[2])
+		time.Sleep(time.Minute)
+		var violation error
+		if count := countRequests(c); count < expectedCount {
+			violation = fmt.Errorf("the totals have %d of %d requests", count, expectedCount)
+		}
+		knownissue.ExpectFailure(t, "bug-quota-and-traffic-counts-were-missing.md", violation)
 	})
 }

@@ -21,6 +21,9 @@ Letting `--force` replace a dead node was not taken: it would also give up bodie
 **Cost.** In a cluster that has had a loss, each scan asks for the upload of every stored part, and a delete of the `null` version in a versioned bucket reads the key's history.
 A write of the `null` version still leaves an orphan behind 100 versions, until that delete.
 
+**Open.** That write should search the history as the delete does (`TestKnownIssueWriteKeepsANullVersionBehindManyOthers`). DeleteBucket does not wait until the sets have archived the bucket's deletes,
+so a restore can still bring its versions back until the purge (`TestKnownIssueRestoreBringsBackTheVersionsOfADeletedBucket`).
+
 Another model read the change. It found that an intact extent with one emptied drive and m absent ones could count as unrecoverable, so the drives' listings must now confirm that its end was never written. It also asked for the warning before `release-hold control`.
 
 That test was flaky, and showed that a restore failed at once if its node had just started and had not reconnected to another. It now waits for enough drives.

@@ -6,7 +6,6 @@
 |---|---|---|
 | With 10% refused events, up to 188 of 1,800 others waited over 90 s. With a tier down, 0 of 20 readable keys replicated in 90 s. Behind 100 versions that did not fit a replica, 0 of 10 deletes arrived in 120 s. | `recordResult` in `outbox/runner.go` delays the whole runner by up to 10 s for each failed record. | A delay for each record. Only an error of the target delays the runner. |
 | The newer versions of a key wait behind one that the primary cannot read. | A message names the version below it, so `replication/key_transfer.go` sends them in order. | Send the record without its body, and the body later. |
-| One version that only the old primary has, and that its tier has lost, stops the scan after a forced promotion. | `scanKeyRange` fails as a whole with any key, and `copyToQuarantine` gives up no tiered body. | Skip and name the key. Quarantine the record once the tier's loss is confirmed. |
 | The scan never ends if only the old primary has Object Lock and a retention. | `adoptComplianceRetentions` is refused by a bucket without Object Lock. | Enable Object Lock at the replica with the first lock. |
 | The local copy that reorders a retained version is cancelled after 60 s, each time. | `applyVersions` runs it inside the other site's request. | Run it as a job, like a quarantine. |
 | A body over 1 MiB is pending at a handoff, and its key gets another version: 0 of 2 arrived after 154 s and 604 MiB. | Source and owner both stream it, and each one's probe makes the other's stream stale at the replica. | Only the owner sends, or the replica keeps the body of a stale message. |
