@@ -45,6 +45,28 @@ type taskRunner struct {
 	leaseArrivalTime time.Time
 	epoch            clustermap.Epoch
 	submittedCount   int // in the last pass
+	intents          intentAges
+}
+
+// intentAges measures, on the monotonic clock, since when a runner has seen each intent. The DueTime
+// of an intent is from the clock of the node that uploads, which may be far behind this node's.
+type intentAges struct {
+	current, previous map[string]time.Time // the times of the first sight, by remote object, of the intents in the last two passes
+}
+
+func (a *intentAges) startPass() { a.previous, a.current = a.current, nil }
+
+// recordIntent returns the time since the first of the consecutive passes that have recorded intent.
+func (a *intentAges) recordIntent(intent *catalog.Task) time.Duration {
+	firstSeenTime, isKnown := a.previous[intent.Remote.Object]
+	if !isKnown {
+		firstSeenTime = time.Now()
+	}
+	if a.current == nil {
+		a.current = map[string]time.Time{}
+	}
+	a.current[intent.Remote.Object] = firstSeenTime
+	return time.Since(firstSeenTime)
 }
 
 // hasTier reports whether the named tier is configured or, if name is empty, any.
@@ -161,6 +183,7 @@ func (p *pollPace) recordPass(readDuration time.Duration) time.Duration {
 func (s *taskRunner) submitDueTasks(ctx context.Context) (readDuration time.Duration, err error) {
 	keepsIntents, slots := false, catalog.SlotTable(s.set.GetSlotStates())
 	s.submittedCount = 0
+	s.intents.startPass()
 	for resume := []byte{}; resume != nil && err == nil; {
 		var due []*catalog.Task
 		now, startTime := s.config.Now().UnixNano(), time.Now()
@@ -206,6 +229,9 @@ func (s *taskRunner) submitDueTasks(ctx context.Context) (readDuration time.Dura
 func (s *taskRunner) isDue(task *catalog.Task, slots catalog.SlotTable, now int64) bool {
 	group := s.selectGroup(task)
 	if (group.kind == record.KindPendingDelete || group.isExpiry) && s.config.View.GetSettings().IsTierPaused(group.tier) {
+		return false
+	}
+	if group == s.group && isIntent(task) && !task.Version.IsZero() && s.intents.recordIntent(task) < minIntentLifetime {
 		return false
 	}
 	if task.Kind != record.KindPendingDelete {

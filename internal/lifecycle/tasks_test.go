@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/objects"
 	"github.com/poolstore/poolstore/internal/record"
@@ -157,5 +158,49 @@ func TestQueuedIntentIsKeptWhileAnotherSetMayHaveLostItsCommit(t *testing.T) {
 		isPending, err := c.gateway.IsTaskPending(t.Context(), &transition.Intent)
 		require.NoError(t, err)
 		require.True(t, isPending)
+	})
+}
+
+// The leader of a source sets the DueTime of its intents, and the leader of the owner abandons them.
+func TestOwnerWhoseClockIsAheadLetsASourceTransition(t *testing.T) {
+	const owner, clockSkew = 2, 5 * time.Minute
+	runAtEachFormat(t, func(t *testing.T, c *testCluster) {
+		c.putObject("key")
+		c.HandOff(catalogtest.GetAllSlots(), owner)
+		c.delayTierRequests(3 * minTaskPollInterval)
+		c.putRules(newTransitionRule("", testTier))
+		c.runOnLeaders(func(leader *catalogtest.Node) catalogtest.SetService {
+			config := Config{View: c.view, Objects: c.newObjectService(leader), Reports: leader.Client.ReportClient, Tiers: c.tiers}
+			if leader.Set.ID() == owner {
+				config.Now = func() time.Time { return time.Now().Add(clockSkew) }
+			}
+			return New(config)
+		})
+		time.Sleep(time.Minute)
+		require.True(t, c.getLatest("key").IsTiered())
+		require.Len(t, c.stores[oldHost].ListKeys(), 1)
+		require.NoError(t, c.readLatest("key"))
+	})
+}
+
+func TestTransitionWhoseIntentWasAbandonedIsRetriedBeforeThePeriodicScan(t *testing.T) {
+	runAtEachFormat(t, func(t *testing.T, c *testCluster) {
+		c.putObject("key")
+		release := c.holdRequests(http.MethodGet, oldHost)
+		c.putRules(newTransitionRule("", testTier))
+		c.runOnLeaders(func(leader *catalogtest.Node) catalogtest.SetService { // with one periodic scan an hour
+			return New(Config{View: c.view, Objects: c.newObjectService(leader), Reports: leader.Client.ReportClient, Tiers: c.tiers})
+		})
+		time.Sleep(time.Second)
+		var intents []*catalog.Task
+		_, err := c.WaitForLeader(1).Set.ScanTasks([]byte{}, func(task *catalog.Task) bool { intents = append(intents, task); return true })
+		require.NoError(t, err)
+		require.Len(t, intents, 1)
+		require.NoError(t, c.gateway.AbandonTransition(t.Context(), intents[0], 0))
+		release()
+		time.Sleep(time.Minute)
+		require.True(t, c.getLatest("key").IsTiered())
+		require.Len(t, c.stores[oldHost].ListKeys(), 1)
+		require.NoError(t, c.readLatest("key"))
 	})
 }

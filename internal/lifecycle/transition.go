@@ -27,7 +27,11 @@ func (s *Service) abandonUpload(ctx context.Context, intent *catalog.Task) error
 	return s.config.Objects.AbandonTransition(ctx, intent, repeatTime)
 }
 
-var errOwnerChanged = errors.New("the key has changed its owner during the transition")
+var (
+	errOwnerChanged = errors.New("the key has changed its owner during the transition")
+	// errIntentAbandoned is a failure, unlike other refusals of a commit: the transition may still be due.
+	errIntentAbandoned = errors.New("the transition's intent timed out before the commit")
+)
 
 // transitionJob moves the body of one version to a tier. Its methods run one at a time.
 type transitionJob struct {
@@ -181,6 +185,11 @@ func (j *transitionJob) uploadAndCommit(ctx context.Context) error {
 	})
 	if err == nil {
 		return nil
+	}
+	if errors.Is(err, catalog.ErrPreconditionFailed) && !errors.Is(err, errTierPaused) {
+		if isPending, readErr := service.IsTaskPending(ctx, intent); !isPending {
+			err = cmp.Or(readErr, errIntentAbandoned)
+		}
 	}
 	// This is safe after a commit with an unknown outcome: the two exclude each other at apply.
 	abandonErr := service.AbandonTransition(ctx, intent, 0)

@@ -47,6 +47,8 @@ const (
 	uploadBaseTimeout       = 20 * time.Second
 	minUploadBytesPerSecond = 64 << 10
 	intentGracePeriod       = 10 * time.Second
+	// minIntentLifetime is the shortest time from the logging of an intent to its DueTime.
+	minIntentLifetime = uploadBaseTimeout + intentGracePeriod
 	// maxIntentAge is the part of intentGracePeriod that may pass before the upload without shortening its timeout.
 	maxIntentAge = 8 * time.Second
 	// After a longer wait for the archive, intents last up to maxArchiveDelay more. Each shorter wait takes a fraction of that off.
