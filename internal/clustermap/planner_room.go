@@ -78,7 +78,8 @@ func (p *planner) countCatalogSharers(space map[SetID]SetSpace) map[SetID]int {
 func (p *planner) checkRoom(pools []PoolID, drained []SetID, driveSpace map[SetID]SetSpace) error {
 	isMoving := func(set SetID, slot Slot) bool { return p.owners[slot] != set }
 	receivers := p.limitByCatalogs(driveSpace, isMoving)
-	all := p.limitByCatalogs(p.m.ComputeSetSpace(p.measured.Space), isMoving)
+	allDrives := p.m.ComputeSetSpace(p.measured.Space)
+	all := p.limitByCatalogs(allDrives, isMoving)
 	gains, slotInflows := map[SetID]float64{}, make([]float64, SlotCount)
 	for _, set := range p.sets {
 		for _, counts := range p.listMovableSlots(set) {
@@ -88,16 +89,17 @@ func (p *planner) checkRoom(pools []PoolID, drained []SetID, driveSpace map[SetI
 			}
 		}
 	}
-	var heldBytes, neededBytes, availableBytes, largestRoom float64
+	var heldBytes, neededBytes, availableBytes float64
+	var largestRoom float64 // on the drives: the largest slot has large bodies, not the average record
 	for _, set := range p.sets {
 		if space, isReceiver := receivers[set]; isReceiver {
 			neededBytes, availableBytes = neededBytes+gains[set], availableBytes+float64(space.AvailableBytes)
-			largestRoom = max(largestRoom, float64(space.AvailableBytes)+p.storedBytes[set])
+			largestRoom = max(largestRoom, float64(driveSpace[set].AvailableBytes)+p.storedBytes[set])
 		} else if slices.Contains(drained, set) {
 			heldBytes += p.storedBytes[set]
 		} else { // It gets what an earlier run has left, and diverts the rest.
 			neededBytes += max(gains[set]-float64(all[set].AvailableBytes), 0)
-			largestRoom = max(largestRoom, float64(all[set].AvailableBytes)+p.storedBytes[set])
+			largestRoom = max(largestRoom, float64(allDrives[set].AvailableBytes)+p.storedBytes[set])
 		}
 	}
 	formatBytes := func(byteCount float64) string { return humanize.IBytes(uint64(byteCount)) }

@@ -124,3 +124,17 @@ func TestStopAfterARetryWithAFurtherPoolRestoresEveryShare(t *testing.T) {
 		require.True(t, slices.Equal(m.listOwners(), next.listOwners()), first)
 	}
 }
+
+func TestLargeVersionNeedsNoMoreCatalogSpaceThanASmallOne(t *testing.T) {
+	m, slotBytes := addPool(t, buildBalancedMap(t, smallPool), productionPool), slices.Repeat([]int64{1000}, SlotCount)
+	slotBytes[0] = tebibyte / 4
+	measured := measureAtRest(m, slotBytes)
+	measured.Space = fillDrives(m, map[PoolID]float64{1: 0.2, 2: 0.2})
+	measured.CatalogSpace, measured.Catalogs = map[SetID]int64{}, map[SetID]CatalogUsage{1: {Bytes: 1000 * SlotCount}}
+	targets := m.ListPoolSets(2)
+	for _, set := range targets { // Together they have room for the records and half as many again.
+		measured.CatalogSpace[set] = 3 * 1000 * SlotCount / int64(len(targets))
+	}
+	_, err := m.Derive(9).StartDecommission(Drain{Pools: []string{"pool-1"}}, measured, time.Time{})
+	require.NoError(t, err)
+}

@@ -20,3 +20,6 @@ and a catalog on a data drive is checked separately from the bodies. A set with 
 It also noted that a small set's fixed bytes inflate its cost for each version. The total is still at most twice that set's catalog.
 
 **Tests.** `TestDecommissionIsAcceptedExactlyIfItsTargetsHaveRoom`, with 40 seeds, and `TestDecommissionIsRefusedIfOneSlotFitsNoSet`.
+
+A model that tested the fix found that it refused a plan that fits: the largest slot was compared with the room for average records, although a large version has only one.
+It is now compared with the room on the drives. `TestLargeVersionNeedsNoMoreCatalogSpaceThanASmallOne` failed first.
