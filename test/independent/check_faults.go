@@ -93,11 +93,21 @@ func checkAvailability(h *history) (found violations) {
 		for id, set := range sets {
 			isExcused = isExcused || !set.toleratesFaults(hasUnplannedFault) && (len(blamedSets) == 0 || slices.Contains(blamedSets, id))
 		}
-		if !isExcused && !h.provesOvertaken(o) {
+		if !isExcused && !h.provesRequestOvertaken(o) {
 			found.addf("unavailable", o.Key, "with the faulty nodes %v: %s", slices.Sorted(maps.Keys(isFaulty)), o)
 		}
 	}
 	return found
+}
+
+// provesRequestOvertaken is provesOvertaken for o, or for any entry of its batch.
+func (h *history) provesRequestOvertaken(o *operation) bool {
+	if !o.IsBatched || !o.isRefusedAsOvertaken() {
+		return h.provesOvertaken(o)
+	}
+	return slices.ContainsFunc(h.operations, func(entry *operation) bool {
+		return entry.IsBatched && entry.Endpoint == o.Endpoint && entry.Start == o.Start && h.provesOvertaken(entry)
+	})
 }
 
 // provesOvertaken reports whether o has the one refusal that the guarantees allow for a waiting client: it has taken over a second,
@@ -105,7 +115,8 @@ func checkAvailability(h *history) (found violations) {
 func (h *history) provesOvertaken(o *operation) bool {
 	const second = 1_000_000 // microseconds, and the resolution of a signing time
 	return o.isRefusedAsOvertaken() && o.End-o.Start > second && slices.ContainsFunc(h.operations, func(later *operation) bool {
-		return later.Key == o.Key && later.IsReplica == o.IsReplica && later.isWrite() && !later.IsUnsent && !later.isRefusedAsOvertaken() &&
+		return later.Key == o.Key && later.IsReplica == o.IsReplica && later.isWrite() && !later.IsUnsent &&
+			(!later.isRefusedAsOvertaken() || later.IsBatched && later != o) &&
 			later.Start/second >= o.Start/second && later.Start <= o.End && later.End >= o.Start
 	})
 }

@@ -41,6 +41,19 @@ func TestFailureNeedsAFaultOfItsNodeOrOfMoreNodesThanTheParity(t *testing.T) {
 	}
 }
 
+func TestOneOvertakenEntryExcusesItsBatchAndNoOther(t *testing.T) {
+	const second = 1_000_000
+	newEntry := func(key string, start int64) *operation {
+		return &operation{Kind: kindDelete, Key: key, IsBatched: true, Start: start, End: 14 * second, Status: 503, Message: overtakenMessage}
+	}
+	later := &operation{Kind: kindPut, Key: "b/key", Start: 12 * second, End: 13 * second, Status: 200}
+	batch := []*operation{newEntry("b/key", 10*second), newEntry("b/other", 10*second)}
+	require.NotEmpty(t, checkAvailability(&history{operations: batch}))
+	require.Empty(t, checkAvailability(&history{operations: append(batch, later)}))
+	require.NotEmpty(t, checkAvailability(&history{operations: append(batch, later, newEntry("b/third", 11*second))}))
+	require.True(t, batch[1].mayHaveApplied())
+}
+
 func TestRefusalAsOvertakenNeedsASlowWriteAndALaterOneOfItsKey(t *testing.T) {
 	const second = 1_000_000
 	for name, test := range map[string]struct {

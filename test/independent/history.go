@@ -129,14 +129,15 @@ func (o *operation) isFailure() bool { return o.isUnknown() || o.isSuccess() && 
 
 const overtakenMessage = "its client may have sent a later write since"
 
-// isRefusedAsOvertaken reports whether o is a write that the cluster has taken for an abandoned one. It must have had no effect.
+// isRefusedAsOvertaken reports whether o is a write that the cluster has taken for an abandoned one. It must have had no effect,
+// unless it is in a batch: one refused entry fails the whole request, whose other entries are applied.
 func (o *operation) isRefusedAsOvertaken() bool {
 	return o.isWrite() && o.isUnknown() && strings.Contains(o.Message, overtakenMessage)
 }
 
 // mayHaveApplied reports whether o is a write that was acknowledged or has an unknown outcome.
 func (o *operation) mayHaveApplied() bool {
-	return o.isWrite() && !o.IsUnsent && !o.isRefusedAsOvertaken() && (o.isSuccess() || o.isUnknown())
+	return o.isWrite() && !o.IsUnsent && (!o.isRefusedAsOvertaken() || o.IsBatched) && (o.isSuccess() || o.isUnknown())
 }
 
 // getDeadline returns the latest time at which o can have taken effect.
