@@ -164,6 +164,7 @@ of writing; [docs/](../docs) describes the current product.
 | [review-reads-and-imports](reviews/review-reads-and-imports.md) | Concurrent source reads, imports that bypass the leader, and the rolling upgrade |
 | [review-tests-and-libraries](reviews/review-tests-and-libraries.md) | Whether corrected tests are as strict as before; the use of Raft and Pebble against their sources |
 | [splits-and-races](reviews/splits-and-races.md) | A model's review of the splits of `replica` and `extent`, a quoted `"*"`, and which packages ran with the race detector |
+| [tests-changed-for-format-6](reviews/tests-changed-for-format-6.md) | Whether the fault tests that changed with format 6 are as strict as before |
 
 ## Bugs and their causes
 

@@ -14,3 +14,6 @@ Commit 86652148 is released at format 5, and many bug fixes since change what no
 - A drive's continuity marker was written when the drive opened, before the node had refused a rolling upgrade from format 3. `test/upgrade` found it, because such a node must leave its drives unchanged.
   The marker is now written when the drive is attached to its set.
 - The [sets' offsets](bugs/bug-sets-share-version-ids.md) gave a test's "later owner with a shorter log" the higher position, so a mutation went uncaught. That test now runs at format 5 too.
+- The request fence made the mutation "set accepts a revoked key" harmless in its scenario, which also changes a tier's URL. The mutation now disables the fence too.
+- The mutation "unread removal deletes a range with other records" failed each of about 50 seeds, but as a run that never ends, so the audit never named the loss. In 86652148, seed 2 happened to show a wrong read first.
+  A run that times out without traffic is now followed by an audit, and seed 3 shows the loss. No second model has read these two changes.

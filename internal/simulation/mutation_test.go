@@ -156,8 +156,11 @@ func listSettingsMutations() []mutation {
 			insertAtStart("objects", "Service", "CheckSettingsRevision", "return nil"),
 			{"settings", `&& isFenced\(key\.Kind\)`, "&& isFenced(key.Kind) && key.Kind != Tiers.number"},
 		}, unreadable},
-		{"set accepts a revoked key", []edit{{"settings", `return ErrPrincipalRevoked`, "continue"}},
-			`has served the revoked key`},
+		// The tier's new URL of the same round raises the request fence, which makes a stale gateway learn of the revocation.
+		{"set accepts a revoked key", []edit{
+			{"settings", `return ErrPrincipalRevoked`, "continue"},
+			{"settings", ` \|\| s\.fenceRevision > revision`, ""},
+		}, `has served the revoked key`},
 	}
 }
 

@@ -128,7 +128,7 @@ func runSeed(t *testing.T, seed uint64, logger *slog.Logger) {
 
 	o.waitUntilRedundant()
 	o.executeUntilApplied(control.Request{Kind: control.KindThrottle})
-	o.waitForRun()
+	o.waitForRunOrAudit()
 	o.sendCommandWithoutOneNode()
 	o.scrubSets()
 	time.Sleep(time.Second) // followers verify their tables in the background
@@ -151,6 +151,22 @@ func runSeed(t *testing.T, seed uint64, logger *slog.Logger) {
 	report := o.auditWithoutRedundancy()
 	require.Equal(t, report.VersionCount, stored.Versions, "the catalogs must hold each listed version once")
 	o.logf("passed: %s", report)
+}
+
+// waitForRunOrAudit is waitForRun without traffic. A run that has lost records never ends, so its failure is followed by an audit.
+func (o *operator) waitForRunOrAudit() {
+	o.test.Helper()
+	hasEnded := false
+	defer func() {
+		if hasEnded {
+			return
+		}
+		if report, err := o.session.Audit(o.ctx, bench.AuditOptions{ClockTolerance: maxClockOffset + 2*time.Second}); err == nil {
+			assert.NoError(o.test, report.Err())
+		}
+	}()
+	o.waitForRun()
+	hasEnded = true
 }
 
 // shutDown ends every goroutine of a seed. cancel is that of o.ctx.
