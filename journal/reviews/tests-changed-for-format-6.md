@@ -15,7 +15,7 @@ Only the removal of the excuse is exactly as strict, and that fails whenever the
 It excuses only a write that overlaps a stall or whose body took over a second, and requires that a retry at once is accepted.
 
 The check is also **wrong** for DeleteObjects. If one entry is overtaken, the gateway answers the whole request with that 503, after it has applied the others. `executeDeletes` copies the message to every entry.
-The check then requires that none had an effect, and that each key has a later write, so a correct cluster can fail it. Such entries need an unknown outcome, and one overtaken entry must excuse them all.
+The check then requires that none had an effect, and that each key has a later write, so a correct cluster can fail it. Such entries need an unknown outcome, and one overtaken entry must excuse them all. Commit 4bf72b09 does that.
 
 ## Other tests
 
