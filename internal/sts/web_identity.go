@@ -190,7 +190,7 @@ func (p *Providers) VerifyIDToken(ctx context.Context, current *settings.Setting
 	}
 	email, _ := identity.claims["email"].(string)
 	userName, _ := identity.claims["preferred_username"].(string)
-	if identity.hasUnverifiedEmail() {
+	if includesValue(identity.claims["email_verified"], "false") { // Person grants nothing, and many providers omit that claim.
 		email = ""
 	}
 	person := cmp.Or(email, userName, token.Subject)
