@@ -46,6 +46,10 @@ func (m *Move) runPhase(ctx context.Context, move target.Move) error {
 		return err
 	}
 	m.Log.Printf("moved %d versions in %.1f s", phase.GetMoved().Versions, phase.GetSeconds())
+	if err == nil && !phase.IsUnfinished && move.Pool != "" {
+		// A retired node closes each connection after one request, which would dominate the follow-up's latency.
+		err = m.Session.SetEndpoints(target.ListEndpoints(m.Cluster, move.Pool))
+	}
 	if err == nil && !phase.IsUnfinished {
 		err = m.measureFollowUp(ctx, phase.Cost)
 	}
