@@ -22,7 +22,7 @@ const minDistributedBytes = 8 << 10
 func (c *WalkClient) Import(
 	ctx context.Context, fence catalog.Fence, entries []catalog.WalkEntry,
 ) ([]catalog.Receipt, error) {
-	payload := catalog.CompressWalkRequest(catalog.EncodeWalkRequest(fence, entries))
+	payload := catalog.CompressWalkRequest(fence, entries)
 	var distribution replica.Distribution
 	if len(payload) >= minDistributedBytes {
 		leader := c.getRoute(fence.Target).leader.Load().node
@@ -30,8 +30,9 @@ func (c *WalkClient) Import(
 			func(node clustermap.NodeID) bool { return node == leader })
 		distribution = replica.DistributePayload(ctx, c.transport, replica.GroupID(fence.Target), followers, payload)
 	}
-	reply, err := c.callSet(ctx, fence.Target, rpc.ClassBulk, catalog.OpImportCompressed,
-		append(distribution.AppendTo(nil), payload...))
+	request := append(distribution.AppendTo(nil), payload...)
+	rpc.ReleaseBuffer(payload)
+	reply, err := c.callSet(ctx, fence.Target, rpc.ClassBulk, catalog.OpImportCompressed, request)
 	if err != nil {
 		return nil, err
 	}

@@ -34,13 +34,14 @@ func serveImport(ctx context.Context, s *Set, payload []byte) ([]byte, error) {
 func serveCompressedImport(ctx context.Context, s *Set, request []byte) ([]byte, error) {
 	r := codec.NewReader(request)
 	distribution, payload := replica.ReadDistribution(r), r.Rest()
-	decompressed, decompressErr := catalog.DecompressWalkRequest(payload)
-	fence, entries, err := catalog.DecodeWalkRequest(decompressed)
-	if err := cmp.Or(r.Err(), decompressErr, err); err != nil {
+	decompressed, err := catalog.DecompressWalkRequest(payload)
+	if err := cmp.Or(r.Err(), err); err != nil {
 		return nil, fmt.Errorf("%w: %w", catalog.ErrInvalidRequest, err)
 	}
+	defer decompressed.Release()
+	fence, entries := decompressed.Fence, decompressed.Entries
 	command := replica.BackgroundCommand{Data: payload, Cost: len(entries), Distribution: distribution}
-	if err := s.proposeImport(ctx, fence, decompressed, catalog.OpImportCompressedRecords, command); err != nil {
+	if err := s.proposeImport(ctx, fence, decompressed.Encoded, catalog.OpImportCompressedRecords, command); err != nil {
 		return nil, err
 	}
 	receipts := catalog.ReceiptAbbreviator{Format: s.store.GetFormatVersion()}

@@ -63,7 +63,7 @@ func FuzzDecodeMessages(f *testing.F) {
 		_, _ = catalog.DecodeWriteResult(data, nil)
 		_, _ = catalog.DecodeRecord(data)
 		_, _ = decodeSourceRequest(data)
-		_, _ = decodeCompressedImport(data)
+		_, _ = catalog.DecompressWalkRequest(data)
 		catalog.ReadAbbreviatedReceipts(codec.NewReader(data), []catalog.WalkEntry{{Key: key, Value: value}})
 	})
 }

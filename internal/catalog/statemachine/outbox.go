@@ -130,7 +130,7 @@ func (a *applyContext) addRecentRecord(key record.Key, value record.Value) {
 	if a.outbox.recent == nil || len(a.outbox.recent) == maxRecentRecords {
 		a.outbox.recent = map[string]record.Value{}
 	}
-	a.outbox.recent[string(key)] = value
+	a.outbox.recent[string(key)] = value.Clone() // that of an import is recycled
 }
 
 // deleteRecentRecord is deleteRecord for a key in outboxChanges.recent. It reports whether key is one.

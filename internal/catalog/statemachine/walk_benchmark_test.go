@@ -53,7 +53,7 @@ func BenchmarkWalkEntries(b *testing.B) {
 				func(e catalog.WalkEntry) bool { return e.Value.Slot() >= slotCount })
 			var imports, removals [][]byte
 			for span := range slices.Chunk(entries, importRecords) {
-				imports = append(imports, catalog.CompressWalkRequest(catalog.EncodeWalkRequest(getPartitionFence(importFence), span)))
+				imports = append(imports, catalog.CompressWalkRequest(getPartitionFence(importFence), span))
 			}
 			for span := range slices.Chunk(moved, removalRecords) {
 				removals = append(removals, encodeRemove(fence, "", span...))

@@ -26,14 +26,23 @@ func decodeImport(payload []byte) (importCommand, error) {
 	return importCommand{fence, entries}, err
 }
 
-func decodeCompressedImport(payload []byte) (importCommand, error) {
-	request, err := catalog.DecompressWalkRequest(payload)
-	if err != nil {
-		return importCommand{}, err
+// newCompressedImportHandler is newEntryHandler for a decoder whose result must be released.
+func newCompressedImportHandler() *entryHandler[*applyContext] {
+	handler := newEntryHandler(catalog.DecompressWalkRequest, func(a *applyContext, request *catalog.DecompressedRequest) ([]byte, error) {
+		defer request.Release()
+		return applyImport(a, importCommand{request.Fence, request.Entries})
+	})
+	handler.check = func(payload []byte) error {
+		request, err := catalog.DecompressWalkRequest(payload)
+		if err == nil {
+			request.Release()
+		}
+		return err
 	}
-	return decodeImport(request)
+	return handler
 }
 
+// applyImport keeps no key or value of command, whose memory may be recycled afterwards.
 func applyImport(a *applyContext, command importCommand) ([]byte, error) {
 	fence, entries := command.fence, command.entries
 	if err := a.state.checkTargetFence(fence, entries); err != nil {

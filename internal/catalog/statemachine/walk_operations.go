@@ -10,9 +10,7 @@ func getWalkOperation(op catalog.Opcode) operation {
 	case catalog.OpImportRecords:
 		return operation{command: newEntryHandler(decodeImport, applyImport)}
 	case catalog.OpImportCompressedRecords:
-		return operation{
-			command: newEntryHandler(decodeCompressedImport, applyImport), minFormat: clustermap.FormatVersion3,
-		}
+		return operation{command: newCompressedImportHandler(), minFormat: clustermap.FormatVersion3}
 	case catalog.OpReadReceipts:
 		return operation{query: serveReadReceipts}
 	case catalog.OpListRevisions:
