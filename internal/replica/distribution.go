@@ -102,8 +102,21 @@ type payloadCache struct {
 }
 
 type cachedPayload struct {
-	data   []byte
-	expiry *time.Timer
+	request     []byte // ends with the payload
+	headerBytes int    // of request, before the payload
+	expiry      *time.Timer
+}
+
+func (p cachedPayload) getPayload() []byte { return p.request[p.headerBytes:] }
+
+// buildEntry returns the concatenation of prefix and the payload. It writes prefix over the request's header if it fits.
+func (p cachedPayload) buildEntry(prefix []byte) []byte {
+	if len(prefix) > p.headerBytes {
+		return slices.Concat(prefix, p.getPayload())
+	}
+	entry := p.request[p.headerBytes-len(prefix):]
+	copy(entry, prefix)
+	return slices.Clip(entry)
 }
 
 func (h *Host) handleCachePayload(_ context.Context, _ clustermap.NodeID, request []byte) ([]byte, error) {
@@ -117,36 +130,38 @@ func (h *Host) handleCachePayload(_ context.Context, _ clustermap.NodeID, reques
 	if g == nil {
 		return nil, fmt.Errorf("group %d: %w", group, errNotRunning)
 	}
-	return nil, g.payloads.addPayload(payloadKey{id, xxh3.Hash(payload)}, payload)
+	return nil, g.payloads.addPayload(payloadKey{id, xxh3.Hash(payload)}, cachedPayload{request: request, headerBytes: len(request) - len(payload)})
 }
 
-func (c *payloadCache) addPayload(key payloadKey, payload []byte) error {
+func (c *payloadCache) addPayload(key payloadKey, cached cachedPayload) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if _, isDuplicate := c.payloads[key]; isDuplicate {
 		return nil
 	}
-	if c.byteCount+len(payload) > maxCachedPayloadBytes {
+	if c.byteCount+len(cached.getPayload()) > maxCachedPayloadBytes {
 		return errPayloadCacheFull
 	}
 	if c.payloads == nil {
 		c.payloads = map[payloadKey]cachedPayload{}
 	}
-	c.payloads[key] = cachedPayload{payload, time.AfterFunc(payloadLifetime, func() { c.takePayload(key) })}
-	c.byteCount += len(payload)
+	cached.expiry = time.AfterFunc(payloadLifetime, func() { c.takePayload(key) })
+	c.payloads[key] = cached
+	c.byteCount += len(cached.getPayload())
 	return nil
 }
 
-func (c *payloadCache) takePayload(key payloadKey) (payload []byte, found bool) {
+// takePayload makes its caller the only owner of a payload.
+func (c *payloadCache) takePayload(key payloadKey) (cachedPayload, bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	cached, found := c.payloads[key]
 	if found {
 		cached.expiry.Stop()
 		delete(c.payloads, key)
-		c.byteCount -= len(cached.data)
+		c.byteCount -= len(cached.getPayload())
 	}
-	return cached.data, found
+	return cached, found
 }
 
 // expandAppend turns msgAbbreviatedAppend into the MsgApp that it stands for, and reports whether it could.
@@ -157,7 +172,7 @@ func (c *payloadCache) expandAppend(m *raftpb.Message) bool {
 		if r.Err() != nil || !found || offset >= uint64(len(m.Entries)) {
 			return false
 		}
-		m.Entries[offset].Data = slices.Concat(m.Entries[offset].Data, payload)
+		m.Entries[offset].Data = payload.buildEntry(m.Entries[offset].Data)
 	}
 	m.Type, m.Context = raftpb.MsgApp.Enum(), nil
 	return true
