@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -183,10 +184,8 @@ type spanBuffer struct {
 	arena   []byte
 }
 
-func newSpanBuffer(recordCount int) *spanBuffer {
-	const typicalRecordBytes = 200
-	return &spanBuffer{make([]catalog.WalkEntry, 0, recordCount+1), make([]byte, 0, recordCount*typicalRecordBytes)}
-}
+// spanBufferPool serves the plans of unread removals, which run outside the applier.
+var spanBufferPool = sync.Pool{New: func() any { return new(spanBuffer) }}
 
 // readVerifiedSpan returns the stored record for each verdict of a command.
 // hasOtherRecords is set if the span may hold a record that must stay.

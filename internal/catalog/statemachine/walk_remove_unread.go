@@ -32,9 +32,47 @@ type unreadRemoval struct {
 	lower, upper    []byte
 	// isRange deletes [lower, upper). Otherwise deletedKeys has the records too, and not only their index entries.
 	isRange     bool
-	deletedKeys [][]byte
+	deletedKeys keyList
 	totals      recordTotals
 	account     removalAccount
+}
+
+// keyList holds keys as they are logged: each as the length of the prefix that it shares with its predecessor, and the rest.
+type keyList struct {
+	count   int
+	encoded []byte
+}
+
+func encodeKeyList(keys [][]byte) keyList {
+	const typicalSuffixBytes = 24
+	encoded := make([]byte, 0, typicalSuffixBytes*len(keys))
+	var previous []byte
+	for _, key := range keys {
+		sharedBytes := 0
+		for sharedBytes < min(len(key), len(previous)) && key[sharedBytes] == previous[sharedBytes] {
+			sharedBytes++
+		}
+		encoded, previous = codec.AppendBytes(codec.AppendUvarint(encoded, sharedBytes), key[sharedBytes:]), key
+	}
+	return keyList{len(keys), encoded}
+}
+
+// visitKeys returns an error if the encoding is invalid. The argument of visit is valid only during the call.
+func (l keyList) visitKeys(visit func(key []byte)) error {
+	r, key, totalBytes := codec.NewReader(l.encoded), []byte(nil), 0
+	for i := range l.count {
+		sharedBytes, suffix := r.Size(), r.Bytes()
+		if sharedBytes > int64(len(key)) || totalBytes > replica.MaxProposalBytes {
+			r.Failf("deleted key %d shares %d bytes with one of %d, after %d bytes of keys", i, sharedBytes, len(key), totalBytes)
+		}
+		if r.Err() != nil {
+			break
+		}
+		key = append(key[:sharedBytes], suffix...)
+		totalBytes += len(key)
+		visit(key)
+	}
+	return r.Finish()
 }
 
 // PlanUnreadRemoval returns the payload and the cost of an OpRemoveUnread that has the effect of a Remove with this
@@ -50,7 +88,9 @@ func (s *Store) PlanUnreadRemoval(op catalog.Opcode, payload []byte) (planned re
 		if err != nil || reached.formatVersion < clustermap.FormatVersion5 || view.state.checkSealed(command.fence) != nil {
 			return err
 		}
-		entries, hasOtherRecords, err := view.readVerifiedSpan(&command, newSpanBuffer(len(command.outcomes)))
+		buffer := spanBufferPool.Get().(*spanBuffer)
+		defer spanBufferPool.Put(buffer) // planned.Data is a copy
+		entries, hasOtherRecords, err := view.readVerifiedSpan(&command, buffer)
 		if err != nil {
 			return err
 		}
@@ -70,7 +110,10 @@ func (s *Store) PlanUnreadRemoval(op catalog.Opcode, payload []byte) (planned re
 // addRecords returns false if a removed record needs more than its totals and the deletion of keys.
 func (u *unreadRemoval) addRecords(view *reader, entries []catalog.WalkEntry, outcomes []byte) bool {
 	var builder totalsBuilder
-	var indexKeys [][]byte
+	var recordKeys, indexKeys [][]byte
+	if !u.isRange {
+		recordKeys = make([][]byte, 0, len(entries))
+	}
 	for i, entry := range entries {
 		key, value := entry.Key, entry.Value
 		if outcomes[i] == catalog.OutcomeKeep {
@@ -82,7 +125,7 @@ func (u *unreadRemoval) addRecords(view *reader, entries []catalog.WalkEntry, ou
 		}
 		u.account.addRecord(view.state, entry, builder.addRecord(key, value), outcomes[i])
 		if !u.isRange {
-			u.deletedKeys = append(u.deletedKeys, key)
+			recordKeys = append(recordKeys, key)
 		}
 		if value.IsTombstone() {
 			indexKeys = append(indexKeys, encodeTombstoneIndexKey(value.Slot(), key))
@@ -92,28 +135,20 @@ func (u *unreadRemoval) addRecords(view *reader, entries []catalog.WalkEntry, ou
 		}
 	}
 	slices.SortFunc(indexKeys, bytes.Compare)
-	u.deletedKeys, u.totals = append(u.deletedKeys, indexKeys...), builder.buildTotals()
+	u.deletedKeys, u.totals = encodeKeyList(append(recordKeys, indexKeys...)), builder.buildTotals()
 	return true
 }
 
 func (u *unreadRemoval) estimateCost() int {
-	return 1 + len(u.deletedKeys)/deletesPerCost + (len(u.totals.slots)+len(u.totals.extents))/totalsPerCost
+	return 1 + u.deletedKeys.count/deletesPerCost + (len(u.totals.slots)+len(u.totals.extents))/totalsPerCost
 }
 
 func (u *unreadRemoval) encode() []byte {
-	data := make([]byte, 0, 256+16*len(u.totals.slots)+32*len(u.deletedKeys))
+	data := make([]byte, 0, 256+16*len(u.totals.slots)+len(u.deletedKeys.encoded))
 	data = codec.AppendUvarint(record.AppendSequence(u.fence.AppendTo(data), u.receiptSequence), u.scanPosition)
 	data = codec.AppendBool(codec.AppendBytes(codec.AppendBytes(data, u.lower), u.upper), u.isRange)
-	data = codec.AppendUvarint(u.totals.appendTo(u.account.appendTo(data)), len(u.deletedKeys))
-	var previous []byte
-	for _, key := range u.deletedKeys {
-		sharedBytes := 0
-		for sharedBytes < min(len(key), len(previous)) && key[sharedBytes] == previous[sharedBytes] {
-			sharedBytes++
-		}
-		data, previous = codec.AppendBytes(codec.AppendUvarint(data, sharedBytes), key[sharedBytes:]), key
-	}
-	return data
+	data = codec.AppendUvarint(u.totals.appendTo(u.account.appendTo(data)), u.deletedKeys.count)
+	return append(data, u.deletedKeys.encoded...)
 }
 
 func decodeUnreadRemoval(payload []byte) (unreadRemoval, error) {
@@ -127,23 +162,13 @@ func decodeUnreadRemoval(payload []byte) (unreadRemoval, error) {
 		r.Failf("span [%x, %x) is empty or outside partition %d", u.lower, u.upper, partition[0])
 	}
 	u.totals = readRecordTotals(r, u.fence.Slots)
-	u.deletedKeys = make([][]byte, r.Count())
-	arena := make([]byte, 0, 2*r.Len())
-	var previous []byte
-	for i := range u.deletedKeys {
-		sharedBytes, suffix := r.Size(), r.Bytes()
-		if sharedBytes > int64(len(previous)) || len(arena) > replica.MaxProposalBytes {
-			r.Failf("deleted key %d shares %d bytes with one of %d, after %d bytes of keys", i, sharedBytes, len(previous), len(arena))
-			break
+	u.deletedKeys = keyList{count: r.Count(), encoded: r.Rest()}
+	err := u.deletedKeys.visitKeys(func(key []byte) {
+		if !u.mayDelete(key) {
+			r.Failf("deleted key %x is neither in the span nor an index entry", key)
 		}
-		start := len(arena)
-		arena = append(append(arena, previous[:sharedBytes]...), suffix...)
-		if u.deletedKeys[i], previous = arena[start:], arena[start:]; !u.mayDelete(previous) {
-			r.Failf("deleted key %x is neither in the span nor an index entry", previous)
-			break
-		}
-	}
-	return u, r.Finish()
+	})
+	return u, cmp.Or(r.Err(), err)
 }
 
 func (u *unreadRemoval) mayDelete(key []byte) bool {
@@ -165,9 +190,7 @@ func applyUnreadRemoval(a *applyContext, u unreadRemoval) ([]byte, error) {
 		a.deleteRange(u.lower, u.upper)
 	}
 	a.isBulk = true
-	for _, key := range u.deletedKeys {
-		a.delete(key)
-	}
+	a.check(u.deletedKeys.visitKeys(a.delete))
 	a.finishRemoval(catalog.ReceiptBound{Slots: u.fence.Slots, Sequence: u.receiptSequence}, u.lower, u.upper, &u.account)
 	return nil, nil
 }
