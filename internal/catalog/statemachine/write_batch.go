@@ -8,6 +8,9 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 )
 
+// maxRecycledBatchBytes covers the imports that a follower without clients applies at once. Pebble's default is 1 MiB.
+const maxRecycledBatchBytes = 16 << 20
+
 // writeBatch holds the writes of one Apply.
 //
 // Later commands must see them, which takes an index. A command that writes hundreds of neighbouring records would spend
@@ -22,10 +25,14 @@ type writeBatch struct {
 	spans           *spanLog
 }
 
+func (b *writeBatch) newUnindexedBatch() *pebble.Batch {
+	return b.db.NewBatch(pebble.WithMaxRetainedSizeBytes(maxRecycledBatchBytes))
+}
+
 // getBulkBatch returns the batch for a bulk write of the record with key, by the command at position.
 func (b *writeBatch) getBulkBatch(key []byte, position uint64) *pebble.Batch {
 	if b.unindexed == nil {
-		b.unindexed, b.indexedPosition = b.db.NewBatch(), position-1
+		b.unindexed, b.indexedPosition = b.newUnindexedBatch(), position-1
 	}
 	b.spans.addSpan(position, key, key)
 	return b.unindexed
@@ -46,7 +53,7 @@ func (b *writeBatch) commit() error {
 	if b.unindexed == nil {
 		return b.indexed.Commit(pebble.NoSync)
 	}
-	joined := b.db.NewBatch()
+	joined := b.newUnindexedBatch()
 	err := errors.Join(joined.Apply(b.indexed, nil), joined.Apply(b.unindexed, nil))
 	if err == nil {
 		err = joined.Commit(pebble.NoSync)
