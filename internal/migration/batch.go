@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/poolstore/poolstore/internal/bufferpool"
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -105,12 +106,15 @@ func (b *batch) addRecord(key record.Key, value record.Value, size recordSize) {
 	b.add(size)
 }
 
+// scanBufferPool holds the buffers in which batches grow. Each batch keeps only a copy of the exact size.
+var scanBufferPool bufferpool.Pool
+
 // readBatch reads the range's records in (after, through] while hasSpace, if not nil, returns true.
 // A nil key is no bound. It returns nil if there is no such record.
 func readBatch(
 	set *catalogserver.Set, fence catalog.Fence, after, through record.Key, hasSpace func(batchSize, recordSize) bool,
 ) (*batch, error) {
-	b := &batch{batchHeader: batchHeader{fence, false, record.PartitionSlots}, after: after}
+	b := &batch{batchHeader: batchHeader{fence, false, record.PartitionSlots}, after: after, encoded: scanBufferPool.Get()[:0]}
 	err := set.ScanRecords(fence.Slots, after, func(key record.Key, value record.Value) bool {
 		if through != nil && bytes.Compare(key, through) > 0 {
 			return false
@@ -122,6 +126,9 @@ func readBatch(
 		b.addRecord(key, value, size)
 		return true
 	})
+	scanBuffer := b.encoded
+	b.encoded = bytes.Clone(scanBuffer)
+	scanBufferPool.Put(scanBuffer)
 	if err != nil || b.first == nil {
 		return nil, err
 	}
