@@ -47,6 +47,7 @@ type Agent struct {
 	services      Services      // set before joined is closed
 	joined        chan struct{} // closed once OnJoin has succeeded
 
+	plaintextLease plaintextLease
 	diversionCalls singleflight.Group
 	driveCalls     singleflight.Group
 

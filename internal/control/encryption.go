@@ -97,6 +97,8 @@ func (c *settingsChanger) maintainEncryption() {
 		case s.Settings.GetPendingRevision() != 0 && c.waitUntilSetsArchive(s):
 			if s.Settings.HasActivatingKey() {
 				waitForSignal(c.ctx, nil, minActivationDuration)
+			} else if !s.Settings.IsEncrypting() {
+				c.waitUntilPlaintextLeasesEnd(s)
 			}
 			err = c.commitOwnChange(c.ctx, settings.ActivateKeys{Revision: s.Settings.Revision})
 		case c.isRewrapStored(s):

@@ -126,6 +126,7 @@ func (r *refresher) runRefreshLoop() {
 			// A refused process fetches too: with the current map, its next start fails at once.
 			startTime := time.Now()
 			if scheduled.err = r.fetchView(); scheduled.err == nil {
+				r.agent.plaintextLease.extend(startTime)
 				if current := r.agent.GetSettings(); current != nil && current.HasActivatingKey() {
 					r.agent.recordActivation(activationSighting{startTime, current})
 				}

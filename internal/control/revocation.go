@@ -93,7 +93,7 @@ func (a *Agent) syncWithAnyQuorum(ctx context.Context, timeout time.Duration) er
 	defer cancelTimeout()
 	defer context.AfterFunc(a.ctx, cancelTimeout)()
 	ctx, cancel := context.WithCancelCause(ctx)
-	errSynced := errors.New("synced")
+	errSynced, startTime := errors.New("synced"), time.Now()
 	var calls sync.WaitGroup
 	leaderErr := fmt.Errorf("%w: no leader answers", ErrUnavailable)
 	calls.Go(func() {
@@ -122,6 +122,7 @@ func (a *Agent) syncWithAnyQuorum(ctx context.Context, timeout time.Duration) er
 	}
 	calls.Wait()
 	if cancel(nil); errors.Is(context.Cause(ctx), errSynced) {
+		a.plaintextLease.extend(startTime)
 		return nil
 	}
 	return fmt.Errorf("%w; no set answers either, so node %s cannot tell whether the access key was revoked",

@@ -110,7 +110,8 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 		TrustedProxies: config.TrustedProxies, Quotas: quotas, Meter: s.Meter, Replicator: s.Replication,
 		TokenSecret: fmt.Sprint(view.GetMap().ClusterID, view.GetMap().SlotHashKey), // Both are random, and outlast a change of the cluster secret.
 		AuditLog:    n.auditLog, Faults: &n.faults, GetRecentPause: transport.GetRecentPause, MayUsePreviousKey: view.MayUsePreviousKey,
-		ObserveLatency: s.Throttle.ObserveLatency, Now: config.Now, Logger: logger, Registerer: registry,
+		MayMissEncryptionStart: view.MayMissEncryptionStart,
+		ObserveLatency:         s.Throttle.ObserveLatency, Now: config.Now, Logger: logger, Registerer: registry,
 	})
 	scanner := lifecycle.New(lifecycle.Config{
 		AuditLog: n.auditLog,

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -107,4 +108,48 @@ func TestStaleGatewayEncryptsOnRequestAfterEncryptionBegins(t *testing.T) {
 		requireEncryption(t, response.Header(), "AES256", "")
 		require.Empty(t, c.FindStoredTexts(plaintextProbe))
 	})
+}
+
+func TestStaleGatewayWithoutARootKeyStoresNoPlainBodyAfterEncryptionBegins(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		t.Run(fmt.Sprint("restarted=", isRestarted), func(t *testing.T) {
+			nodetest.RunWithSSDs(t, []int{3, 6}, func(t *testing.T, c *nodetest.Cluster) {
+				gateway := c.Servers[8]
+				c.RestartWithRootKeys(nodetest.GenerateRootKeys(t), c.Servers[:8]...)
+				c.CrashServers(gateway)
+				c.WaitUntil("the gateway has no control vote", func() bool { return !slices.Contains(c.ListControlVoters(), gateway) })
+				// The preferred leader of set 1 must not be the control leader.
+				setLeader := c.ListCatalogVoters()[0]
+				c.CrashServers(setLeader)
+				c.GetStatus()
+				c.StartServers(setLeader, gateway)
+				time.Sleep(20 * time.Second)
+				leader := c.GetLeader()
+				require.NotSame(t, setLeader, leader)
+				require.NotSame(t, gateway, leader)
+				require.NoError(t, gateway.GetAgent().Sync(t.Context())) // The lease is as new as it can be.
+
+				c.RefuseTunnels()
+				cutLink(c, gateway, leader)
+				_, err := leader.GetAgent().GetEncryptionStatus(t.Context()) // The leader notices the silence.
+				require.NoError(t, err)
+				request := c.NewSettingsRequest(settings.RotateKeys{})
+				request.ID = control.NewOperationID()
+				_, err = leader.GetAgent().Execute(t.Context(), request)
+				require.NoError(t, err)
+				c.WaitUntil("the status says that new bodies are encrypted", func() bool {
+					status, err := leader.GetAgent().GetEncryptionStatus(t.Context())
+					return err == nil && status.IsEncrypting
+				})
+				if isRestarted {
+					c.CrashServers(gateway)
+					c.StartServers(gateway)
+				}
+				require.Empty(t, gateway.GetAgent().GetSettings().GetEncryption().RootKeyID)
+				response := gateway.SendS3Request(http.MethodPut, archivePath+"/first", generateMaster(1<<20))
+				require.Empty(t, c.FindStoredTexts(plaintextProbe))
+				require.Equal(t, http.StatusServiceUnavailable, response.Code)
+			})
+		})
+	}
 }

@@ -77,7 +77,7 @@ func (a *keyAuthorizer) Authorize(ctx context.Context, isOutdated bool) (_ catal
 
 // selectKey returns this site's key with the name of the version's, or else the default of the bucket.
 func (a *keyAuthorizer) selectKey(ctx context.Context, bucketID clustermap.BucketID, version *catalog.MirroredVersion) (encryption.Key, error) {
-	if len(a.selected) == 0 && a.config.Agent.GetSettings().MayMissEncryptionStart() {
+	if len(a.selected) == 0 && a.config.Agent.MayMissEncryptionStart() {
 		if err := a.config.Agent.ConfirmKey(ctx, "", keyConfirmationTimeout); err != nil {
 			return encryption.Key{}, err
 		}

@@ -65,9 +65,10 @@ func (h *Handler) selectEncryptionKey(r *request) (record.KeyReference, error) {
 		r.access.defaultEncryption = &r.bucket.Access.Encryption.EncryptionChoice
 		choice = *r.access.defaultEncryption
 	}
+	mayMissStart := h.mayMissEncryptionStart()
 	current := h.cluster.GetSettings()
 	key, err := current.SelectKey(choice)
-	if (err != nil || current.MayMissEncryptionStart()) && !r.areSettingsConfirmed.Load() { // The key may be new.
+	if (err != nil || mayMissStart) && !r.areSettingsConfirmed.Load() { // The key may be new.
 		if err := r.access.confirmSettings(r.Context()); err != nil {
 			return key, err
 		}

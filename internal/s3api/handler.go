@@ -74,6 +74,8 @@ type Config struct {
 	Now            func() time.Time
 	// MayUsePreviousKey is that of control.Agent.
 	MayUsePreviousKey func(ctx context.Context, arrivalTime time.Time, choice clustermap.EncryptionChoice, id record.KeyID) bool
+	// MayMissEncryptionStart is that of control.Agent.
+	MayMissEncryptionStart func() bool
 	// GetRecentPause is that of rpc.Transport.
 	GetRecentPause func() (waitDuration, drainDuration time.Duration)
 }
@@ -108,6 +110,8 @@ type Handler struct {
 	lastRequestID     atomic.Uint64
 	settingsFetch     settingsFetch
 	confirmation      wait.SharedCall[struct{}]
+
+	mayMissEncryptionStart func() bool
 }
 
 // NewHandler returns a Handler.
@@ -117,6 +121,9 @@ func NewHandler(config Config) *Handler {
 	}
 	if config.MayUsePreviousKey == nil {
 		config.MayUsePreviousKey = func(context.Context, time.Time, clustermap.EncryptionChoice, record.KeyID) bool { return false }
+	}
+	if config.MayMissEncryptionStart == nil {
+		config.MayMissEncryptionStart = func() bool { return false }
 	}
 	if config.GetRecentPause == nil {
 		config.GetRecentPause = func() (time.Duration, time.Duration) { return 0, 0 }
@@ -143,6 +150,8 @@ func NewHandler(config Config) *Handler {
 		stsRoutes:         newSTSRoutes(),
 		admission:         newAdmission(config.Limits),
 		resumeKeyCipher:   newResumeKeyCipher(config.TokenSecret),
+
+		mayMissEncryptionStart: config.MayMissEncryptionStart,
 	}
 	handler.metrics = newMetrics(config.Registerer, handler.admission)
 	// A random start keeps the IDs of different nodes apart; the top bit fixes their width.

@@ -133,10 +133,6 @@ func (s *Settings) IsEncrypting() bool {
 	return NamedKeys.Count(s) > 0 && (NamedKeys.GetOrZero(s, DefaultKeyName).ActiveID != 0 || s.GetEncryption().forbidsPlainBodies())
 }
 
-// MayMissEncryptionStart reports whether the node has a root key, and would store plain bodies. It must then confirm its settings before
-// it stores one, because a set's refusal comes only after the bytes have reached the drives.
-func (s *Settings) MayMissEncryptionStart() bool { return s.rootKeys != nil && !s.IsEncrypting() }
-
 // forbidsPlainBodies reports whether the default key may have been active before, even if it is not now.
 func (e Encryption) forbidsPlainBodies() bool {
 	return e.HasRecoveredKeys || len(e.AbandonedRootKeyIDs) > 0

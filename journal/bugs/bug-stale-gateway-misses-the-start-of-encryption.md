@@ -27,5 +27,5 @@ A model that tested this on real processes found two more faults.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
-| The refused PUTs of a paused node left their plain bytes in shards and journals. | A set refuses only the commit. | A node that has a root key, and would store a plain body, first confirms its settings. Until encryption begins, that costs a round trip for each PUT. A node without any root key cannot know, if an operator starts encryption while it is away. | `TestStaleGatewayStoresNoPlainBodyAfterEncryptionBegins`, which now expects 200; none for a replica |
+| The refused PUTs of a paused node left their plain bytes in shards and journals. | A set refuses only the commit. | A node that has a root key, and would store a plain body, first confirms its settings. Until encryption begins, that costs a round trip for each PUT. A node without any root key [holds a lease](bug-node-without-a-root-key-stores-plain-bytes.md). | `TestStaleGatewayStoresNoPlainBodyAfterEncryptionBegins`, which now expects 200; none for a replica |
 | A PUT that spanned two activations got 503. | A node kept one sighting. | It keeps those of 16 activations. | `TestRotationRefusesOnlyTheUploadsThatBeginAfterItOnAStaleNode` |
