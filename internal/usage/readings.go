@@ -70,6 +70,7 @@ type setCounters struct {
 	// isCalled means that a call is in progress. isLate means that the last one has failed or exceeded setTimeout.
 	isCalled, isLate   bool
 	endTime            time.Time // of the last call
+	readTime           time.Time // at which the last successful call to the set or its replicas began
 	replicaFailureTime time.Time // belongs to readCounters
 }
 
@@ -225,7 +226,7 @@ func (q *Quotas) readSet(set clustermap.SetID, buckets []clustermap.BucketID, co
 	if counters.isCalled, counters.isLate = false, err != nil || time.Since(startTime) > setTimeout; err == nil {
 		// A bucket whose ledger is newer than the call keeps what the replicas have reported.
 		maps.DeleteFunc(counters.bytes, func(bucket clustermap.BucketID, _ int64) bool { return q.ledgers[bucket] == nil })
-		counters.hasSources = report.HasSources
+		counters.hasSources, counters.readTime = report.HasSources, startTime
 		for _, bucket := range buckets {
 			counters.storeBytes(bucket, 0)
 		}

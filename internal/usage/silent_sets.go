@@ -13,7 +13,8 @@ import (
 )
 
 // A set that does not answer accepts no writes, so the counters that a node has followed until its silence stand in.
-// A node that lacks them asks the set's replicas. If none answers, the bucket's size is unknown, and no write is granted.
+// Those miss the last writes of other nodes, so it also asks the set's replicas. If it has no such counters, and no replica
+// answers, the bucket's size is unknown, and no write is granted.
 
 // replicaRequest needs format version 6.
 type replicaRequest struct {
@@ -35,16 +36,23 @@ func (q *Quotas) handleReadReplicaCounters(_ context.Context, _ clustermap.NodeI
 // expireCounters forgets what is too old to say anything about the set. It needs q.mutex.
 func (c *setCounters) expireCounters() {
 	if age := time.Since(c.endTime); !c.isCalled && age > maxReadingAge {
-		if c.isLate = false; age > idleTimeout {
+		if !c.isLate || age > idleTimeout {
 			c.bytes = nil
 		}
+		c.isLate = false
 	}
 }
 
 // lacksCounters reports whether a reading cannot count bucket in set. It needs q.mutex.
 func (q *Quotas) lacksCounters(set clustermap.SetID, bucket clustermap.BucketID) bool {
+	_, isKnown := q.sets[set].bytes[bucket]
+	return !isKnown && q.needsCounters(set)
+}
+
+// needsCounters reports whether set may hold versions, and its replicas can be asked. It needs q.mutex.
+func (q *Quotas) needsCounters(set clustermap.SetID) bool {
 	m := q.config.View.GetMap()
-	if _, isKnown := q.sets[set].bytes[bucket]; isKnown || m.GetFormatVersion() < clustermap.FormatVersion6 || m.FindAbandonment(set) != nil {
+	if m.GetFormatVersion() < clustermap.FormatVersion6 || m.FindAbandonment(set) != nil {
 		return false
 	}
 	for _, counters := range q.sets {
@@ -55,12 +63,15 @@ func (q *Quotas) lacksCounters(set clustermap.SetID, bucket clustermap.BucketID)
 	return slices.ContainsFunc(m.Assignments, func(assignment clustermap.Assignment) bool { return assignment.Owner == set })
 }
 
-// readMissingCounters asks the replicas of each set for those of buckets that it has not reported.
+// readMissingCounters asks the replicas of each set for those of buckets that it has not reported, or not within maxReadingAge.
 func (q *Quotas) readMissingCounters(buckets []clustermap.BucketID) {
 	var calls sync.WaitGroup
 	q.mutex.Lock()
 	for set, counters := range q.sets {
 		missing := slices.DeleteFunc(slices.Clone(buckets), func(bucket clustermap.BucketID) bool { return !q.lacksCounters(set, bucket) })
+		if time.Since(counters.readTime) > maxReadingAge && q.needsCounters(set) {
+			missing = buckets
+		}
 		if len(missing) > 0 && time.Since(counters.replicaFailureTime) > maxReadingAge {
 			calls.Go(func() { q.readReplicas(replicaRequest{set, missing}, counters) })
 		}
@@ -74,7 +85,7 @@ func (q *Quotas) readReplicas(request replicaRequest, counters *setCounters) {
 	ctx, cancel := context.WithTimeout(context.Background(), setTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
-	isAnswered := false
+	isAnswered, startTime := false, time.Now()
 	for _, voter := range q.config.View.GetMap().GetVoters(request.Set) {
 		calls.Go(func() {
 			storedBytes, err := rpc.CallJSON[map[clustermap.BucketID]int64](
@@ -84,7 +95,7 @@ func (q *Quotas) readReplicas(request replicaRequest, counters *setCounters) {
 			}
 			q.mutex.Lock()
 			defer q.mutex.Unlock()
-			isAnswered = true
+			isAnswered, counters.readTime = true, startTime
 			for _, bucket := range request.Buckets {
 				counters.storeBytes(bucket, max(counters.bytes[bucket], storedBytes[bucket]))
 			}

@@ -1,7 +1,7 @@
 package usage_test
 
 import (
-	"errors"
+	"net/http"
 	"fmt"
 	"testing"
 	"time"
@@ -10,11 +10,19 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
-	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
 
-func TestKnownIssueOldCounterOfASilentSetAdmitsWritesToAFullBucket(t *testing.T) {
+func TestOldCounterOfASilentSetYieldsToThatOfAReplica(t *testing.T) {
+	testOldCounterOfASilentSet(t, 2, http.StatusForbidden)
+}
+
+func TestOldCounterOfASetWithoutAnyReplicaAdmitsNoWrite(t *testing.T) {
+	testOldCounterOfASilentSet(t, 3, http.StatusServiceUnavailable)
+}
+
+// testOldCounterOfASilentSet fills a bucket behind a gateway's counter of set 2, and crashes crashCount of that set's 3 nodes.
+func testOldCounterOfASilentSet(t *testing.T, crashCount, expectedStatus int) {
 	nodetest.RunWithCluster(t, []int{7, 3}, func(t *testing.T, c *nodetest.Cluster) {
 		const objectCount = 400
 		createLimitedBucket(c, objectCount)
@@ -32,12 +40,9 @@ func TestKnownIssueOldCounterOfASilentSetAdmitsWritesToAFullBucket(t *testing.T)
 		}
 		require.False(t, putObject(t, c.Servers[0], keysBySet[1][1]))
 
-		c.CrashServers(c.Servers[8:]...)
-		var violation error
-		if putObject(t, c.Servers[1], keysBySet[1][1]) {
-			violation = errors.New("a full bucket has taken a write, although a replica of set 2 has the right counter")
-		}
-		knownissue.ExpectFailure(t, "bug-old-counter-exceeds-a-quota.md", violation)
+		c.CrashServers(c.Servers[10-crashCount:]...)
+		response := c.Servers[1].SendS3Request(http.MethodPut, "/limited/"+keysBySet[1][1], []byte("body"))
+		require.Equal(t, expectedStatus, response.Code, response.Body.String())
 		time.Sleep(3 * time.Minute) // The calls to set 2 end.
 	})
 }

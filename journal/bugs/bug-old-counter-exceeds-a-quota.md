@@ -1,11 +1,13 @@
-# A gateway's old counter lets writes pass a quota
+# A gateway's old counter let writes pass a quota
 
-**Open.** Found by a model that tested the fixes of quotas on real processes. Commit 86652148 has it too.
+**Found by** a model that tested the fixes of quotas on real processes. Commit 86652148 has it too.
 
 **How it showed.** Two gateways wrote once, a third filled the bucket, and a set lost its quorum. The full bucket of 40 MiB took 4.5 MiB more in 40 s.
 
-**Cause.** `lacksCounters` takes any stored counter of a silent set for known, although it may have been 60 s old when the outage began, and a surviving replica has the right one.
+**Cause.** `lacksCounters` took any stored counter of a silent set for known, although it may have been 60 s old when the outage began, and a surviving replica had the right one.
 
-**Intended fix.** Ask the replicas also for a late set whose last successful reading is older than `maxReadingAge`. It has not been tried.
+**Fix.** A node asks the replicas of every set whose counters are older than 5 s, so also again during an outage. It drops a counter that it has not followed for 5 s, unless the set was silent already.
 
-**Test.** `TestKnownIssueOldCounterOfASilentSetAdmitsWritesToAFullBucket`.
+**Cost.** While every replica of a set is down, a bucket with a quota whose last write preceded that by 5 s gets 503. That took a minute before. A node that writes such a bucket calls a silent set's voters every 5 s.
+
+**Tests.** `TestOldCounterOfASilentSetYieldsToThatOfAReplica`, `TestOldCounterOfASetWithoutAnyReplicaAdmitsNoWrite`.
