@@ -80,12 +80,20 @@ func (r *groupRecoverer) handlePrepareRecovery(_ context.Context, p *publication
 
 // restoreLostState runs before the coordinator publishes or changes anything.
 func (c *coordinator) restoreLostState() error {
-	view := c.agent.view.Load()
-	if c.getState().Version >= max(view.stateVersion.Version, c.agent.voterHost.minTrustedVersion.Load()) {
+	view, s, skip := c.agent.view.Load(), c.getState(), c.agent.voterHost.missingSkip.Swap(0)
+	switch {
+	case s.Version < max(view.stateVersion.Version, c.agent.voterHost.minTrustedVersion.Load()):
+		skip = 0
+		c.logger.Warn("restoring the control state from the nodes' map", "logged_version", s.Version, "node_version", view.stateVersion.Version)
+	case skip != 0 && s.IsRestorationUnconfirmed:
+		c.logger.Warn("repeating the restoration above the numbers that a set has from an earlier override", "skip", skip)
+		var err error
+		if view, err = new(viewState).deriveFromState(s); err != nil {
+			return err
+		}
+	default:
 		return nil
 	}
-	c.logger.Warn("restoring the control state from the nodes' map", "logged_version", c.getState().Version,
-		"node_version", view.stateVersion.Version)
 	if view.settings.value.HasDigest() {
 		for page := range view.settings.value.ListDeltas(settings.Position{}) {
 			if err := c.commitCommand(controlstate.Command{SettingsPage: page.Encode()}); err != nil {
@@ -94,7 +102,7 @@ func (c *coordinator) restoreLostState() error {
 		}
 	}
 	return c.commitCommand(c.getState().BuildRestoration(controlstate.Restoration{StateVersion: view.stateVersion, Map: view.active.value,
-		Settings: view.settings.value, Time: c.getTime()}, view.pending.value))
+		Settings: view.settings.value, Time: c.getTime(), Skip: skip}, view.pending.value))
 }
 
 // recordGeneration lets the sets detect lost settings also if a restart has made this node forget to run restoreLostState.
@@ -128,6 +136,11 @@ func (c *mapChanger) rebuildHandoffs() error {
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, clusterhealth.SetCallTimeout)
 	defer cancel()
+	if s.IsRestorationUnconfirmed {
+		if err := c.monitor.checkSummariesLogged(ctx); err != nil {
+			return err
+		}
+	}
 	tables, err := c.fetchSlotTables(ctx, sets)
 	if err != nil {
 		return err

@@ -32,6 +32,12 @@ func (t *leaderTerm) checkSummaryLogged(ctx context.Context, set clustermap.SetI
 	if !t.confirmLeadership(ctx) { // a successor may have logged it
 		return errInterrupted
 	}
+	if s.IsRestorationUnconfirmed { // The operator has given up what the set has, so only the numbers are too low.
+		revisionCount := summary.SettingsRevision - min(summary.SettingsRevision, s.Settings.Revision)
+		t.agent.voterHost.missingSkip.Store(max(1, uint32(revisionCount), uint32(summary.Epoch-min(summary.Epoch, s.LastEpoch))))
+		t.cancel()
+		return errInterrupted
+	}
 	t.agent.config.Faults.SetReportFor(2*getSetPollInterval(s.Map)+clusterhealth.SetCallTimeout,
 		fault.Report{Kind: fault.ControlRolledBack, Cause: cause, Remedy: rollbackRemedy})
 	return fmt.Errorf("%w: it was rolled back: %s; %s", ErrUnavailable, cause, rollbackRemedy)

@@ -9,10 +9,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 func TestRolledBackControlGroupReusesNoBucketID(t *testing.T) {
@@ -114,6 +116,55 @@ func copyDrives(c *nodetest.Cluster) (swapDrives func()) {
 			s.Drives[0], unmounted[s] = unmounted[s], s.Drives[0]
 		}
 		c.StartServers(c.Servers...)
+	}
+}
+
+// The skip of a restoration grows with the time and wraps, so a second override starts above or below the first one's counters.
+func TestSecondOverrideFromOneCopyContinuesAboveTheFirst(t *testing.T) {
+	const skipPeriod = 1 << 20 // seconds
+	for name, secondsUntilWrap := range map[string]int64{"with a larger skip": skipPeriod / 2, "with a smaller skip": 400} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.RunWithNetwork(t, func(t *testing.T, c *nodetest.Cluster) {
+				wrapTime := time.Unix((time.Now().Unix()/skipPeriod+2)*skipPeriod, 0)
+				time.Sleep(time.Until(wrapTime) - time.Duration(secondsUntilWrap)*time.Second)
+				c.HasSSDs = true
+				c.CreateCluster(3)
+				require.NoError(t, c.GetGateway().GetServices().Repair.CloseSharedExtents(t.Context(), 1)) // the copy gets every body
+				time.Sleep(time.Second)
+				copies := map[*nodetest.Server]*drivetest.FS{}
+				for _, s := range c.Servers {
+					copies[s] = s.Drives[0].CrashClone(nil)
+				}
+				bucketIDs := map[clustermap.BucketID]bool{}
+				createBucket := func(name string) {
+					require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, "/"+name, nil).Code)
+					require.Equal(t, http.StatusNotFound, c.GetGateway().SendS3Request(http.MethodGet, "/"+name+"/key", nil).Code)
+					require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, "/"+name+"/key", nil).Code)
+					id := c.GetAgent().GetSettings().GetBucket(name).ID
+					require.NotContains(t, bucketIDs, id)
+					bucketIDs[id] = true
+				}
+				createBucket("original")
+				for _, name := range []string{"first", "second"} {
+					c.CrashServers(c.Servers...)
+					if name == "second" {
+						require.True(t, time.Now().Before(wrapTime))
+						time.Sleep(400 * time.Second)
+					}
+					for s, copied := range copies {
+						s.Drives[0] = copied.CrashClone(nil)
+					}
+					c.StartServers(c.Servers...)
+					c.WaitForProblem(fault.ControlRolledBack)
+					overrideControlGroup(c)
+					c.WaitUntil("a deletion hold covers the lost changes", func() bool { return settings.DeletionHolds.Count(c.GetAgent().GetSettings()) > 0 })
+					c.ReleaseDeletionHolds()
+					c.WaitUntilHealthy()
+					createBucket(name)
+				}
+				c.RequireObjectsReadable()
+			})
+		})
 	}
 }
 

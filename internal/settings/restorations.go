@@ -7,7 +7,8 @@ import (
 )
 
 // restorations has an entry for each version from which an overridden control group has continued. Its name is that
-// revision in decimal. Only the sets can tell whether changes were lost, and they may not answer before the control group does.
+// revision in decimal, to which ContinueAfterLoss adds its count, because two overrides can continue from one copy.
+// Only the sets can tell whether changes were lost, and they may not answer before the control group does.
 var restorations = DefineKind[restoration](
 	Definition{Number: 18, Name: "restoration", MinFormat: clustermap.FormatVersion6, IsSentToSets: true}, nil)
 
@@ -27,7 +28,7 @@ func (s *Settings) ContinueAfterLoss(count uint64, format clustermap.FormatVersi
 		return s.SkipRevisions(count)
 	}
 	c := s.SkipRevisions(count - 1).BeginChange(format)
-	restorations.Put(c, fmt.Sprint(s.Revision), restoration{Revision: s.Revision, Digest: s.Digest})
+	restorations.Put(c, fmt.Sprintf("%d+%d", s.Revision, count), restoration{Revision: s.Revision, Digest: s.Digest})
 	next, err := c.Commit()
 	if err != nil {
 		panic(fmt.Sprintf("cannot record the restoration of revision %d of the settings: %v", s.Revision, err))

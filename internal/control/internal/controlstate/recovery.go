@@ -11,6 +11,10 @@ import (
 // values is reused that only an unreachable node or a set has seen.
 const maxUnseenChanges = 10000
 
+// skipPeriod is the number of seconds, about 12 days, after which the skip of a restoration returns to zero. Epochs and
+// bucket IDs have 32 bits, which suffice for 4,000 of the largest skips.
+const skipPeriod = 1 << 20
+
 const lostMessage = "its outcome was lost with the control group's log; `poolstore status` shows the current state"
 
 // Restoration replaces the map and the settings of a state that has lost changes.
@@ -19,6 +23,8 @@ type Restoration struct {
 	Map          *clustermap.Map    `json:"Map"`
 	Settings     *settings.Settings `json:"Settings"` // nil in the log if they are State.IncomingSettings
 	Time         time.Time          `json:"Time"`
+	// Skip advances every counter beyond maxUnseenChanges. It needs format version 6, from which it is never zero.
+	Skip uint32 `json:"Skip,omitempty"`
 }
 
 // RebuiltHandoffs logs the handoffs that were derived from the sets after a Restoration.
@@ -28,6 +34,9 @@ type RebuiltHandoffs struct {
 
 // BuildRestoration returns the entry that applies r. If r.Settings have a digest, their pages must precede it.
 // pending is the undecided map that came with r.Map, or nil.
+//
+// An earlier restoration may have continued from the same copy, and no set need answer yet. So r.Skip grows by an
+// amount that depends on r.Time, which keeps the numbers of both histories apart, and normally puts the later one ahead.
 func (s *State) BuildRestoration(r Restoration, pending *clustermap.Map) Command {
 	entry, others := Command{Restore: &r}, []*clustermap.Map{s.Map, pending}
 	if s.Pending != nil {
@@ -41,6 +50,9 @@ func (s *State) BuildRestoration(r Restoration, pending *clustermap.Map) Command
 	if r.Settings.HasDigest() {
 		r.Settings = nil
 	}
+	if r.Map.GetFormatVersion() >= clustermap.FormatVersion6 {
+		r.Skip += 1 + uint32(r.Time.Unix())%skipPeriod
+	}
 	// Every node stores an operator's change before it is activated, so pending has the IDs that a lost one assigned.
 	r.Map = r.Map.Derive(r.Map.Epoch)
 	ids := &r.Map.LastIDs
@@ -52,9 +64,11 @@ func (s *State) BuildRestoration(r Restoration, pending *clustermap.Map) Command
 		}
 	}
 	// Drives are adopted without acknowledgements, and a set may know a run that a rolled-back node does not.
-	ids.Drive, ids.Run = ids.Drive+maxUnseenChanges, ids.Run+maxUnseenChanges
+	ids.Drive, ids.Run = ids.Drive+clustermap.DriveID(r.countSkipped()), ids.Run+clustermap.RunID(r.countSkipped())
 	return entry
 }
+
+func (r *Restoration) countSkipped() uint64 { return maxUnseenChanges + uint64(r.Skip) }
 
 func (s *State) applyRestoration(r *Restoration) {
 	if s.Pending != nil {
@@ -64,11 +78,12 @@ func (s *State) applyRestoration(r *Restoration) {
 		}
 		s.recordOperation(operation)
 	}
-	s.LastBucketID += clustermap.BucketID(r.StateVersion.Version - s.Version + maxUnseenChanges) // a change creates at most one bucket
-	s.Version = r.StateVersion.Version + maxUnseenChanges
-	s.LastEpoch = max(s.LastEpoch, r.StateVersion.MapEpoch, r.StateVersion.PendingEpoch) + maxUnseenChanges
-	s.Map, s.Settings = r.Map.Derive(s.LastEpoch), r.Settings.ContinueAfterLoss(1+maxUnseenChanges, r.Map.GetFormatVersion())
+	s.LastBucketID += clustermap.BucketID(r.StateVersion.Version - s.Version + r.countSkipped()) // a change creates at most one bucket
+	s.Version = r.StateVersion.Version + r.countSkipped()
+	s.LastEpoch = max(s.LastEpoch, r.StateVersion.MapEpoch, r.StateVersion.PendingEpoch) + clustermap.Epoch(r.countSkipped())
+	s.Map, s.Settings = r.Map.Derive(s.LastEpoch), r.Settings.ContinueAfterLoss(1+r.countSkipped(), r.Map.GetFormatVersion())
 	s.Pending, s.Handoffs, s.AreHandoffsLost = nil, nil, true
+	s.IsRestorationUnconfirmed = r.Skip != 0
 
 	active, last := s.Map.Run, s.GetLastRun()
 	if active != nil && last != nil && last.ID == active.ID {

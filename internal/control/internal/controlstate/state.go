@@ -41,6 +41,8 @@ type State struct {
 	IncomingSettings *settings.Settings `json:"IncomingSettings,omitempty"`
 	// AreHandoffsLost is set from a restoration until Handoffs is rebuilt from the sets.
 	AreHandoffsLost bool `json:"AreHandoffsLost,omitempty"`
+	// IsRestorationUnconfirmed is set from a restoration until no set is known to be ahead of it. It needs format version 6.
+	IsRestorationUnconfirmed bool `json:"IsRestorationUnconfirmed,omitempty"`
 	// WitnessedCommits is a log index that each set is known to have committed.
 	WitnessedCommits map[clustermap.SetID]uint64 `json:"WitnessedCommits"`
 	// WitnessedHistories has the CommitMark.HistoryID of each such index, from format version 4 on.
@@ -113,7 +115,7 @@ func (s *State) ApplyCommand(c *Command) (*State, bool) {
 		next.applyRestoration(c.Restore)
 	}
 	if c.Rebuilt != nil {
-		next.Handoffs, next.AreHandoffsLost = c.Rebuilt.Handoffs, false
+		next.Handoffs, next.AreHandoffsLost, next.IsRestorationUnconfirmed = c.Rebuilt.Handoffs, false, false
 	}
 	if c.Propose != nil {
 		next.Pending, next.LastEpoch = c.Propose, c.Propose.Map.Epoch
