@@ -494,7 +494,20 @@ func TestAbandonmentOverridesNoRevocationThatOnlyASetHasSeen(t *testing.T) {
 
 // The tombstone of each key's first version is lost with pool-2, so that version is live again beside the third.
 func TestUnversionedKeyIsDeletedAfterATombstoneIsAbandoned(t *testing.T) {
-	nodetest.RunWithoutReclaimer(t, []int{3, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+	testDeleteAfterAnAbandonedTombstone(t, false)
+}
+
+// With the reclaimer, as in production, any of those first versions may be gone before the loss.
+func TestUnversionedKeyIsDeletedAfterATombstoneIsAbandonedBesideTheReclaimer(t *testing.T) {
+	testDeleteAfterAnAbandonedTombstone(t, true)
+}
+
+func testDeleteAfterAnAbandonedTombstone(t *testing.T, hasReclaimer bool) {
+	runCluster := nodetest.RunWithoutReclaimer
+	if hasReclaimer {
+		runCluster = nodetest.RunWithCluster
+	}
+	runCluster(t, []int{3, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
 		send := func(method, path string) int { return c.GetGateway().SendS3Request(method, path, nil).Code }
 		putAll := func(body string) {
 			for _, key := range []string{"deleted", "overwritten", "deleted-before", "moved"} {
@@ -519,16 +532,20 @@ func TestUnversionedKeyIsDeletedAfterATombstoneIsAbandoned(t *testing.T) {
 		require.Equal(t, http.StatusNoContent, send(http.MethodDelete, "/plain/deleted-before"))
 		losePool(c, "pool-2")
 		abandonPool(c, "pool-2")
-		require.Equal(t, 7, countVersions(""))
-		firstPage := c.GetGateway().SendS3Request(http.MethodGet, "/plain?versions&prefix=moved&max-keys=1", nil).Body.String()
-		marker := regexp.MustCompile(`<NextVersionIdMarker>(.*?)<`).FindStringSubmatch(firstPage)[1]
-		lastPage := c.GetGateway().SendS3Request(http.MethodGet, "/plain?versions&prefix=moved&max-keys=1&key-marker=moved&version-id-marker="+marker, nil)
-		require.Contains(t, lastPage.Body.String(), "<IsTruncated>false<")
-		require.Contains(t, lastPage.Body.String(), "<IsLatest>false<")
+		if !hasReclaimer {
+			require.Equal(t, 7, countVersions(""))
+		}
+		if countVersions("moved") == 2 {
+			firstPage := c.GetGateway().SendS3Request(http.MethodGet, "/plain?versions&prefix=moved&max-keys=1", nil).Body.String()
+			marker := regexp.MustCompile(`<NextVersionIdMarker>(.*?)<`).FindStringSubmatch(firstPage)[1]
+			lastPage := c.GetGateway().SendS3Request(http.MethodGet, "/plain?versions&prefix=moved&max-keys=1&key-marker=moved&version-id-marker="+marker, nil)
+			require.Contains(t, lastPage.Body.String(), "<IsTruncated>false<")
+			require.Contains(t, lastPage.Body.String(), "<IsLatest>false<")
+		}
 
 		putVersion(c, "/plain/overwritten", []byte("fourth"))
 		require.Equal(t, 1, countVersions("overwritten"))
-		require.Equal(t, http.StatusOK, send(http.MethodGet, "/plain/deleted-before?versionId=null"))
+		require.Equal(t, map[int]int{0: http.StatusNotFound, 1: http.StatusOK}[countVersions("deleted-before")], send(http.MethodGet, "/plain/deleted-before?versionId=null"))
 		execute(newDrainRequest("pool-1", "pool-3"))
 		requireDeleted := func(key string) {
 			require.Equal(t, http.StatusNoContent, send(http.MethodDelete, "/plain/"+key))

@@ -254,7 +254,11 @@ func TestForcedRecoveryAfterLosingMostControlVoters(t *testing.T) {
 		for _, name := range fenced {
 			// Once the other drives are replaced, the last one may be adopted before its command.
 			operation := c.ExecuteCommand(control.Request{Kind: control.KindDriveReplace, Name: name + ":/d1", Force: true})
-			require.True(t, operation.State == control.OperationApplied || name == fenced[2], operation.Message)
+			if operation.State != control.OperationApplied {
+				require.Equal(t, fenced[2], name, operation.Message)
+				require.Contains(t, operation.Message, "no spare drive matches")
+				require.Equal(t, lastDriveID+3, c.GetLeader().GetAgent().GetMap().LastIDs.Drive, "only its adoption excuses the refusal")
+			}
 		}
 		require.Equal(t, lastDriveID+3, c.GetAgent().GetMap().LastIDs.Drive)
 		time.Sleep(10 * time.Second)

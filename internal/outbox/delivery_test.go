@@ -14,6 +14,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/fault"
+	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/settings"
 	"github.com/poolstore/poolstore/internal/webhook"
 	"github.com/poolstore/poolstore/internal/webhook/webhooktest"
@@ -81,6 +82,30 @@ func TestBacklogMovesAndBlocksNoRetirement(t *testing.T) {
 		require.EqualValues(t, 200, f.countStored(2))
 		f.Webhooks.SetResponder("/first", nil)
 		f.requireEvents("first", expected...)
+	})
+}
+
+// Without the reclaimer, the crash always finds the sealed records.
+func TestRestartedSourceDeliversItsSealedRecordsWhileTheRunIsPaused(t *testing.T) {
+	nodetest.RunWithoutReclaimer(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		f := newFixtureWithTarget(c)
+		f.Webhooks.SetResponder("/first", webhooktest.Refuse)
+		expected := f.putKeys(200)
+		f.startStalledDecommission()
+		require.EqualValues(t, 200, f.getTarget("first").Count)
+		f.Webhooks.SetResponder("/first", nil)
+		f.requireEvents("first", expected...)
+		require.EqualValues(t, 200, f.countStored(1), "a sealed record stays until the walk removes it")
+
+		f.CrashServers(f.Servers[:3]...)
+		f.StartServers(f.Servers[:3]...)
+		time.Sleep(time.Minute)
+		require.Zero(t, f.getTarget("first").Count)
+		require.NotContains(t, fmt.Sprint(f.GetStatus().ProblemDetails), fault.EventBacklog)
+		f.RequireApplied(control.Request{Kind: control.KindResume})
+		f.RequireRunCompletes()
+		f.requireEvents("first", expected...)
+		require.Zero(t, f.countStored(2))
 	})
 }
 

@@ -34,12 +34,14 @@ type fixture struct {
 }
 
 func runWithTarget(t *testing.T, poolSizes []int, test func(*testing.T, *fixture)) {
-	nodetest.RunWithCluster(t, poolSizes, func(t *testing.T, c *nodetest.Cluster) {
-		f := &fixture{Cluster: c}
-		f.addTarget("first", nil)
-		f.putRules(bucketPath, formatRule("first", "", "", allEvents...))
-		test(t, f)
-	})
+	nodetest.RunWithCluster(t, poolSizes, func(t *testing.T, c *nodetest.Cluster) { test(t, newFixtureWithTarget(c)) })
+}
+
+func newFixtureWithTarget(c *nodetest.Cluster) *fixture {
+	f := &fixture{Cluster: c}
+	f.addTarget("first", nil)
+	f.putRules(bucketPath, formatRule("first", "", "", allEvents...))
+	return f
 }
 
 func (f *fixture) newRequest(command settings.Command) control.Request {

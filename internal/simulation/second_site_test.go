@@ -436,8 +436,10 @@ func listSecondSiteMutations() []mutation {
 		{"replica ignores the order of versions", []edit{
 			{"catalog/statemachine", `if message\.Anchor != ""`, "if false"},
 		}, differ},
-		{"replica accepts an earlier link", []edit{{"catalog/statemachine", `replication\.Role != clustermap\.RoleReplica \|\| replication\.Link != link`,
-			"replication.Role == clustermap.RoleFenced"}}, differ + `|has returned|without a change record`},
+		{"replica accepts an earlier link", []edit{
+			{"catalog/statemachine", `replication\.Role != clustermap\.RoleReplica \|\| replication\.Link != link`, "replication.Role == clustermap.RoleFenced"},
+			insertAtStart("catalog/statemachine", "keyContext", "assertChangeLogged", "return"), // so that only the checker can catch it
+		}, differ + `|has returned`},
 		{"move drops fences", []edit{
 			{"catalog/statemachine", `merged, err := record.Merge\(entry.Value, stored\)\n`, "if entry.Key.Kind() == record.KindFence { return }\n$0"},
 			insertAtStart("catalog", "Receipt", "CheckCovers",

@@ -14,4 +14,4 @@ So the independent check now accepts that one refusal, if the write took over a 
 In return, every write with that refusal, at any node, must have had no effect; its outcome was unknown before. The simulation's checks are unchanged.
 
 Another model read the change. It found that the check is **weaker** in one way: the history has no record of the machine's stalls, so any such write of over a second is excused,
-and only the simulation would notice if waits for the disks counted again. It also found that permanent errors of the read were retried, which is fixed.
+and only the simulation would notice if waits for the disks counted again. The check now [records the stalls](../reviews/tests-changed-for-format-6.md#what-was-restored). It also found that permanent errors of the read were retried, which is fixed.

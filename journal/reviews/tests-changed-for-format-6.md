@@ -37,6 +37,17 @@ The check then requires that none had an effect, and that each key has a later w
 | `test/upgrade`, `migration/reclaim_test.go`, `node/stale_encryption_test.go` | stricter | Rolling upgrades from two formats. Expected failures have become requirements. |
 | All others with changed lines | as strict | New signatures, fixtures and counts. The purge of retries is tested at both formats. |
 
+## What was restored
+
+| Test | Now |
+|---|---|
+| The independent check | The nearest check above. A write that began earlier counts only if the same stall held it up, and a delete by ID counts for nothing. A DeleteObjects is not retried, because its other entries were applied. |
+| "replica accepts an earlier link" | The mutation disables the assertion too, so the checker must catch it. |
+| `TestForcedRecoveryAfterLosingMostControlVoters` | Only the drive's adoption excuses a refusal. |
+| `TestSourceDeliversWhileTheRunIsPaused` | The test of 86652148 runs beside it, without the reclaimer, so that its crash always finds the records. |
+| `TestUnversionedKeyIsDeletedAfterATombstoneIsAbandoned` | It also runs with the reclaimer, without the exact count of the versions that return. |
+| The quota during a move | `TestDeleteMakesRoomBeforeAMoveReachesItsVersion` requires on real processes what was an expected failure. |
+
 ## Product changes
 
 The model found no loss and no wrong answer in these.

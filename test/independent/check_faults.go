@@ -110,15 +110,22 @@ func (h *history) provesRequestOvertaken(o *operation) bool {
 	})
 }
 
-// provesOvertaken reports whether o has the one refusal that the guarantees allow for a waiting client: it has taken over a second,
-// and a write of its key that was signed no earlier has begun meanwhile. All recorded writes have one principal and address.
+// provesOvertaken reports whether o has the one refusal that the guarantees allow for a waiting client: something outside the
+// cluster has held it up for over a second, and a later write of its key has begun meanwhile. A wait inside the cluster excuses
+// nothing, because requestTimeout ends it first. All recorded writes have one principal and address.
 func (h *history) provesOvertaken(o *operation) bool {
-	const second = 1_000_000 // microseconds, and the resolution of a signing time
-	return o.isRefusedAsOvertaken() && o.End-o.Start > second && slices.ContainsFunc(h.operations, func(later *operation) bool {
-		return later.Key == o.Key && later.IsReplica == o.IsReplica && later.isWrite() && !later.IsUnsent &&
-			(!later.isRefusedAsOvertaken() || later.IsBatched && later != o) &&
-			later.Start/second >= o.Start/second && later.Start <= o.End && later.End >= o.Start
-	})
+	const second = 1_000_000 // microseconds
+	stalls := slices.DeleteFunc(slices.Clone(h.stalls), func(s stall) bool { return !s.overlaps(o) })
+	isHeldUp := o.End-o.Start > second && (len(stalls) > 0 || o.SendDuration > second)
+	// The retry of a refused write must be accepted, unless it takes much longer.
+	mayBeRefused := o.RefusedDuration == 0 || o.End-o.Start > 2*o.RefusedDuration+second
+	return o.isRefusedAsOvertaken() && o.Kind != kindDeleteVersion && isHeldUp && mayBeRefused &&
+		slices.ContainsFunc(h.operations, func(later *operation) bool {
+			// A write that began earlier can arrive later only if a stall has held it up too.
+			isLater := later.Start >= o.Start || slices.ContainsFunc(stalls, func(s stall) bool { return s.overlaps(later) })
+			return later.Key == o.Key && later.IsReplica == o.IsReplica && later.isWrite() && later.Kind != kindDeleteVersion && !later.IsUnsent &&
+				(!later.isRefusedAsOvertaken() || later.IsBatched && later != o) && isLater && later.Start < o.End && later.End >= o.Start
+		})
 }
 
 // checkCoverage requires that each of requiredFaults began during a move in every phase. It judges the test, not the cluster.

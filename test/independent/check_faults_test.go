@@ -2,7 +2,10 @@ package main
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -44,7 +47,7 @@ func TestFailureNeedsAFaultOfItsNodeOrOfMoreNodesThanTheParity(t *testing.T) {
 func TestOneOvertakenEntryExcusesItsBatchAndNoOther(t *testing.T) {
 	const second = 1_000_000
 	newEntry := func(key string, start int64) *operation {
-		return &operation{Kind: kindDelete, Key: key, IsBatched: true, Start: start, End: 14 * second, Status: 503, Message: overtakenMessage}
+		return &operation{Kind: kindDelete, Key: key, IsBatched: true, Start: start, End: 14 * second, SendDuration: 2 * second, Status: 503, Message: overtakenMessage}
 	}
 	later := &operation{Kind: kindPut, Key: "b/key", Start: 12 * second, End: 13 * second, Status: 200}
 	batch := []*operation{newEntry("b/key", 10*second), newEntry("b/other", 10*second)}
@@ -54,25 +57,61 @@ func TestOneOvertakenEntryExcusesItsBatchAndNoOther(t *testing.T) {
 	require.True(t, batch[1].mayHaveApplied())
 }
 
-func TestRefusalAsOvertakenNeedsASlowWriteAndALaterOneOfItsKey(t *testing.T) {
+func TestRefusalAsOvertakenNeedsAStallOrASlowBodyAndALaterWriteOfItsKey(t *testing.T) {
 	const second = 1_000_000
 	for name, test := range map[string]struct {
-		change     func(refused, later *operation)
+		change     func(refused, later *operation, s *stall)
 		isExpected bool
 	}{
-		"overtaken":      {func(_, _ *operation) {}, true},
-		"other error":    {func(refused, _ *operation) { refused.Message = "timeout" }, false},
-		"fast":           {func(refused, later *operation) { refused.End, later.Start = 11*second, 11*second-1 }, false},
-		"other key":      {func(_, later *operation) { later.Key = "b/other" }, false},
-		"read":           {func(_, later *operation) { later.Kind = kindGet }, false},
-		"signed earlier": {func(_, later *operation) { later.Start = 9 * second }, false},
-		"afterwards":     {func(_, later *operation) { later.Start, later.End = 15*second, 16*second }, false},
+		"stall":                {func(_, _ *operation, _ *stall) {}, true},
+		"slow body":            {func(refused, _ *operation, s *stall) { refused.SendDuration, *s = 2*second, stall{} }, true},
+		"wait in the cluster":  {func(_, _ *operation, s *stall) { *s = stall{} }, false},
+		"earlier stall":        {func(_, _ *operation, s *stall) { *s = stall{8 * second, 10 * second} }, false},
+		"other error":          {func(refused, _ *operation, _ *stall) { refused.Message = "timeout" }, false},
+		"fast":                 {func(refused, _ *operation, _ *stall) { refused.Start, refused.End = 11*second+1, 12*second+1 }, false},
+		"other key":            {func(_, later *operation, _ *stall) { later.Key = "b/other" }, false},
+		"read":                 {func(_, later *operation, _ *stall) { later.Kind = kindGet }, false},
+		"delete by ID":         {func(_, later *operation, _ *stall) { later.Kind = kindDeleteVersion }, false},
+		"refused delete by ID": {func(refused, _ *operation, _ *stall) { refused.Kind = kindDeleteVersion }, false},
+		"earlier in that second": {func(refused, later *operation, _ *stall) {
+			refused.Start, later.Start, later.End = 10*second+2, 10*second+1, 10*second+3
+		}, false},
+		"earlier, and stalled": {func(_, later *operation, _ *stall) { later.Start = 9 * second }, true},
+		"afterwards":           {func(_, later *operation, _ *stall) { later.Start, later.End = 15*second, 16*second }, false},
+		"retry":                {func(refused, _ *operation, _ *stall) { refused.RefusedDuration = 2 * second }, false},
+		"much slower retry":    {func(refused, _ *operation, _ *stall) { refused.RefusedDuration = second }, true},
 	} {
 		refused := &operation{Kind: kindPut, Key: "b/key", Start: 10 * second, End: 14 * second, Status: 503, Message: overtakenMessage}
 		later := &operation{Kind: kindPut, Key: "b/key", Start: 12 * second, End: 13 * second, Status: 200}
-		test.change(refused, later)
-		require.Equal(t, test.isExpected, len(checkAvailability(&history{operations: []*operation{refused, later}})) == 0, name)
+		h := &history{operations: []*operation{refused, later}, stalls: []stall{{10*second + second/2, 12 * second}}}
+		test.change(refused, later, &h.stalls[0])
+		require.Equal(t, test.isExpected, len(checkAvailability(h)) == 0, name)
 	}
+}
+
+func TestOvertakenWriteIsRecordedAndSentAgain(t *testing.T) {
+	var requestCount atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if requestCount.Add(1) == 1 {
+			http.Error(w, "<Error><Code>ServiceUnavailable</Code><Message>"+overtakenMessage+"</Message></Error>", http.StatusServiceUnavailable)
+		}
+	}))
+	defer server.Close()
+	directory := t.TempDir()
+	recorder, err := newRecorder(directory)
+	require.NoError(t, err)
+	newClient(nil, "key", "secret", recorder).executeOperation(&operation{Kind: kindPut, Endpoint: server.URL, Key: "b/key"})
+	recorder.appendEvent(event{Stall: &stall{1, 2}})
+	require.NoError(t, recorder.close())
+	h, err := loadHistory(directory)
+	require.NoError(t, err)
+	require.Len(t, h.operations, 2)
+	require.True(t, h.operations[0].isRefusedAsOvertaken())
+	require.Zero(t, h.operations[0].RefusedDuration)
+	require.False(t, h.operations[1].isFailure())
+	require.Empty(t, h.operations[1].Error)
+	require.Positive(t, h.operations[1].RefusedDuration)
+	require.Contains(t, h.stalls, stall{1, 2})
 }
 
 func TestOnlyFaultsDuringMovesAreCounted(t *testing.T) {

@@ -25,7 +25,7 @@ const (
 	unsignedPayload = "UNSIGNED-PAYLOAD"
 )
 
-// client is an S3 client that records every operation and never retries a write.
+// client is an S3 client that records every operation and retries only a write that was refused as overtaken.
 type client struct {
 	endpoints   atomic.Pointer[[]string] // replaced when nodes are evicted or added
 	credentials aws.Credentials
@@ -74,8 +74,14 @@ func (c *client) sendRequest(o *operation, r request) (http.Header, []byte) {
 	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
 	defer cancel()
 	var isConnected atomic.Bool
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }})
+	var sendDuration atomic.Int64
+	signingTime := getTime()
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GotConn:      func(httptrace.GotConnInfo) { isConnected.Store(true) },
+		WroteRequest: func(httptrace.WroteRequestInfo) { sendDuration.Store(getTime() - signingTime) },
+	})
 	response, err := c.signAndSend(ctx, o.Endpoint, r)
+	o.SendDuration = sendDuration.Load()
 	if err != nil {
 		o.Status, o.Error, o.IsUnsent = 0, describeError(err), !isConnected.Load()
 		return nil, nil

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"compress/gzip"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -89,6 +90,11 @@ type operation struct {
 	IfNoneMatch bool    `json:",omitempty"`
 	Offset      int64   `json:",omitempty"` // start of the requested range
 	Sent        version `json:",omitzero"`
+
+	// SendDuration is the time from the signature of the last request until its last byte was written.
+	SendDuration int64 `json:",omitempty"`
+	// RefusedDuration is that of the first attempt, if this one repeats a write that was refused as overtaken.
+	RefusedDuration int64 `json:",omitempty"`
 
 	Status       int     // 0 without a reply
 	Error        string  `json:",omitempty"` // S3 error code or transport error
@@ -178,11 +184,17 @@ type outageMark struct {
 	IsReachable bool
 }
 
+// stall is a period in which a recorder did not run, and so the servers on its machine may not have run either.
+type stall struct{ Start, End int64 }
+
+func (s stall) overlaps(o *operation) bool { return s.Start < o.End && o.Start < s.End }
+
 // event is one line of a history file. Exactly one field is set.
 type event struct {
 	Operation *operation  `json:",omitempty"`
 	Command   *command    `json:",omitempty"`
 	Outage    *outageMark `json:",omitempty"`
+	Stall     *stall      `json:",omitempty"`
 
 	Disaster     *disaster     `json:",omitempty"`
 	Notification *notification `json:",omitempty"`
@@ -194,6 +206,7 @@ type history struct {
 	operations []*operation
 	commands   []*command
 	marks      []*outageMark
+	stalls     []stall
 
 	disasters     []*disaster
 	notifications []*notification
@@ -212,6 +225,9 @@ type recorder struct {
 	file       *os.File
 	compressor *gzip.Writer
 	err        error
+
+	stopWatcher context.CancelFunc
+	watcher     sync.WaitGroup
 }
 
 func newRecorder(directory string) (*recorder, error) {
@@ -220,7 +236,24 @@ func newRecorder(directory string) (*recorder, error) {
 		return nil, err
 	}
 	compressor, err := gzip.NewWriterLevel(file, gzip.BestSpeed)
-	return &recorder{file: file, compressor: compressor}, err
+	ctx, cancel := context.WithCancel(context.Background())
+	r := &recorder{file: file, compressor: compressor, stopWatcher: cancel}
+	r.watcher.Go(func() { r.recordStalls(ctx) })
+	return r, err
+}
+
+// recordStalls appends each stall of this process until ctx ends.
+func (r *recorder) recordStalls(ctx context.Context) {
+	// A server takes 1.25 s without a tick for a pause. A stall of the machine need not be equally long for each process.
+	const tickInterval, minStallDuration = 50 * time.Millisecond, 600 * time.Millisecond
+	for previous := time.Now(); ctx.Err() == nil; {
+		time.Sleep(tickInterval)
+		now := time.Now()
+		if now.Sub(previous) > minStallDuration {
+			r.appendEvent(event{Stall: &stall{previous.UnixMicro(), now.UnixMicro()}})
+		}
+		previous = now
+	}
 }
 
 // appendEvent does nothing if r is nil.
@@ -235,7 +268,11 @@ func (r *recorder) appendEvent(e event) {
 	r.err = cmp.Or(r.err, err, writeErr)
 }
 
-func (r *recorder) close() error { return errors.Join(r.err, r.compressor.Close(), r.file.Close()) }
+func (r *recorder) close() error {
+	r.stopWatcher()
+	r.watcher.Wait()
+	return errors.Join(r.err, r.compressor.Close(), r.file.Close())
+}
 
 // loadHistory reads every *.jsonl and *.jsonl.gz file below directory.
 func loadHistory(directory string) (*history, error) {
@@ -280,6 +317,8 @@ func (h *history) readFile(path string) (err error) {
 			h.commands = append(h.commands, e.Command)
 		case e.Outage != nil:
 			h.marks = append(h.marks, e.Outage)
+		case e.Stall != nil:
+			h.stalls = append(h.stalls, *e.Stall)
 		case e.Disaster != nil:
 			h.disasters = append(h.disasters, e.Disaster)
 		case e.Notification != nil:

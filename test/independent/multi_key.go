@@ -37,9 +37,10 @@ func (c *client) executeCopy(o *operation, sourceKey, sourceID string) {
 		"X-Amz-Tagging-Directive": {"REPLACE"},
 		"X-Amz-Tagging":           {"tag=" + o.Sent.Tag},
 	}
-	o.Start = getTime()
-	c.sendRequest(o, request{method: http.MethodPut, path: o.Key, header: header, result: &result})
-	o.End, o.Received.ETag = getTime(), strings.Trim(result.ETag, `"`)
+	c.timeOperation(o, func() {
+		c.sendRequest(o, request{method: http.MethodPut, path: o.Key, header: header, result: &result})
+	})
+	o.Received.ETag = strings.Trim(result.ETag, `"`)
 	isSourceRefused := o.Status == http.StatusNotFound || o.Error == "InvalidObjectState"
 	if o.isSuccess() || isSourceRefused {
 		c.recorder.appendEvent(event{Operation: &operation{
@@ -100,7 +101,7 @@ func (c *client) executeDeletes(endpoint, bucket string, deletes []*operation) {
 	c.sendRequest(batch, request{method: http.MethodPost, path: bucket, query: url.Values{"delete": {""}}, header: buildMD5Header(body), body: body, result: &reply})
 	batch.End = getTime()
 	for _, o := range deletes {
-		o.IsBatched, o.Start, o.End = true, batch.Start, batch.End
+		o.IsBatched, o.Start, o.End, o.SendDuration = true, batch.Start, batch.End, batch.SendDuration
 		o.Status, o.Error, o.Message, o.IsUnsent = batch.Status, batch.Error, batch.Message, batch.IsUnsent
 		index := slices.IndexFunc(reply.Results, func(r deleteResult) bool { return bucket+"/"+r.Key == o.Key })
 		if index >= 0 {

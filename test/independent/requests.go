@@ -24,10 +24,24 @@ var retentionEnd = time.Date(2099, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // recordOperation times send and appends o to the history.
 func (c *client) recordOperation(o *operation, send func()) {
+	c.timeOperation(o, send)
+	c.recorder.appendEvent(event{Operation: o})
+}
+
+// timeOperation times send. If the write is refused as overtaken, it records that attempt and sends it again at once, as an SDK does.
+func (c *client) timeOperation(o *operation, send func()) {
+	unsent := *o
+	o.Start = getTime()
+	send()
+	if o.End = getTime(); !o.isRefusedAsOvertaken() {
+		return
+	}
+	c.recorder.appendEvent(event{Operation: o})
+	unsent.RefusedDuration = max(1, o.End-o.Start)
+	*o = unsent
 	o.Start = getTime()
 	send()
 	o.End = getTime()
-	c.recorder.appendEvent(event{Operation: o})
 }
 
 // executeOperation sends and records an operation that takes one request.

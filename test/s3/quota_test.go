@@ -2,6 +2,7 @@ package s3_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"github.com/poolstore/poolstore/internal/admin"
 	"github.com/poolstore/poolstore/internal/bench"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/devcluster"
 	"github.com/poolstore/poolstore/test/harness"
 )
@@ -67,4 +69,41 @@ func TestQuotaAndTrafficDuringADecommissionWithANodeKilled(t *testing.T) {
 	t.Log(cluster.MustRunCLI("bucket", "usage"))
 	cluster.MustRunCLI("bucket", "quota", "clear", "videos")
 	require.Empty(t, putObject(newNodes[2], "last"))
+}
+
+func TestDeleteMakesRoomBeforeAMoveReachesItsVersion(t *testing.T) {
+	t.Parallel()
+	const objectCount, objectBytes = 16, 1 << 20
+	f := newClusterFixture(t, harness.StartCluster(t, 1, harness.SmallShape))
+	putObject := func(index, byteCount int) string {
+		return getErrorCode(f.PutObject(t.Context(),
+			&s3.PutObjectInput{Bucket: bucket, Key: new(fmt.Sprint(index)), Body: bytes.NewReader(make([]byte, byteCount))}))
+	}
+	f.cluster.MustRunCLI("bucket", "quota", "set", "videos", fmt.Sprint(objectCount*objectBytes))
+	for index := range objectCount {
+		require.Empty(t, putObject(index, objectBytes))
+	}
+	_, err := f.cluster.AddPool(t.Context(), harness.SmallShape)
+	require.NoError(t, err)
+	f.cluster.MustRunCLI("migration", "pause")
+	f.cluster.MustRunCLI("decommission", "start", "pool-1")
+	harness.WaitUntil(t, time.Minute, "the new pool owns every key", func() error {
+		var pools []control.PoolStatus
+		if f.cluster.DecodeCLI(&pools, "pool", "list"); pools[0].VersionsToMove != objectCount {
+			return fmt.Errorf("versions_to_move is %d", pools[0].VersionsToMove)
+		}
+		return nil
+	})
+	for index := range objectCount {
+		f.requireSuccess(f.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: bucket, Key: new(fmt.Sprint(index))}))
+	}
+	require.Empty(t, putObject(0, objectCount*objectBytes/2))
+
+	f.cluster.MustRunCLI("migration", "resume")
+	harness.WaitUntil(t, 3*time.Minute, "the move has released the quota", func() error {
+		if code := putObject(1, objectCount*objectBytes/2); code != "" {
+			return errors.New(code)
+		}
+		return nil
+	})
 }
