@@ -20,3 +20,5 @@
 The start of encryption takes 31 s more if a node is down. A machine that is suspended, so that its monotonic clock stands still, can outlive its lease.
 
 **Test.** `TestStaleGatewayWithoutARootKeyStoresNoPlainBodyAfterEncryptionBegins`.
+
+Another model read the change, and found no fault.

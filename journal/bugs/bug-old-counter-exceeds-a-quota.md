@@ -8,6 +8,6 @@
 
 **Fix.** A node asks the replicas of every set whose counters are older than 5 s, so also again during an outage. It drops a counter that it has not followed for 5 s, unless the set was silent already.
 
-**Cost.** While every replica of a set is down, a bucket with a quota whose last write preceded that by 5 s gets 503. That took a minute before. A node that writes such a bucket calls a silent set's voters every 5 s.
+**Cost.** While every replica of a set is down, a bucket with a quota whose last write preceded that by 5 s gets 503. That took a minute before. A node that writes such a bucket calls the voters of a silent or overloaded set every 5 s. Another model read the change, and found no fault.
 
 **Tests.** `TestOldCounterOfASilentSetYieldsToThatOfAReplica`, `TestOldCounterOfASetWithoutAnyReplicaAdmitsNoWrite`.

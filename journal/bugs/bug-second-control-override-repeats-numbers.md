@@ -22,3 +22,5 @@ The settings' record of a restoration has a name of its own for each, so the set
 its lost changes are given up, with a deletion hold, and without `control_rolled_back`.
 
 **Tests.** `TestSecondOverrideFromOneCopyContinuesAboveTheFirst`, `TestLaterRestorationOfOneCopyUsesHigherNumbers`.
+
+Another model read the change, and found no fault.
