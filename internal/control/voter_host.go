@@ -28,11 +28,11 @@ type voterHost struct {
 	// A replicated state below minTrustedVersion may have lost changes in a forced recovery.
 	minTrustedVersion atomic.Uint64
 	// missingSkip, unless zero, makes the next coordinator repeat an unconfirmed restoration with that skip.
-	missingSkip atomic.Uint32
-	isDriveLost       atomic.Bool            // no drive that works, or may return, holds a replica
-	abandonedDrives   sync.Map               // the UUIDs of the drives whose replica has not closed yet
-	nextMoveTime      time.Time              // after a failed move of the replica; only runVoterLoop uses it
-	scrubCursors      map[string]scrubCursor // only the voter loop uses it
+	missingSkip     atomic.Uint32
+	isDriveLost     atomic.Bool            // no drive that works, or may return, holds a replica
+	abandonedDrives sync.Map               // the UUIDs of the drives whose replica has not closed yet
+	nextMoveTime    time.Time              // after a failed move of the replica; only runVoterLoop uses it
+	scrubCursors    map[string]scrubCursor // only the voter loop uses it
 }
 
 // voter is the local replica of the control group.

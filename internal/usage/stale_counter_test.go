@@ -1,8 +1,8 @@
 package usage_test
 
 import (
-	"net/http"
 	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
