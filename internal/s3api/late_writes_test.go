@@ -1,11 +1,14 @@
 package s3api
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
 	"regexp"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -206,6 +209,72 @@ func TestWaitingWritersOfOneKeyNeedAtMostOneRetry(t *testing.T) {
 	}
 }
 
+// pacedBody delivers its bytes like a congested link: pacedBodyStep bytes at a time, each after the next of gaps.
+type pacedBody struct {
+	io.ReadCloser
+	gaps           []time.Duration
+	availableBytes int
+	// isChunked makes a Read fill its buffer, as that of net/http does within one chunk.
+	isChunked bool
+}
+
+const pacedBodyStep = 256 << 10
+
+func (b *pacedBody) Read(buffer []byte) (total int, err error) {
+	for count := 0; total < len(buffer) && err == nil && (total == 0 || b.isChunked); total += count {
+		if b.availableBytes == 0 && len(b.gaps) > 0 {
+			time.Sleep(b.gaps[0])
+			b.gaps = b.gaps[1:]
+		}
+		b.availableBytes = cmp.Or(b.availableBytes, pacedBodyStep)
+		count, err = b.ReadCloser.Read(buffer[total:min(len(buffer), total+b.availableBytes)])
+		b.availableBytes -= count
+	}
+	return total, err
+}
+
+// Small PUTs of the same client and key overtake the large ones all the time.
+func TestLargePutsWhoseBodiesKeepArrivingAreNotRefused(t *testing.T) {
+	const stepCount = 24
+	body := strings.Repeat("x", stepCount*pacedBodyStep)
+	for name, changeLeader := range listLeaderChanges() {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cluster := catalogtest.NewCluster(t, 2)
+				gateway := newClusterGateway(cluster, Config{})
+				var uploads sync.WaitGroup
+				for index, test := range []struct {
+					gap, longestGap time.Duration
+					isChunked       bool
+					expectedStatus  int
+				}{
+					{60 * time.Millisecond, 0, false, http.StatusOK},
+					{900 * time.Millisecond, 0, false, http.StatusOK},
+					{900 * time.Millisecond, 0, true, http.StatusOK},
+					{200 * time.Millisecond, 2400 * time.Millisecond, false, http.StatusOK}, // TCP retransmits a segment three times
+					{200 * time.Millisecond, 3 * time.Second, false, http.StatusServiceUnavailable},
+					{200 * time.Millisecond, 3 * time.Second, true, http.StatusServiceUnavailable},
+				} {
+					paced := &pacedBody{gaps: slices.Repeat([]time.Duration{test.gap}, stepCount), isChunked: test.isChunked}
+					paced.gaps[stepCount/2] = max(test.gap, test.longestGap)
+					request := signWrite(http.MethodPut, lateKeyPath, fmt.Sprint(index)+body[1:], 0)
+					if paced.ReadCloser, request.Body = request.Body, paced; test.isChunked {
+						request.TransferEncoding = []string{"chunked"}
+					}
+					uploads.Go(func() { assert.Equal(t, test.expectedStatus, gateway.sendRequest(request).Code, "upload %d", index) })
+				}
+				for index := range 24 {
+					time.Sleep(500 * time.Millisecond)
+					if gateway.requireWrite(t, http.MethodPut, lateKeyPath, "small"); index == 3 {
+						changeLeader(cluster)
+					}
+				}
+				uploads.Wait()
+			})
+		})
+	}
+}
+
 func TestSlowWriteThatUndoesNothingIsNotRefused(t *testing.T) {
 	for name, changeLeader := range listLeaderChanges() {
 		t.Run(name, func(t *testing.T) {
@@ -260,7 +329,7 @@ func TestKnownIssueAbandonedPutFollowsAPermanentDeleteAndAnElection(t *testing.T
 	})
 }
 
-// `rclone rcat --size` cannot send its body again, so this refusal fails the command.
+// `rclone rcat --size` cannot send its body again, so if its input stalls, this refusal fails the command.
 func TestKnownIssueSlowPutOfAWaitingClientIsRefusedAfterAFasterOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gateway, _ := newStorageGateway(t, Config{})

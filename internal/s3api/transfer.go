@@ -8,6 +8,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/poolstore/poolstore/internal/sdkattempt"
 	"github.com/poolstore/poolstore/internal/socket"
 )
 
@@ -39,10 +40,14 @@ func (r *request) Write(data []byte) (written int, err error) {
 	return written, nil
 }
 
+// maxChunkedReadBytes keeps one Read of a chunked body that arrives at over 100 KB/s from looking like a stall.
+const maxChunkedReadBytes = 256 << 10
+
 // connectionReader reads a request's undecoded body, and attributes read errors to the client.
 type connectionReader struct {
 	io.ReadCloser
 	request *request
+	meter   sdkattempt.BodyMeter
 	ended   bool
 	// isDeadlineFixed keeps reads from extending the connection's deadline.
 	isDeadlineFixed bool
@@ -63,9 +68,12 @@ func (c *connectionReader) Read(buffer []byte) (int, error) {
 		socket.SetReadIdleTimeout(c.request.Context(), transferIdleTimeout)
 		defer socket.SetReadIdleTimeout(c.request.Context(), 0)
 	}
+	if len(c.request.TransferEncoding) > 0 {
+		buffer = buffer[:min(len(buffer), maxChunkedReadBytes)]
+	}
 	startTime := time.Now()
 	count, err := c.ReadCloser.Read(buffer)
-	c.request.write.BodyWait += time.Since(startTime)
+	c.meter.RecordRead(&c.request.write, time.Since(startTime), count)
 	c.request.receivedBytes += int64(count)
 	switch {
 	case err == nil:

@@ -11,7 +11,7 @@ import (
 // it was held up for over MaxOvertakingAge on its way, and a write of the same client and subject that may have begun later has been admitted.
 // The evidence is the order of their arrivals, or that of their signatures, since one client has one clock.
 //
-// A slow upload beside faster ones looks the same, and so does a machine that shares its key and address with one whose
+// An upload that stalls beside faster ones looks the same, and so does a machine that shares its key and address with one whose
 // clock is ahead. Only a client that still waits can answer a refusal, so the retry of a refused write is admitted. It must
 // have the same content, arrive after the refusal, show the same clock, and take at most about twice as long.
 //
@@ -28,6 +28,10 @@ const (
 	retryPeriod = 30 * time.Second
 	// maxSearchDuration is how long a gateway needs to find a new leader, or a way around a failed link.
 	maxSearchDuration = 2 * time.Second
+	// minBodyStall exceeds three retransmissions of one segment on a congested link, which take 1.4 s and their round trips.
+	minBodyStall = 2500 * time.Millisecond
+	// minBodyRate, in bytes a second, makes a trickle count as a stall. Such a body can come from a buffer long after its client has left.
+	minBodyRate = 16 << 10
 	// maxClusterWait is how long an upload can wait for admission and the disks. The shortest default timeout of an SDK is 30 s.
 	maxClusterWait = 24 * time.Second
 	// generationLength makes the latest writes take at most 16 MiB.
@@ -113,9 +117,9 @@ func (h *History) Admit(subject uint64, w *Write, stored StoredChange, now time.
 	key, arrival, age := subject^w.Client, w.ArrivalTime.Sub(h.startTime), now.Sub(w.ArrivalTime)
 	latest, isKnown := h.latest.get(key)
 	// A wait for a leader or for the disks delays the writes of waiting clients too, and releases them in any order. So only the
-	// time counts in which the body was missing or the gateway was paused or cut off, and the time beyond maxClusterWait.
+	// time counts in which the body stalled or the gateway was paused or cut off, and a wait in the cluster beyond maxClusterWait.
 	cutOffDuration := arrival + w.SearchEnd - max(arrival+w.SearchStart, h.takeoverTime) - maxSearchDuration
-	ownAge := max(w.BodyWait+max(0, cutOffDuration), age-maxClusterWait)
+	ownAge := max(w.BodyWait+max(0, cutOffDuration), age-w.ReadWait-maxClusterWait)
 	isOvertaken, needsStoredChange := isKnown && latest.overtakes(w, arrival, ownAge), false
 	if delay := max(w.Pause, w.Delay); !isOvertaken && ownAge+delay > MaxOvertakingAge && arrival-delay < h.completeSince &&
 		(!isKnown || latest.admission < h.completeSince) {

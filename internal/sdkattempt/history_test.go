@@ -62,7 +62,7 @@ func TestEveryWaitThatOutlastsAClientsDefaultTimeoutMakesAWriteLate(t *testing.T
 
 func FuzzReadWrite(f *testing.F) {
 	now := time.Unix(1_800_000_000, 0)
-	f.Add((&Write{1, 2, 3, 4, now.Add(-time.Second), time.Minute, 5, 6, 7, 8}).AppendTo(nil, now))
+	f.Add((&Write{1, 2, 3, 4, now.Add(-time.Second), time.Minute, 5, 6, 7, 8, 9}).AppendTo(nil, now))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r := codec.NewReader(data)
 		if write := ReadWrite(r, now); r.Finish() == nil && !write.IsZero() {
@@ -77,5 +77,27 @@ func BenchmarkAdmit(b *testing.B) {
 	history, write := NewHistory(now), &Write{Client: 1, SigningTime: now.Unix(), ArrivalTime: now}
 	for subject := uint64(0); b.Loop(); subject += 0x9e3779b97f4a7c15 {
 		_ = history.Admit(subject, write, StoredChange{}, now)
+	}
+}
+
+func TestOnlyABodyThatStallsOrTricklesMakesAWriteLate(t *testing.T) {
+	for name, test := range map[string]struct {
+		gap                  time.Duration
+		readBytes, readCount int
+		expected             error
+	}{
+		"an hour on a slow link":   {time.Second, 20 << 10, 3600, nil},
+		"repeated retransmissions": {2400 * time.Millisecond, 1 << 20, 100, nil},
+		"stall":                    {3 * time.Second, 1 << 20, 1, ErrOvertaken},
+		"trickle":                  {100 * time.Millisecond, 100, 30, ErrOvertaken},
+	} {
+		now := time.Unix(1_800_000_000, 0)
+		history, write, meter := NewHistory(now.Add(-time.Hour)), &Write{Client: 1, ArrivalTime: now}, BodyMeter{}
+		for range test.readCount {
+			now = now.Add(test.gap)
+			meter.RecordRead(write, test.gap, test.readBytes)
+		}
+		require.NoError(t, history.Admit(0, &Write{Client: 1, RequestID: 2, ArrivalTime: now}, StoredChange{}, now))
+		require.ErrorIs(t, history.Admit(0, write, StoredChange{}, now), test.expected, name)
 	}
 }

@@ -24,19 +24,35 @@ type Write struct {
 	Pause time.Duration
 	// Delay is how long before ArrivalTime a request with a SigningTime may have been sent, by ClockOffsets.
 	Delay time.Duration
-	// BodyWait is how long the gateway has waited for the bytes of the body, or was paused or cut off after ArrivalTime.
+	// BodyWait is how long the body has stalled, or the gateway was paused or cut off after ArrivalTime.
 	BodyWait time.Duration
 	// The gateway has tried in vain to reach a leader from SearchStart until SearchEnd. Both count from ArrivalTime.
 	SearchStart, SearchEnd time.Duration
+	// ReadWait is how long the gateway has waited for the bytes of the body in all.
+	ReadWait time.Duration
 }
 
 // IsZero reports whether no client has sent the write.
 func (w *Write) IsZero() bool { return w.Client == 0 }
 
+// BodyMeter tells a body that keeps arriving, and so has a client that is still sending it, from one that has stalled.
+type BodyMeter struct {
+	lag time.Duration // behind minBodyRate, without credit for earlier bytes
+}
+
+// RecordRead adds to w a read of its body that has waited for duration, and returned byteCount bytes.
+func (m *BodyMeter) RecordRead(w *Write, duration time.Duration, byteCount int) {
+	if m.lag += duration; m.lag >= minBodyStall {
+		w.BodyWait = max(w.BodyWait, m.lag)
+	}
+	m.lag = max(0, m.lag-time.Duration(byteCount)*(time.Second/minBodyRate))
+	w.ReadWait += duration
+}
+
 // AddOutage records that the gateway was paused or cut off after ArrivalTime, which may have been a part of its wait for the body.
 func (w *Write) AddOutage(duration time.Duration) { w.BodyWait = max(w.BodyWait, duration) }
 
-// AppendTo appends the encoding of w: is-set [client(8) content(8) request-id(8) signing-time elapsed pause delay body-wait search-start search-end].
+// AppendTo appends the encoding of w: is-set [client(8) content(8) request-id(8) signing-time elapsed pause delay body-wait search-start search-end read-wait].
 // elapsed is the time from w.ArrivalTime to now, so the clocks of two nodes are never compared.
 func (w *Write) AppendTo(dst []byte, now time.Time) []byte {
 	if dst = codec.AppendBool(dst, !w.IsZero()); w.IsZero() {
@@ -44,7 +60,7 @@ func (w *Write) AppendTo(dst []byte, now time.Time) []byte {
 	}
 	dst = codec.AppendUint64(codec.AppendUint64(codec.AppendUint64(dst, w.Client), w.Content), w.RequestID)
 	dst = codec.AppendVarint(dst, w.SigningTime)
-	for _, duration := range [...]time.Duration{now.Sub(w.ArrivalTime), w.Pause, w.Delay, w.BodyWait, w.SearchStart, w.SearchEnd} {
+	for _, duration := range [...]time.Duration{now.Sub(w.ArrivalTime), w.Pause, w.Delay, w.BodyWait, w.SearchStart, w.SearchEnd, w.ReadWait} {
 		dst = codec.AppendVarint(dst, int64(duration))
 	}
 	return dst
@@ -58,7 +74,7 @@ func ReadWrite(r *codec.Reader, now time.Time) Write {
 	readDuration := func() time.Duration { return time.Duration(r.Varint()) }
 	return Write{
 		r.Uint64(), r.Uint64(), r.Uint64(), r.Varint(), now.Add(-readDuration()),
-		readDuration(), readDuration(), readDuration(), readDuration(), readDuration(),
+		readDuration(), readDuration(), readDuration(), readDuration(), readDuration(), readDuration(),
 	}
 }
 

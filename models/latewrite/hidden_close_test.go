@@ -35,7 +35,8 @@ func (w timedWrite) getCommitTime() time.Duration { return w.sendTime + w.headDe
 
 // describe returns all that a leader can know about w.
 func (w timedWrite) describe() sdkattempt.Write {
-	write := sdkattempt.Write{Client: 1, Content: w.content, ArrivalTime: startTime.Add(w.sendTime + w.headDelay), BodyWait: w.bodyDelay}
+	write := sdkattempt.Write{Client: 1, Content: w.content, ArrivalTime: startTime.Add(w.sendTime + w.headDelay)}
+	new(sdkattempt.BodyMeter).RecordRead(&write, w.bodyDelay, 1)
 	if write.RequestID = uint64(write.ArrivalTime.UnixNano()) + w.content; !w.isUnsigned {
 		write.SigningTime = startTime.Add(w.sendTime + w.clockOffset).Unix()
 		write.Delay = new(sdkattempt.ClockOffsets).EstimateDelay(write.Client, time.Unix(write.SigningTime, 0), write.ArrivalTime)
@@ -86,8 +87,8 @@ func listWrites() (writes []timedWrite) {
 // findException names the documented case in which abandoned can follow later, or returns "".
 func findException(abandoned, later timedWrite, hasElection bool) string {
 	switch {
-	case abandoned.headDelay+abandoned.bodyDelay <= 3*time.Second:
-		return "it is at most 3 s old"
+	case abandoned.bodyDelay <= 3*time.Second && abandoned.headDelay+abandoned.describe().BodyWait <= 3*time.Second:
+		return "its head's delay and its body's stall take at most 3 s"
 	case abandoned.sendTime+abandoned.headDelay >= later.sendTime && abandoned.headDelay <= 3*time.Second &&
 		(hasElection || abandoned.describe().SigningTime == later.describe().SigningTime):
 		return "its head arrives after the later write, with a delay that the signing time cannot show"

@@ -114,9 +114,9 @@ func (h *history) provesRequestOvertaken(o *operation) bool {
 // cluster has held it up for over a second, and a later write of its key has begun meanwhile. A wait inside the cluster excuses
 // nothing, because requestTimeout ends it first. All recorded writes have one principal and address.
 func (h *history) provesOvertaken(o *operation) bool {
-	const second = 1_000_000 // microseconds
+	const second, minBodyStall = 1_000_000, 2_000_000 // microseconds
 	stalls := slices.DeleteFunc(slices.Clone(h.stalls), func(s stall) bool { return !s.overlaps(o) })
-	isHeldUp := o.End-o.Start > second && (len(stalls) > 0 || o.SendDuration > second)
+	isHeldUp := o.End-o.Start > second && (len(stalls) > 0 || o.SendDuration > minBodyStall)
 	// The retry of a refused write must be accepted, unless it takes much longer.
 	mayBeRefused := o.RefusedDuration == 0 || o.End-o.Start > 2*o.RefusedDuration+second
 	return o.isRefusedAsOvertaken() && o.Kind != kindDeleteVersion && isHeldUp && mayBeRefused &&

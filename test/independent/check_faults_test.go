@@ -47,7 +47,7 @@ func TestFailureNeedsAFaultOfItsNodeOrOfMoreNodesThanTheParity(t *testing.T) {
 func TestOneOvertakenEntryExcusesItsBatchAndNoOther(t *testing.T) {
 	const second = 1_000_000
 	newEntry := func(key string, start int64) *operation {
-		return &operation{Kind: kindDelete, Key: key, IsBatched: true, Start: start, End: 14 * second, SendDuration: 2 * second, Status: 503, Message: overtakenMessage}
+		return &operation{Kind: kindDelete, Key: key, IsBatched: true, Start: start, End: 14 * second, SendDuration: 3 * second, Status: 503, Message: overtakenMessage}
 	}
 	later := &operation{Kind: kindPut, Key: "b/key", Start: 12 * second, End: 13 * second, Status: 200}
 	batch := []*operation{newEntry("b/key", 10*second), newEntry("b/other", 10*second)}
@@ -64,7 +64,8 @@ func TestRefusalAsOvertakenNeedsAStallOrASlowBodyAndALaterWriteOfItsKey(t *testi
 		isExpected bool
 	}{
 		"stall":                {func(_, _ *operation, _ *stall) {}, true},
-		"slow body":            {func(refused, _ *operation, s *stall) { refused.SendDuration, *s = 2*second, stall{} }, true},
+		"slow body":            {func(refused, _ *operation, s *stall) { refused.SendDuration, *s = 3*second, stall{} }, true},
+		"streaming body":       {func(refused, _ *operation, s *stall) { refused.SendDuration, *s = 2*second, stall{} }, false},
 		"wait in the cluster":  {func(_, _ *operation, s *stall) { *s = stall{} }, false},
 		"earlier stall":        {func(_, _ *operation, s *stall) { *s = stall{8 * second, 10 * second} }, false},
 		"other error":          {func(refused, _ *operation, _ *stall) { refused.Message = "timeout" }, false},
