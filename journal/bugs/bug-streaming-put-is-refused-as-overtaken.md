@@ -16,7 +16,8 @@
 
 The waits for a body no longer count towards the 24 s either, so an upload can stream for hours. One read of a chunked body is limited to 256 KiB, because it lasts until its buffer is full.
 
-**Cost.** A write's request has one more duration. The promise is narrower: an abandoned body that a proxy has buffered, and delivers slowly but steadily, takes effect. Its node sees the same from a waiting client.
+**Cost.** A write's request has one more duration. **The promise is weaker.** An abandoned body that a proxy has buffered, and delivers slowly but steadily, now takes effect however long that takes. So does a write whose head is up to 3 s late, and whose body then stalls for under 2.5 s.
+Its node sees the same from a waiting client. The model that read the change proposed counting every wait of a small body, but a busy link retransmits those too.
 A waiting client still gets one 503 if its body stalls for 2.5 s, or the disks hold it for 25 s, while it overwrites that key.
 
 **Tests.** `TestLargePutsWhoseBodiesKeepArrivingAreNotRefused`, `TestOnlyABodyThatStallsOrTricklesMakesAWriteLate`. The independent check excuses a slow body only from 2 s on.
