@@ -14,6 +14,7 @@ type nodeState struct {
 	hasNewClient, hasClients atomic.Bool
 	isMoveUnlimited          atomic.Bool
 	lastFloor                atomic.Pointer[floorEvent]
+	pressureMeter            atomic.Pointer[func() float64]
 	usageMeters
 }
 

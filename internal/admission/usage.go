@@ -21,6 +21,8 @@ const (
 	ResourceCPU          = "CPU"
 	ResourceScans        = "CPU time for scans"
 	ResourceLog          = "catalog log"
+	// The Share of ResourceBacklog is that of the time in which the node's walks have yielded to an overload.
+	ResourceBacklog = "clients' backlog"
 )
 
 // Usage says how full one of a node's resources has recently been.

@@ -80,6 +80,24 @@ func TestStatusAndDryRunNameTheResourceThatLimitsARun(t *testing.T) {
 	}
 }
 
+func TestRunCompletesInALastingOverloadWhichStatusNamesAsTheLimit(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		c.PutObjects(100, 10000)
+		for _, server := range c.Servers {
+			server.GetTransport().GetLink().SetPressureMeter(func() float64 { return 2 })
+		}
+		time.Sleep(2 * time.Second)
+		c.RequireApplied(startDecommission)
+		time.Sleep(12 * time.Second)
+		run := c.GetStatus().Run
+		require.Zero(t, run.MovedVersions)
+		require.Equal(t, admission.ResourceBacklog, run.Limit.Resource)
+		require.Greater(t, run.Limit.UsedShare, 0.8)
+		c.RequireRunCompletes()
+		c.RequireObjectsReadable()
+	})
+}
+
 func TestStatusNamesAFixedThrottleAsTheLimit(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
 		c.PutObjects(400, 10000)

@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/poolstore/poolstore/internal/admin"
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 )
@@ -83,6 +84,9 @@ const minFullShare = 0.7
 func formatLimit(limit control.RunLimit) string {
 	if limit.Node == "" {
 		return fmt.Sprintf("the %s, %.0f%% used", limit.Resource, 100*limit.UsedShare)
+	}
+	if limit.Resource == admission.ResourceBacklog {
+		return fmt.Sprintf("the %s; the cluster is overloaded, so the run yields %.0f%% of the time", limit.Resource, 100*limit.UsedShare)
 	}
 	text := fmt.Sprintf("the %s of %s", limit.Resource, limit.Node)
 	if limit.Set != 0 {

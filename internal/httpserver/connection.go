@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"errors"
 	"math"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -27,10 +28,14 @@ func readMonotonicClock() int64 { return int64(time.Since(clockOrigin)) }
 type connection struct {
 	*socket.Conn
 	listener *listener
+	host     netip.Addr // of the client
 	// idleSince is the readMonotonicClock time since which no handler runs, or math.MaxInt64 while one does.
 	idleSince atomic.Int64
+	// progressTime is the readMonotonicClock time at which the current request began, or last transferred a part of a body.
+	progressTime    atomic.Int64
+	countsAsBacklog atomic.Bool // the current request does
 
-	isReading atomic.Bool
+	isReading, isWriting atomic.Bool
 	// readIdleTimeout is the time.Duration of SetReadIdleTimeout.
 	readIdleTimeout atomic.Int64
 	// headBytes counts the received bytes of the next request's head. It is noHead until the current request has ended.
@@ -45,6 +50,8 @@ const noHead = -1
 func (c *connection) markIdle() { c.idleSince.Store(readMonotonicClock()) }
 
 func (c *connection) markActive() {
+	c.countsAsBacklog.Store(false)
+	c.progressTime.Store(readMonotonicClock())
 	c.idleSince.Store(math.MaxInt64)
 	c.resetHead(noHead)
 }
@@ -93,6 +100,9 @@ func (c *connection) resetHead(headBytes int64) {
 
 // SetReadIdleTimeout implements socket.SetReadIdleTimeout.
 func (c *connection) SetReadIdleTimeout(timeout time.Duration) {
+	if timeout == 0 {
+		c.progressTime.Store(readMonotonicClock())
+	}
 	c.readIdleTimeout.Store(int64(timeout))
 }
 
@@ -115,6 +125,15 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	if headBytes != noHead {
 		c.headBytes.CompareAndSwap(headBytes, headBytes+int64(count))
 	}
+	return count, err
+}
+
+// Write implements net.Conn.
+func (c *connection) Write(data []byte) (int, error) {
+	c.isWriting.Store(true)
+	count, err := c.Conn.Write(data)
+	c.progressTime.Store(readMonotonicClock())
+	c.isWriting.Store(false)
 	return count, err
 }
 

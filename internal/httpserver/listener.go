@@ -103,6 +103,9 @@ func (l *listener) acceptSocket() (*net.TCPConn, error) {
 
 func (l *listener) addConnection(accepted *net.TCPConn) *connection {
 	conn := &connection{Conn: socket.NewConn(accepted), listener: l}
+	if address, isKnown := accepted.RemoteAddr().(*net.TCPAddr); isKnown {
+		conn.host = address.AddrPort().Addr()
+	}
 	conn.markIdle()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

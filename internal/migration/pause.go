@@ -24,6 +24,8 @@ var errLongPause = fmt.Errorf("migration has been paused for %v", maxSuspendDura
 type pauseGate struct {
 	view settings.View
 	now  func() time.Time
+	// yieldToClients is throttle.Service.YieldMove. Only a source's leader calls it, and its workers wait for their permits.
+	yieldToClients func(context.Context) error
 	// set, unless nil, is the source that this node leads. Settings that are older than the set's may lack a pause.
 	set *catalogserver.Set
 }
@@ -38,9 +40,18 @@ func (g pauseGate) isPaused() bool {
 	return settings.GetMigration().IsPausedAt(g.now()) || g.set != nil && settings.Revision < g.set.GetSettingsRevision()
 }
 
-// waitUntilResumed precedes each step that uses a drive, the network or a log.
-// It fails with errLongPause after maxSuspendDuration.
+// waitUntilResumed precedes each step that uses a drive, the network or a log. It also waits for the end of an overload.
+// It fails with errLongPause after a pause of maxSuspendDuration.
 func (g pauseGate) waitUntilResumed(ctx context.Context) error {
+	if g.set != nil {
+		if err := g.yieldToClients(ctx); err != nil {
+			return err
+		}
+	}
+	return g.waitForPauseEnd(ctx)
+}
+
+func (g pauseGate) waitForPauseEnd(ctx context.Context) error {
 	if !g.isPaused() {
 		return nil
 	}
@@ -70,7 +81,7 @@ func (w *walk) watchPauses() {
 	for w.ctx.Err() == nil && w.gate.waitForState(w.ctx, true) == nil {
 		startTime := time.Now()
 		w.pauseCount.Add(1)
-		if err := w.gate.waitUntilResumed(w.ctx); err != nil {
+		if err := w.gate.waitForPauseEnd(w.ctx); err != nil {
 			w.cancel(err)
 		}
 		w.tasks.excludePause(startTime)

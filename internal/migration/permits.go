@@ -16,7 +16,7 @@ import (
 // Without a fixed rate a permit only reports progress, so a worker asks only
 // after reportInterval, or for a step of at least minReportedBytes.
 const (
-	reportInterval   = 500 * time.Millisecond
+	reportInterval   = 200 * time.Millisecond // A worker goes on for so long after an overload has begun.
 	minReportedBytes = 16 << 20
 )
 
@@ -103,10 +103,10 @@ func (w *worker) sendRequest(ctx context.Context, request permitRequest) error {
 		time.Duration(now-w.reportTime.Load()).Abs() < reportInterval {
 		return context.Cause(ctx)
 	}
-	w.reportTime.Store(now)
 	request.Attempt, request.CopiedBytes = w.attempt, max(w.copiedBytes.Load(), 0)
 	reply, err := rpc.CallJSON[permit](ctx, w.config.Transport, w.leader, rpc.ClassInteractive, methodRequestPermit,
 		request)
+	w.reportTime.Store(time.Now().UnixNano()) // While the leader withholds a permit, every other step asks too.
 	w.mayReadParity.Store(reply.MayReadParity)
 	return err
 }

@@ -145,7 +145,7 @@ func New(config Config) *Service {
 		config:     config,
 		metrics:    newMetrics(config.Registerer),
 		limits:     cmp.Or(config.Limits, Limits{maxBatchShardBytes, maxPartBytes, largeBodyBytes, maxScanBytes, maxSegmentListBytes, minDenseRecords, minStageRecords}),
-		gate:       pauseGate{view: config.View, now: config.Now},
+		gate:       pauseGate{view: config.View, now: config.Now, yieldToClients: config.Throttle.YieldMove},
 		batchSlots: semaphore.NewWeighted(maxBatchesPerNode),
 		copySlots:  semaphore.NewWeighted(int64(maxCopiesPerNode + config.DriveCount/drivesPerFurtherStream*copySlotsPerStream)),
 	}

@@ -70,10 +70,10 @@ func (w *walk) callWorker(a *attempt, call func(clustermap.NodeID) error) error 
 	members = slices.Clone(members)
 	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	node, startTime := w.workers.acquireWorker(members, isAvoided, w.config.Transport.IsSlow), time.Now()
-	pauseCount := w.pauseCount.Load()
+	pauseCount, yieldTime := w.pauseCount.Load(), w.config.Throttle.GetMoveYieldTime()
 	err := call(node)
 	var secondsPerByte float64
-	if a.task.isStream && w.pauseCount.Load() == pauseCount &&
+	if a.task.isStream && w.pauseCount.Load() == pauseCount && w.config.Throttle.GetMoveYieldTime() == yieldTime &&
 		size.work.Bytes >= minBatchBytes/2 && math.IsInf(w.limiter.GetRate(), 1) {
 		secondsPerByte = time.Since(startTime).Seconds() / float64(size.work.Bytes)
 	}

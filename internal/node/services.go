@@ -126,7 +126,8 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	})
 	s.Repair = repair.NewService(repair.Config{
 		Transport: transport, View: view, Catalog: s.Catalog.ExtentClient, Extents: s.Extents, ScrubArchive: s.Archive.ScrubSet,
-		CheckArchive: s.Archive.ListIncompleteMembers, Faults: &n.faults, Now: config.Now, Logger: logger, Registerer: registry,
+		CheckArchive: s.Archive.ListIncompleteMembers, YieldCompaction: s.Throttle.YieldCompaction,
+		Faults: &n.faults, Now: config.Now, Logger: logger, Registerer: registry,
 	})
 	walker := migration.New(migration.Config{
 		Transport: transport, View: view, Catalog: s.Catalog.WalkClient, Extents: s.Extents, Throttle: s.Throttle, IsRunEnding: view.IsRunEnding,

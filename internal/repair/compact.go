@@ -1,7 +1,9 @@
 package repair
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -20,6 +22,8 @@ const (
 	// Those that a scan has prepared still run.
 	maxPlanAge = time.Minute
 )
+
+var errSlotsMoving = errors.New("a run has sealed the slots of the rewrite")
 
 // runCompaction rewrites what the policy chooses, one plan at a time.
 func (w *setWorker) runCompaction(ctx context.Context) {
@@ -71,13 +75,28 @@ func (w *setWorker) recordSalvage(policy *compactionPolicy, finished *rewrite) {
 func (w *setWorker) runRewrite(ctx context.Context, pending []*rewrite) error {
 	planned, pace := pending[0], NewScanPace(w.service.config.Transport.GetLink())
 	planned.delegateCopy = w.delegateCopy
-	err := findReferences(ctx, pending, pace)
+	err := findReferences(ctx, pending, func(ctx context.Context) error {
+		return cmp.Or(w.yieldToClients(ctx, planned), pace(ctx))
+	})
 	if err == nil {
+		err = w.yieldToClients(ctx, planned)
+	}
+	if err == nil && w.isMoving(planned.slots) {
+		return errSlotsMoving
+	} else if err == nil {
 		err = planned.run(ctx, pace)
 	}
 	w.logFailure(ctx, "rewrite extents", err)
 	w.service.metrics.compactedBytes.Add(float64(planned.writtenBytes))
 	return err
+}
+
+// yieldToClients waits for the end of an overload, unless the clients or the repair of lost shards need planned.
+func (w *setWorker) yieldToClients(ctx context.Context, planned *rewrite) error {
+	if yield := w.service.config.YieldCompaction; yield != nil && !planned.isUrgent {
+		return yield(ctx)
+	}
+	return nil
 }
 
 func (w *setWorker) getCompactionConditions(ctx context.Context) compactionConditions {

@@ -112,6 +112,8 @@ type rewritePlan struct {
 	needsScan bool
 	// hasStuckTail exempts the plan from the scanBudget, because the journals wait for it.
 	hasStuckTail bool
+	// isUrgent exempts the plan from yielding to an overload: it restores redundancy, or frees space that the clients need.
+	isUrgent bool
 }
 
 func (p *rewritePlan) addSource(descriptor extent.Descriptor) {
@@ -183,6 +185,10 @@ func (p *compactionPolicy) planRewrites(conditions compactionConditions) ([]*rew
 			slices.ContainsFunc(plan.sources, func(d extent.Descriptor) bool { return p.deferrals[d.ID].needsScan })
 		plan.hasStuckTail = slices.ContainsFunc(plan.sources, func(d extent.Descriptor) bool {
 			return slices.Contains(conditions.stuckTails, d.ID)
+		})
+		plan.isUrgent = conditions.isFull || plan.hasStuckTail || slices.ContainsFunc(plan.sources, func(d extent.Descriptor) bool {
+			return len(d.Layout.Members) < conditions.writableCount ||
+				slices.Contains(conditions.unrecoverable, d.ID) || slices.Contains(conditions.unsalvaged, d.ID)
 		})
 	}
 	return plans, err

@@ -59,6 +59,24 @@ func TestCompactionFollowsTheRecordListAndScansOnlyForWhatItMisses(t *testing.T)
 	})
 }
 
+func TestCompactionYieldsToAnOverload(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.isOverloaded.Store(true)
+		f.putListedObjects("key", 100, 20_000, 0)
+		source := f.getExtent("key99").ID
+		for index := range 70 {
+			key := fmt.Sprint("key", index)
+			_, err := f.Gateway.Client.DeleteVersion(t.Context(), &catalog.DeleteRequest{Target: newTarget(key)})
+			require.NoError(t, err)
+			delete(f.bodies, key)
+		}
+		time.Sleep(settleTime)
+		require.Equal(t, source, f.getExtent("key99").ID)
+		f.isOverloaded.Store(false)
+		require.Zero(t, f.requireHealth().DeadBytes)
+	})
+}
+
 func TestOldLayoutIsRewrittenOnHardDisksOnly(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		for index := range 3 {

@@ -2,6 +2,7 @@ package repair_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -21,6 +22,7 @@ import (
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/repair"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const (
@@ -43,6 +45,7 @@ type fixture struct {
 	source        *rand.ChaCha8
 	bodies        map[string][]byte
 	clockOffset   atomic.Int64 // of the repair services
+	isOverloaded  atomic.Bool  // makes compaction yield without a bound
 }
 
 func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
@@ -69,9 +72,17 @@ func runWithFixtureAtFormat(t *testing.T, version clustermap.FormatVersion, test
 func (f *fixture) newService(node *catalogtest.Node) *repair.Service {
 	return repair.NewService(
 		repair.Config{Transport: node.Transport, View: f.View, Catalog: node.Client.ExtentClient, Extents: node.Extents,
-			Now:    func() time.Time { return time.Now().Add(time.Duration(f.clockOffset.Load())) },
-			Logger: slog.New(slog.NewTextHandler(f.t.Output(), nil))},
+			Now:             func() time.Time { return time.Now().Add(time.Duration(f.clockOffset.Load())) },
+			YieldCompaction: f.yieldCompaction,
+			Logger:          slog.New(slog.NewTextHandler(f.t.Output(), nil))},
 	)
+}
+
+func (f *fixture) yieldCompaction(ctx context.Context) (err error) {
+	for err == nil && f.isOverloaded.Load() {
+		err = wait.Sleep(ctx, time.Second)
+	}
+	return err
 }
 
 func (f *fixture) startRepair() {

@@ -70,9 +70,11 @@ type Config struct {
 	ScrubArchive func(context.Context, clustermap.SetID) (corruptCount, rebuiltCount int, err error)
 	// CheckArchive returns the members that may lack pieces of the set's archive.
 	CheckArchive func(ctx context.Context, set clustermap.SetID, onlineCount int) extent.MemberSet
-	Faults       *fault.Registry
-	Logger       *slog.Logger
-	Registerer   prometheus.Registerer
+	// YieldCompaction, unless nil, is that of throttle.Service.
+	YieldCompaction func(context.Context) error
+	Faults          *fault.Registry
+	Logger          *slog.Logger
+	Registerer      prometheus.Registerer
 }
 
 // Service is a node's repair service. Every node needs one, because leaders share out rebuilds.

@@ -28,6 +28,7 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/sdkattempt"
 	"github.com/poolstore/poolstore/internal/settings"
+	"github.com/poolstore/poolstore/internal/socket"
 	"github.com/poolstore/poolstore/internal/sts"
 	"github.com/poolstore/poolstore/internal/usage"
 	"github.com/poolstore/poolstore/internal/wait"
@@ -229,6 +230,8 @@ func (h *Handler) serveRequest(r *request) error {
 	h.attachWrite(r)
 	h.attachOrigin(r)
 	h.admission.attachWaiter(r)
+	// Copies, completions, restores and operations on buckets can take long on an idle cluster.
+	socket.SetCountsAsBacklog(r.Context(), r.key != "" && r.route.method != methodCopy && r.route.method != http.MethodPost)
 	err := h.serveRoute(r)
 	h.delayRefusal(r, err)
 	if errors.Is(err, catalog.ErrNoSuchBucket) && !r.settingsAreCurrent {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/socket"
 )
 
 // selection is the part of a body that a request reads.
@@ -62,6 +63,9 @@ func (h *Handler) getObject(r *request) error {
 }
 
 func (h *Handler) streamBody(r *request, version *catalog.Version, selected selection) error {
+	if version.IsTiered() && len(version.Location) == 0 {
+		socket.SetCountsAsBacklog(r.Context(), false)
+	}
 	if err := h.admission.reserveRead(r, version, selected.length); err != nil {
 		return err
 	}

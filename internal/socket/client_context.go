@@ -43,3 +43,11 @@ func SetReadIdleTimeout(ctx context.Context, timeout time.Duration) {
 		conn.SetReadIdleTimeout(timeout)
 	}
 }
+
+// SetCountsAsBacklog says whether the time of the current request on the connection of ctx shows how busy the
+// cluster is. It does not by default. A ClientConn supports it with a method of this name.
+func SetCountsAsBacklog(ctx context.Context, isCounted bool) {
+	if conn, isSupported := ctx.Value(clientConnKey{}).(interface{ SetCountsAsBacklog(bool) }); isSupported {
+		conn.SetCountsAsBacklog(isCounted)
+	}
+}

@@ -1,6 +1,6 @@
 // Package throttle applies the operator's throttle setting, and divides a fixed rate and each target's
-// batches among the sources of a run. With the default setting it limits nothing: package admission does,
-// and this package only tells each set's log how urgent its part of the run is.
+// batches among the sources of a run. With the default setting, package admission limits the rate. This package
+// then tells each set's log how urgent its part of the run is, and stops the run while the cluster is overloaded.
 //
 // Each source asks one node, the coordinator, for its shares. None of this is durable or needed for
 // safety: if the coordinator fails, the sources keep their last shares and ask the next node.
@@ -27,6 +27,7 @@ const (
 	methodGetTotal = rpc.MethodBaseMigration + 0x82 + iota
 	methodGetShares
 	methodGetPriority
+	methodCheckOverload // from format version 6
 )
 
 const (
@@ -51,6 +52,10 @@ type Service struct {
 	coordinator coordinator
 	waitSeconds prometheus.Counter
 
+	detector                     overloadDetector
+	verdict                      verdictCache
+	moveBudget, compactionBudget yieldBudget
+
 	cancel context.CancelFunc
 	loops  sync.WaitGroup
 }
@@ -64,6 +69,12 @@ func New(config Config) *Service {
 		Name: "poolstore_migration_throttled_seconds_total",
 		Help: "Time for which a fixed throttle rate held the walks that this node leads.",
 	})
+	promauto.With(config.Registerer).NewCounterFunc(prometheus.CounterOpts{
+		Name: "poolstore_migration_yielded_seconds_total",
+		Help: "Time for which the clients' backlog held the walks that this node leads.",
+	}, func() float64 { return s.GetMoveYieldTime().Seconds() })
+	s.startOverloadControl(ctx)
+	rpc.HandleJSON(config.Transport, methodCheckOverload, s.detector.handleCheckOverload)
 	rpc.HandleJSON(config.Transport, methodGetShares, s.coordinator.handleGetShares)
 	rpc.HandleJSON(config.Transport, methodGetPriority, s.coordinator.handleGetPriority)
 	rpc.HandleJSON(config.Transport, methodGetTotal, s.monitor.handleGetTotal)

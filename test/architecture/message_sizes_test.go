@@ -174,7 +174,7 @@ func listMessageRows() []messageRow {
 		{directory: "repair", names: "methodGetStatus methodStartScrub methodReleaseForKey methodPollDrain methodCompareDrives", bound: scalars},
 		{directory: "importer", names: "methodStep methodReportChanges", bound: "maxPendingChangeBytes"},
 		{directory: "importer", names: "methodGetActivity", bound: scalars},
-		{directory: "throttle", names: "methodGetTotal methodGetShares methodGetPriority", bound: "a number for each set"},
+		{directory: "throttle", names: "methodGetTotal methodGetShares methodGetPriority methodCheckOverload", bound: "a number for each set"},
 		{directory: "usage", names: "methodClaim methodRelease methodFlushTraffic", bound: scalars},
 		{directory: "usage", names: "methodReadReplicaCounters", bound: "an ID for each bucket"},
 		{directory: "node", names: "methodGetPeerMark", bound: scalars},

@@ -16,6 +16,9 @@ type NodeLoad struct {
 	Speeds clustermap.NodeSpeeds `json:"Speeds"`
 }
 
+// minLimitingYieldShare is the share of its time from which a run that yields to an overload is limited by that.
+const minLimitingYieldShare = 0.2
+
 // FindRunLimit returns the fullest resource of the nodes that answer, or nil if none has reported any.
 //
 // A stripe waits for its slowest member, so one node can set the rate. But each worker fills its own link for a while,
@@ -47,7 +50,11 @@ func FindRunLimit(m *clustermap.Map, nodes map[clustermap.NodeID]NodeObservation
 			shareSum += used.UsedShare
 		}
 		fullest.PoolUsedShare = math.Round(100*shareSum/float64(len(kind))) / 100
-		if limit == nil || fullest.UsedShare+fullest.PoolUsedShare > limit.UsedShare+limit.PoolUsedShare {
+		if fullest.Resource == admission.ResourceBacklog {
+			if fullest.UsedShare >= minLimitingYieldShare { // The clients then fill other resources, which the run does not get.
+				return &fullest
+			}
+		} else if limit == nil || fullest.UsedShare+fullest.PoolUsedShare > limit.UsedShare+limit.PoolUsedShare {
 			limit = &fullest
 		}
 	}
