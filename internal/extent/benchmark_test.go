@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/extent/drivestore"
@@ -193,6 +194,30 @@ func BenchmarkReadLarge(b *testing.B) {
 		})
 		require.NoError(b, base.GetFirstError(errs))
 	})
+}
+
+// BenchmarkCopy copies and verifies as the streams of a move do.
+func BenchmarkCopy(b *testing.B) {
+	const streamBytes, streamCount = 3 * largeBodyBytes, 4
+	set, ctx := startBenchmarkSet(b, 12, 4, "direct"), admission.WithClass(b.Context(), admission.ClassMove)
+	source := set.client.NewWriter(ctx, extenttest.SetID, extenttest.AllSlots, streamBytes)
+	defer source.Close()
+	_, _ = source.Write(make([]byte, streamBytes)) // Finish repeats the error.
+	location, err := source.Finish()
+	require.NoError(b, err)
+	errs := make([]error, b.N)
+	measure(b, streamBytes, func() {
+		base.RunConcurrently(b.N, streamCount, func(index int) {
+			writer := set.client.NewWriter(ctx, extenttest.SetID, extenttest.AllSlots, streamBytes)
+			defer writer.Close()
+			writer.UseLargeIO()
+			stream := Copy{Source: extenttest.SetID, Ranges: location, BufferBytes: 24 * ShardReadBytes, BufferCount: 3, MayReadParity: true}
+			if errs[index] = stream.Store(ctx, writer); errs[index] == nil {
+				errs[index] = writer.Verify()
+			}
+		})
+	})
+	require.NoError(b, base.GetFirstError(errs))
 }
 
 // BenchmarkRebuild counts the bytes written to the empty drive.
