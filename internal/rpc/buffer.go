@@ -63,12 +63,12 @@ const chunkBytes = 32 << 10
 
 var chunkPool = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
 
-// chunkList is a byte queue in pooled chunks. An empty one holds no memory.
+// chunkList is a byte queue in pooled chunks, and in whole buffers that are longer than a chunk. An empty one holds no memory.
 type chunkList [][]byte
 
 func (l *chunkList) appendBytes(data []byte) {
 	for len(data) > 0 {
-		if len(*l) == 0 || len((*l)[len(*l)-1]) == chunkBytes {
+		if len(*l) == 0 || len((*l)[len(*l)-1]) >= chunkBytes {
 			*l = append(*l, chunkPool.Get().(*[chunkBytes]byte)[:0])
 		}
 		tail := &(*l)[len(*l)-1]
@@ -80,7 +80,11 @@ func (l *chunkList) appendBytes(data []byte) {
 
 func (l *chunkList) releaseChunks() {
 	for _, chunk := range *l {
-		chunkPool.Put((*[chunkBytes]byte)(chunk[:chunkBytes]))
+		if len(chunk) > chunkBytes {
+			ReleaseBuffer(chunk)
+		} else {
+			chunkPool.Put((*[chunkBytes]byte)(chunk[:chunkBytes]))
+		}
 	}
 	clear(*l)
 	*l = (*l)[:0]

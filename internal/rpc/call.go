@@ -180,9 +180,12 @@ func (t *Transport) startLocalCall(ctx context.Context, method Method, callback 
 		if err == nil {
 			err = checkPayloadSize(len(reply))
 		}
-		if err != nil {
+		switch {
+		case err != nil:
 			callback(nil, decodeError(encodeError(err)))
-		} else {
+		case handler.ownsReplies:
+			callback(reply, nil)
+		default:
 			callback(joinParts(reply), nil)
 		}
 	}

@@ -201,9 +201,9 @@ func (c *serverConn) startRequest(header frame.Header, request []byte) error {
 		c.hasRelayable.Store(true)
 		c.transport.fanIn.requestCount.Add(1)
 	}
-	from, id := c.peer.from, header.CallID
+	from, id, ownsReply := c.peer.from, header.CallID, handler.ownsReplies
 	if handler.async != nil {
-		handler.async(from, request, func(reply []byte, err error) { c.finishRequest(id, cost, reply, err) })
+		handler.async(from, request, func(reply []byte, err error) { c.finishRequest(id, cost, reply, ownsReply, err) })
 		return nil
 	}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -212,13 +212,13 @@ func (c *serverConn) startRequest(header frame.Header, request []byte) error {
 	c.cancelMutex.Unlock()
 	c.transport.runTask(func() {
 		reply, err := handler.blocking(ctx, from, request)
-		c.finishRequest(id, cost, reply, err)
+		c.finishRequest(id, cost, reply, false, err)
 		c.cancelRequest(id)
 	})
 	return nil
 }
 
-func (c *serverConn) finishRequest(id uint64, cost int64, reply []byte, err error) {
+func (c *serverConn) finishRequest(id uint64, cost int64, reply []byte, ownsReply bool, err error) {
 	if err == nil {
 		err = checkSize(len(reply), c.maxReplyBytes)
 	}
@@ -235,11 +235,16 @@ func (c *serverConn) finishRequest(id uint64, cost int64, reply []byte, err erro
 	if len(reply) > MaxPayloadBytes {
 		c.longReplyMutex.Lock()
 		defer c.longReplyMutex.Unlock()
+		ownsReply = false // Its last part is no whole buffer.
 	}
 	for ; len(reply) > MaxPayloadBytes; reply = reply[MaxPayloadBytes:] {
 		c.queueFrame(frame.Header{Kind: frame.ReplyPart, CallID: id}, reply[:MaxPayloadBytes])
 	}
-	c.queueFrame(header, reply)
+	if ownsReply && err == nil {
+		c.queueOwnedFrame(header, reply)
+	} else {
+		c.queueFrame(header, reply)
+	}
 	c.activeCount.Add(-1)
 	c.transport.activeBytes.Add(-cost)
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -127,6 +128,24 @@ func (s *stream) queueFrame(header frame.Header, parts ...[]byte) {
 	if header.Length >= chunkBytes {
 		appendFrame(&large, header, parts) // copy outside the mutex
 	}
+	s.queueChunks(header, large, parts)
+}
+
+// queueOwnedFrame is queueFrame for a payload that the stream passes to ReleaseBuffer. It does not copy a large one.
+func (s *stream) queueOwnedFrame(header frame.Header, payload []byte) {
+	if len(payload) < minBorrowedBytes {
+		s.queueFrame(header, payload)
+		ReleaseBuffer(payload)
+		return
+	}
+	header.Length = len(payload)
+	var large chunkList
+	appendFrame(&large, header, nil)
+	s.queueChunks(header, append(large, payload), nil)
+}
+
+// queueChunks queues the encoded frame in large. If large is nil, it encodes header and parts.
+func (s *stream) queueChunks(header frame.Header, large chunkList, parts [][]byte) {
 	s.mutex.Lock()
 	if s.closeCause != nil {
 		s.mutex.Unlock()
@@ -216,9 +235,11 @@ func (s *stream) writeBatch(chunks chunkList, borrowed *borrowedFrame) (err erro
 		secure.socket.beginBatch()
 		defer func() { err = errors.Join(err, secure.socket.endBatch()) }()
 	}
-	for _, chunk := range chunks {
-		if err := s.writeChunk(chunk); err != nil {
-			return err
+	for _, queued := range chunks {
+		for chunk := range slices.Chunk(queued, chunkBytes) {
+			if err := s.writeChunk(chunk); err != nil {
+				return err
+			}
 		}
 	}
 	if borrowed == nil {

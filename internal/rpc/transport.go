@@ -105,6 +105,7 @@ type registration struct {
 	async       AsyncHandler
 	message     MessageHandler
 	isRelayable bool // the node asks for relays if it gets many such requests
+	ownsReplies bool // the transport owns each reply of async
 }
 
 // NewTransport starts listening. Handlers may be registered at any time; until
@@ -165,6 +166,12 @@ func (t *Transport) Handle(method Method, handler Handler) {
 // respond returns, so the handler may then reuse it.
 func (t *Transport) HandleAsync(method Method, handler AsyncHandler) {
 	t.handlers[method].Store(&registration{async: handler})
+}
+
+// HandlePooled is HandleAsync for a handler whose respond takes ownership of the reply, and passes it
+// to ReleaseBuffer or to a caller on this node. A large reply then waits for its link without a copy.
+func (t *Transport) HandlePooled(method Method, handler AsyncHandler) {
+	t.handlers[method].Store(&registration{async: handler, ownsReplies: true})
 }
 
 // HandleMessage registers the receiver of a one-way message.

@@ -60,6 +60,19 @@ func TestConcurrentCallsReceiveTheirOwnReplies(t *testing.T) {
 	})
 }
 
+func TestPooledRepliesArriveIntact(t *testing.T) {
+	runWithPair(t, func(t *testing.T, cluster *rpctest.Cluster, _ func() error) {
+		cluster.SetConditions(rpctest.Conditions{Delay: time.Millisecond, Jitter: time.Millisecond, DuplicateRequests: 0.2})
+		cluster.GetTransport(2).HandlePooled(testMethod, func(_ clustermap.NodeID, request []byte, respond func([]byte, error)) {
+			respond(request, nil)
+		})
+		for range 2 { // The second round reuses the buffers.
+			checkConcurrentEchoes(t, cluster.GetTransport(1), 2)
+			checkConcurrentEchoes(t, cluster.GetTransport(2), 2)
+		}
+	})
+}
+
 func TestOnlySentinelsKeepTheirIdentity(t *testing.T) {
 	runWithPair(t, func(t *testing.T, cluster *rpctest.Cluster, _ func() error) {
 		sentinel := rpc.NewError("test.sentinel", "sentinel")

@@ -96,7 +96,7 @@ func NewServer(config ServerConfig) *Server {
 		protocol.MethodStoreCheckpoint: (*store).handleStoreCheckpoint,
 		protocol.MethodLoadCheckpoint:  (*store).handleLoadCheckpoint,
 	} {
-		config.Transport.HandleAsync(method, func(_ clustermap.NodeID, request []byte, respond func([]byte, error)) {
+		config.Transport.HandlePooled(method, func(_ clustermap.NodeID, request []byte, respond func([]byte, error)) {
 			s.dispatchRequest(handler, request, respond)
 		})
 	}
@@ -214,9 +214,7 @@ func (s *Server) dispatchRequest(handler storeHandler, request []byte, respond f
 		if class := getRequestClass(request); class != admission.ClassClient {
 			ctx = admission.WithClass(ctx, class)
 		}
-		reply, err := handler(target, ctx, body)
-		respond(reply, err)
-		rpc.ReleaseBuffer(reply)
+		respond(handler(target, ctx, body))
 	}()
 }
 
