@@ -18,8 +18,6 @@ const (
 	workerPenalty = 10 * time.Second
 	// A worker counts as slow at minSlowness times the median's time per byte. Batches differ by less than that.
 	minSlowness = 1.5
-	// A node whose round trips are slow gets a batch only when the others have two each.
-	slowNodeFactor = 2.5
 	// speedSampleLifetime gives a slow worker another batch, and so a new sample, once a minute.
 	speedSampleLifetime = time.Minute
 )
@@ -69,7 +67,7 @@ func (w *walk) callWorker(a *attempt, call func(clustermap.NodeID) error) error 
 	// The walks of sets on the same nodes would otherwise all choose the same workers.
 	members = slices.Clone(members)
 	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
-	node, startTime := w.workers.acquireWorker(members, isAvoided, w.config.Transport.IsSlow), time.Now()
+	node, startTime := w.workers.acquireWorker(members, isAvoided, w.config.Transport.ComputeWorkCosts(members)), time.Now()
 	pauseCount, yieldTime := w.pauseCount.Load(), w.config.Throttle.GetMoveYieldTime()
 	err := call(node)
 	var secondsPerByte float64
@@ -135,8 +133,9 @@ func (p *workerPool) chooseSourceSide(sourceShare float64) bool {
 }
 
 // acquireWorker picks, among the members that have not failed recently, the one that would finish first.
+// costs, from Transport.ComputeWorkCosts, multiply their loads.
 func (p *workerPool) acquireWorker(
-	members []clustermap.Member, isAvoided, isSlow func(clustermap.NodeID) bool,
+	members []clustermap.Member, isAvoided func(clustermap.NodeID) bool, costs map[clustermap.NodeID]float64,
 ) clustermap.NodeID {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -153,12 +152,9 @@ func (p *workerPool) acquireWorker(
 	slices.Sort(samples)
 	getLoad := func(node clustermap.NodeID) float64 {
 		state := p.workers[node]
-		load := float64(state.activeCount + 1)
+		load := float64(state.activeCount+1) * max(costs[node], 1)
 		if isAvoided(node) {
 			return math.Inf(1)
-		}
-		if isSlow(node) {
-			load *= slowNodeFactor
 		}
 		if now.Before(state.sampleEnd) && state.secondsPerByte >= minSlowness*samples[(len(samples)-1)/2] {
 			load *= state.secondsPerByte / samples[(len(samples)-1)/2]

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/rpc"
 )
 
 func matchNode(expected clustermap.NodeID) func(clustermap.NodeID) bool {
@@ -37,7 +38,7 @@ func TestWorkersAvoidTheLeadersOfAllSets(t *testing.T) {
 		clusterMap, pool := buildPools(t, 2, driveCount), newWorkerPool()
 		set, workers := clusterMap.GetSet(1), map[clustermap.NodeID]bool{}
 		for range 100 {
-			workers[pool.acquireWorker(set.Members, (&Service{}).selectAvoidedNodes(clusterMap, set), matchNode(0))] = true
+			workers[pool.acquireWorker(set.Members, (&Service{}).selectAvoidedNodes(clusterMap, set), nil)] = true
 		}
 		require.Len(t, workers, expectedWorkerCount)
 		for _, other := range clusterMap.Sets {
@@ -65,6 +66,6 @@ func TestWorkersOfLargeBodiesUseTheSideWithFreeLinks(t *testing.T) {
 func TestSlowNodeGetsABatchWhenTheOthersHaveTwo(t *testing.T) {
 	pool, members := newWorkerPool(), []clustermap.Member{{Node: 1}, {Node: 2}}
 	for _, expected := range []clustermap.NodeID{2, 2, 1} {
-		require.Equal(t, expected, pool.acquireWorker(members, matchNode(0), matchNode(1)))
+		require.Equal(t, expected, pool.acquireWorker(members, matchNode(0), map[clustermap.NodeID]float64{1: rpc.SlowWorkCost}))
 	}
 }

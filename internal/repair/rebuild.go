@@ -199,11 +199,19 @@ func (w *setWorker) repairNow(ctx context.Context, descriptor extent.Descriptor,
 
 // getRepairNode returns the node of an online member, if possible of one that leads no set and is not slow.
 func (w *setWorker) getRepairNode(index int) clustermap.NodeID {
+	candidates := w.listWorkerMembers()
+	return candidates[index%len(candidates)].Node
+}
+
+// listWorkerMembers returns the members among which getRepairNode chooses, or this node if none is online.
+func (w *setWorker) listWorkerMembers() (candidates []clustermap.Member) {
 	members := w.getMembers(func(state memberState) bool { return state.isOnline })
-	online := cmp.Or(members&^w.drives.GetAvoidedMembers(), members).ListMembers()
 	set := w.service.config.View.GetMap().GetSet(w.set.ID())
-	if len(online) == 0 || set == nil {
-		return w.service.config.Transport.GetNodeID()
+	if members == 0 || set == nil {
+		return []clustermap.Member{{Node: w.service.config.Transport.GetNodeID()}}
 	}
-	return set.Members[online[index%len(online)]].Node
+	for _, member := range cmp.Or(members&^w.drives.GetAvoidedMembers(), members).ListMembers() {
+		candidates = append(candidates, set.Members[member])
+	}
+	return candidates
 }

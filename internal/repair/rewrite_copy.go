@@ -5,8 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/admission"
@@ -136,9 +136,12 @@ func (s *Service) handleCopyRanges(ctx context.Context, _ clustermap.NodeID, req
 	return record.AppendLocation(nil, written), nil
 }
 
-// delegateCopy runs c on a member that leads no set, and reports whether that succeeded.
+// delegateCopy runs c on a member where clients notice it least, and reports whether that succeeded.
 func (w *setWorker) delegateCopy(ctx context.Context, c *rangeCopy) bool {
-	config, node := w.service.config, w.getRepairNode(rand.IntN(math.MaxInt32))
+	config, candidates := w.service.config, w.listWorkerMembers()
+	costs := config.Transport.ComputeWorkCosts(candidates)
+	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	node := slices.MinFunc(candidates, func(a, b clustermap.Member) int { return cmp.Compare(costs[a.Node], costs[b.Node]) }).Node
 	if node == config.Transport.GetNodeID() {
 		return false
 	}

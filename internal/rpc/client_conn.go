@@ -40,7 +40,7 @@ type clientConn struct {
 	unreachable   atomic.Pointer[connFailure]
 	failure       atomic.Pointer[connFailure] // set under callMutex; final
 	asksForRelays atomic.Bool                 // as of the last reply
-	isSlow        atomic.Bool                 // likewise
+	lastHint      atomic.Uint32               // likewise
 	mayTunnel     atomic.Bool                 // it has had a call that a tunnel could carry. Probes alone must not cause further probes.
 	used          atomic.Bool                 // a frame was queued since the last monitor tick
 
@@ -188,8 +188,8 @@ func (c *clientConn) readReplies() error {
 		if asksForRelays := header.Hint&frame.HintUseRelays != 0; asksForRelays != c.asksForRelays.Load() {
 			c.asksForRelays.Store(asksForRelays)
 		}
-		if isSlow := header.Hint&frame.HintSlow != 0; isSlow != c.isSlow.Load() {
-			c.isSlow.Store(isSlow)
+		if hint := uint32(header.Hint); hint != c.lastHint.Load() {
+			c.lastHint.Store(hint)
 		}
 		if callback := c.takeCall(header.CallID); callback != nil {
 			callback(payload, err)

@@ -38,8 +38,6 @@ const (
 // probes holds what a Link has measured.
 type probes struct {
 	isProbeDue atomic.Bool
-	// isSlow is isSlowerThanPeers at the last tick, as the node's replies state it.
-	isSlow atomic.Bool
 	// meanDelay is this node's, peerDelay that of the peers that have measured theirs.
 	meanDelay, peerDelay, baseRoundTrip movingAverage
 
@@ -78,22 +76,6 @@ func (p *probes) GetLongTermDelay() time.Duration {
 func (p *probes) isSlowerThanPeers() bool {
 	delay := p.meanDelay.getValue()
 	return delay > minSlowDelay && float64(delay) > minSlownessRatio*float64(p.peerDelay.getValue())
-}
-
-// updateSlowHint runs once in each monitorInterval. An older build would take frame.HintSlow for the absence of frame.HintUseRelays.
-func (l *Link) updateSlowHint() {
-	current := l.transport.identity.Load().getMap()
-	l.isSlow.Store(l.isSlowerThanPeers() && current != nil && current.GetFormatVersion() >= clustermap.FormatVersion5)
-}
-
-// IsSlow reports whether node's round trips took much longer than its peers' at its last interactive reply, as when
-// its host withholds its cores. Work that another node can do should avoid it, and keep probing it.
-func (t *Transport) IsSlow(node clustermap.NodeID) bool {
-	if node == t.GetNodeID() {
-		return t.link.isSlow.Load()
-	}
-	client := t.loadInteractiveClient(node)
-	return client != nil && client.isSlow.Load()
 }
 
 // getStealPercent returns the recent peak, which does not flap, or zero if the node does not measure it.

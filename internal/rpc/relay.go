@@ -132,6 +132,7 @@ func (t *Transport) handleRelay(from clustermap.NodeID, request []byte, respond 
 func (t *Transport) updateFanIn(callerCount int) {
 	f := &t.fanIn
 	requestCount, relayedCount := f.requestCount.Swap(0), f.relayedCount.Swap(0)
+	t.updateLoadHint(requestCount, relayedCount)
 	if requestCount+relayedCount >= minProbedRate || t.link.HasClients() || t.link.isSlowerThanPeers() {
 		for index := range time.Duration(probesPerTick) {
 			time.AfterFunc(index*monitorInterval/probesPerTick, t.link.sendProbe)

@@ -229,9 +229,7 @@ func (c *serverConn) finishRequest(id uint64, cost int64, reply []byte, ownsRepl
 	if c.transport.fanIn.asksForRelays.Load() {
 		header.Hint = frame.HintUseRelays
 	}
-	if c.transport.link.isSlow.Load() {
-		header.Hint |= frame.HintSlow
-	}
+	header.Hint |= uint8(c.transport.loadHint.Load())
 	if len(reply) > MaxPayloadBytes {
 		c.longReplyMutex.Lock()
 		defer c.longReplyMutex.Unlock()

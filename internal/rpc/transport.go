@@ -66,6 +66,7 @@ type Transport struct {
 	faults   *fault.Registry
 
 	isolation isolationDetector
+	loadHint  atomic.Uint32 // the bits that updateLoadHint has chosen for all replies
 
 	startTime      time.Time
 	incarnation    uint64 // random, and never zero
@@ -284,7 +285,6 @@ func (t *Transport) monitorConnections() {
 			}
 		}
 		t.updateFanIn(callerCount)
-		t.link.updateSlowHint()
 		t.losses.finishTick()
 	}
 }

@@ -25,6 +25,7 @@ const (
 	// So parity is read only if whole stripes have minWholeShare of what a read needs from the extent.
 	minWholeShare = 0.7
 	// A slow node is read only while the others have slowNodeBytes more to do, because its clients notice it most.
+	// Other nodes get a share of that by their rpc.Transport.ComputeWorkCosts.
 	slowNodeBytes = 2 * protocol.MaxReadRequestBytes
 	// loadTimeout is several round trips of a busy machine. A member that takes longer is not read.
 	loadTimeout = 100 * time.Millisecond
@@ -52,21 +53,28 @@ func fetchLoads(ctx context.Context, set *members.Set) []memberLoad {
 	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
 	loads := slices.Repeat([]memberLoad{{queuedBytes: math.MaxInt32, isHardDisk: true}}, set.CountMembers())
+	nodes := make([]clustermap.Member, len(loads))
 	base.RunConcurrently(len(loads), len(loads), func(member int) {
+		nodes[member].Node = set.GetNode(uint8(member))
 		if set.IsDown(uint8(member)) {
 			return
 		}
 		// An error leaves reply nil. CallMember would take an unknown method for an unreachable drive.
-		reply, _ := set.Client.Config.Transport.Call(ctx, set.GetNode(uint8(member)), rpc.ClassInteractive,
+		reply, _ := set.Client.Config.Transport.Call(ctx, nodes[member].Node, rpc.ClassInteractive,
 			protocol.MethodGetLoad, set.GetRequestSuffix(ctx))
 		reader := codec.NewReader(reply)
 		if load := (memberLoad{reader.Size(), reader.Bool()}); reader.Finish() == nil {
-			if set.Client.Config.Transport.IsSlow(set.GetNode(uint8(member))) {
-				load.queuedBytes += slowNodeBytes
-			}
 			loads[member] = load
 		}
 	})
+	transport := set.Client.Config.Transport
+	costs := transport.ComputeWorkCosts(nodes)
+	for member, load := range loads {
+		// A hard disk is too scarce to idle for its node's role, and a walk starts streams by the queue of its leader's disk.
+		if node := nodes[member].Node; load.queuedBytes < math.MaxInt32 && (!load.isHardDisk || transport.IsSlow(node)) {
+			loads[member].queuedBytes += int64(slowNodeBytes * (costs[node] - 1) / (rpc.SlowWorkCost - 1))
+		}
+	}
 	return loads
 }
 

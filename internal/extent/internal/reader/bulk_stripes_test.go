@@ -195,3 +195,23 @@ func TestPiecesOfABodyAvoidASlowNode(t *testing.T) {
 		require.NotContains(t, requests[protocol.MethodAppendTails], extenttest.GetAddress(slowMember))
 	})
 }
+
+func TestBackgroundReadsAvoidABusyLeader(t *testing.T) {
+	const leaderMethod = rpc.MethodBaseCatalog
+	extenttest.RunCluster(t, 4, 2, func(t *testing.T, c *extenttest.Cluster) {
+		c.SetFormatVersion(clustermap.FormatVersion6)
+		body, layout := writeStripes(c)
+		leader, gateway := int(layout.Members[0]), c.GetTransport(extenttest.GetNodeID(int(layout.Members[1])))
+		c.GetTransport(extenttest.GetNodeID(leader)).HandleRelayable(leaderMethod,
+			func(_ clustermap.NodeID, _ []byte, respond func([]byte, error)) { respond(nil, nil) })
+		for _, isBusy := range []bool{true, false} {
+			for range 500 {
+				if time.Sleep(5 * time.Millisecond); isBusy {
+					gateway.CallAsync(extenttest.GetNodeID(leader), rpc.ClassInteractive, leaderMethod, func([]byte, error) {})
+				}
+			}
+			requests := c.RecordRequests(func() { requireBackgroundRead(c, body, body.Location.Slice(0, layout.GetStripeBytes()), 64<<20) })
+			require.Equal(t, !isBusy, slices.Contains(requests[protocol.MethodReadPieces], extenttest.GetAddress(leader)))
+		}
+	})
+}

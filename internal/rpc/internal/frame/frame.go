@@ -33,14 +33,21 @@ const (
 	HintUseRelays = 1 << iota
 	// HintSlow says that the acceptor's round trips take much longer than those of its peers. From format version 5.
 	HintSlow
+	// HintLeader says that the acceptor serves many requests as a leader. From format version 6.
+	HintLeader
+	// HintRelay says that the acceptor relays many requests. From format version 6.
+	HintRelay
 )
+
+// HintStealShift is the first of the bits that hold the acceptor's steal. From format version 6.
+const HintStealShift = 4
 
 // Header describes the payload that follows it.
 type Header struct {
 	Length int
 	Kind   Kind
 	// Hint affects only timing. In the first Hello it is the connection's admission.Class.
-	// In a Reply or Failure it has HintUseRelays and HintSlow.
+	// In a Reply or Failure it has HintUseRelays and the other bits above.
 	Hint   uint8
 	Method uint16
 	CallID uint64
