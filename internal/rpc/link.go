@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/admission"
+	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const (
@@ -28,6 +30,9 @@ const MinUnknownLinkRate = 50e6
 
 // backgroundLinkShare of each direction is for background work, so a client's message waits for half a piece on average.
 const backgroundLinkShare = 0.5
+
+// requestRateFactor times the receive gate's rate is requested, so that the gate remains the limit, and a steered one can grow.
+const requestRateFactor = 1.25
 
 // processorResource is the CPU time of a node. Its unit is the time that it takes to transfer a byte.
 var processorResource = admission.Resource{
@@ -59,6 +64,8 @@ type Link struct {
 	*admission.Gate
 	sendGate, receiveGate *admission.Gate
 	pieceBytes            int
+	// nextRequestTimes has, for each class, when AdmitRequest may return next. The request that waits for that time holds it.
+	nextRequestTimes [admission.ClassCount]chan time.Time
 	// pieceTime is how long a piece occupies the link. It is zero if the speed is unknown.
 	pieceTime      time.Duration
 	transport      *Transport
@@ -81,6 +88,10 @@ func (l *Link) initialize(transport *Transport, config LinkConfig) {
 	}
 	l.sendGate = newGate(admission.ResourceOutgoingLink, config.ReadSentBytes)
 	l.receiveGate = newGate(admission.ResourceIncomingLink, config.ReadReceivedBytes)
+	for class := range l.nextRequestTimes {
+		l.nextRequestTimes[class] = make(chan time.Time, 1)
+		l.nextRequestTimes[class] <- time.Time{}
+	}
 	speed := cmp.Or(config.BytesPerSecond, MinUnknownLinkRate/backgroundLinkShare)
 	l.pieceBytes = min(max(int(math.Round(speed*pieceDuration.Seconds()/chunkBytes))*chunkBytes, minPieceBytes), maxPieceBytes)
 	if config.BytesPerSecond > 0 {
@@ -98,6 +109,34 @@ func (l *Link) admitPiece(ctx context.Context, gate *admission.Gate) error {
 	}
 	gate.RecordUngatedTime(l.pieceTime)
 	return context.Cause(ctx)
+}
+
+// AdmitRequest returns when work in the class of ctx may ask node for a reply of replyBytes.
+//
+// The receive gate holds a sender back only once their socket buffers are full. Without this spacing, the k replies
+// to the reads of one stripe would start together, and queue k windows in the network ahead of the clients' messages.
+func (l *Link) AdmitRequest(ctx context.Context, node clustermap.NodeID, replyBytes int) error {
+	class := admission.GetClass(ctx)
+	if !l.IsLimited(class) || node == l.transport.GetNodeID() {
+		return nil
+	}
+	var nextTime time.Time
+	select {
+	case nextTime = <-l.nextRequestTimes[class]:
+		defer func() { l.nextRequestTimes[class] <- nextTime }()
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	if now := time.Now(); nextTime.Before(now.Add(-pieceDuration)) {
+		nextTime = now.Add(-pieceDuration)
+	} else if nextTime.After(now) {
+		if err := wait.Sleep(ctx, nextTime.Sub(now)); err != nil {
+			return err
+		}
+	}
+	rate := requestRateFactor * l.receiveGate.GetStatistics().Rate
+	nextTime = nextTime.Add(time.Duration(float64(replyBytes) / rate * float64(time.Second)))
+	return nil
 }
 
 // GetBudget returns the bytes per second that background work may send, and receive, while the node has clients.

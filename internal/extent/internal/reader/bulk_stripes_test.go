@@ -215,3 +215,25 @@ func TestBackgroundReadsAvoidABusyLeader(t *testing.T) {
 		}
 	})
 }
+
+func TestBackgroundReadsOfAStripeAreSpacedWhileTheReaderHasClients(t *testing.T) {
+	extenttest.RunCluster(t, 4, 2, func(t *testing.T, c *extenttest.Cluster) {
+		body, layout := writeStripes(c)
+		link := c.GetTransport(extenttest.GetNodeID(len(c.Drives) + 1)).GetLink()
+		var requestTimes []time.Time
+		c.SetRequestObserver(func(_ string, method rpc.Method, _ []byte) {
+			if method == protocol.MethodReadPieces {
+				requestTimes = append(requestTimes, time.Now())
+			}
+		})
+		requireBackgroundRead(c, body, body.Location.Slice(0, layout.GetStripeBytes()), 64<<20)
+		require.Equal(t, requestTimes[0], requestTimes[3], "without clients")
+
+		link.RecordClient()
+		cellTime := time.Duration(float64(layout.CellBytes) / link.GetBudget() * float64(time.Second))
+		requireBackgroundRead(c, body, body.Location.Slice(0, layout.GetStripeBytes()), 64<<20)
+		for index := 5; index < 8; index++ {
+			require.InEpsilon(t, cellTime*3/4, requestTimes[index].Sub(requestTimes[index-1]), 0.2)
+		}
+	})
+}

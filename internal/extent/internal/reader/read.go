@@ -232,6 +232,9 @@ func requestPieces(ctx context.Context, set *members.Set, request *pieceRequest)
 	for _, requested := range request.pieces {
 		encoded = codec.AppendUvarint(encoded, requested.getMinFill())
 	}
+	if set.Client.Config.Transport.GetLink().AdmitRequest(ctx, set.GetNode(request.member), replyBytes) != nil {
+		return nil
+	}
 	// Many pieces may mean many seeks, however small they are.
 	class := members.ChooseClass(request.size + len(request.pieces)*format.FrameBytes)
 	if reply := set.CallRead(ctx, request.member, class, protocol.MethodReadPieces, encoded); len(reply) == replyBytes {
