@@ -31,8 +31,13 @@ const MinUnknownLinkRate = 50e6
 // backgroundLinkShare of each direction is for background work, so a client's message waits for half a piece on average.
 const backgroundLinkShare = 0.5
 
-// requestRateFactor times the receive gate's rate is requested, so that the gate remains the limit, and a steered one can grow.
-const requestRateFactor = 1.25
+// The spacing of requests. See journal/spaced-reads.md.
+const (
+	// requestRateFactor times the receive gate's rate is requested, so that the gate remains the limit, and a steered one can grow.
+	requestRateFactor = 1.25
+	// After maxSpacedPieces of a reply its window has arrived, and the gate paces the rest.
+	maxSpacedPieces = 8
+)
 
 // processorResource is the CPU time of a node. Its unit is the time that it takes to transfer a byte.
 var processorResource = admission.Resource{
@@ -117,7 +122,8 @@ func (l *Link) admitPiece(ctx context.Context, gate *admission.Gate) error {
 // to the reads of one stripe would start together, and queue k windows in the network ahead of the clients' messages.
 func (l *Link) AdmitRequest(ctx context.Context, node clustermap.NodeID, replyBytes int) error {
 	class := admission.GetClass(ctx)
-	if !l.IsLimited(class) || node == l.transport.GetNodeID() {
+	isUrgent := class == admission.ClassCriticalRepair || class == admission.ClassUrgentRepair
+	if !l.IsLimited(class) || isUrgent || node == l.transport.GetNodeID() {
 		return nil
 	}
 	var nextTime time.Time
@@ -135,7 +141,7 @@ func (l *Link) AdmitRequest(ctx context.Context, node clustermap.NodeID, replyBy
 		}
 	}
 	rate := requestRateFactor * l.receiveGate.GetStatistics().Rate
-	nextTime = nextTime.Add(time.Duration(float64(replyBytes) / rate * float64(time.Second)))
+	nextTime = nextTime.Add(time.Duration(float64(min(replyBytes, maxSpacedPieces*l.pieceBytes)) / rate * float64(time.Second)))
 	return nil
 }
 

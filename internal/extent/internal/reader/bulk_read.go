@@ -102,13 +102,15 @@ func cutBulkRead(
 func (b *BulkRead) Fetch(ctx context.Context) {
 	b.cutPieces()
 	var stripes []*wholeStripe
+	var isStaggered bool
 	if b.MayReadParity {
-		stripes = planWholeStripes(ctx, b.set, b.pieces)
+		stripes, isStaggered = planWholeStripes(ctx, b.set, b.pieces)
 	}
 	requests := b.planRequests(stripes)
 	b.replies = make([][]byte, len(requests))
 	base.RunConcurrently(len(requests), maxConcurrentRequests, func(index int) {
 		request := requests[index]
+		request.isStaggered = isStaggered
 		reply := requestPieces(ctx, b.set, &request.pieceRequest)
 		if b.replies[index] = reply; reply == nil {
 			return

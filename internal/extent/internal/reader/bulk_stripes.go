@@ -89,7 +89,8 @@ func (c *ReadClient) HasHardDisks(ctx context.Context, set clustermap.SetID) boo
 }
 
 // planWholeStripes returns, in order, the stripes of pieces for which parity replaces a busy data shard.
-func planWholeStripes(ctx context.Context, set *members.Set, pieces []piece) (planned []*wholeStripe) {
+// It also reports whether it has found most members to be hard disks with a queue.
+func planWholeStripes(ctx context.Context, set *members.Set, pieces []piece) (planned []*wholeStripe, hasQueues bool) {
 	var loads []memberLoad
 	for count := 0; len(pieces) > 0; pieces = pieces[count:] {
 		extent := pieces[0].extent
@@ -100,6 +101,9 @@ func planWholeStripes(ctx context.Context, set *members.Set, pieces []piece) (pl
 		}
 		if loads == nil {
 			loads = fetchLoads(ctx, set)
+			hasQueues = len(slices.DeleteFunc(slices.Clone(loads), func(load memberLoad) bool {
+				return load.isHardDisk && load.queuedBytes > 0 && load.queuedBytes < math.MaxInt32
+			})) < len(loads)/2
 		}
 		shards := selectLeastBusyShards(extent, loads, int64(len(stripes)*extent.CellBytes))
 		if slices.Max(shards) >= extent.DataShards {
@@ -109,7 +113,7 @@ func planWholeStripes(ctx context.Context, set *members.Set, pieces []piece) (pl
 			planned = append(planned, stripes...)
 		}
 	}
-	return planned
+	return planned, hasQueues
 }
 
 // findWholeStripes takes pieces of one extent. A short stripe has several versions, and so never qualifies.

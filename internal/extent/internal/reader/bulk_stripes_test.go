@@ -230,10 +230,9 @@ func TestBackgroundReadsOfAStripeAreSpacedWhileTheReaderHasClients(t *testing.T)
 		require.Equal(t, requestTimes[0], requestTimes[3], "without clients")
 
 		link.RecordClient()
-		cellTime := time.Duration(float64(layout.CellBytes) / link.GetBudget() * float64(time.Second))
 		requireBackgroundRead(c, body, body.Location.Slice(0, layout.GetStripeBytes()), 64<<20)
 		for index := 5; index < 8; index++ {
-			require.InEpsilon(t, cellTime*3/4, requestTimes[index].Sub(requestTimes[index-1]), 0.2)
+			require.InEpsilon(t, 16*time.Millisecond, requestTimes[index].Sub(requestTimes[index-1]), 0.2)
 		}
 	})
 }

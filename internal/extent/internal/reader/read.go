@@ -143,6 +143,8 @@ type pieceRequest struct {
 	member uint8
 	pieces []piece
 	size   int
+	// isStaggered is set if the queues of the drives space the replies, so that the link need not.
+	isStaggered bool
 }
 
 func (r *rangeRead) planRequests(
@@ -232,7 +234,7 @@ func requestPieces(ctx context.Context, set *members.Set, request *pieceRequest)
 	for _, requested := range request.pieces {
 		encoded = codec.AppendUvarint(encoded, requested.getMinFill())
 	}
-	if set.Client.Config.Transport.GetLink().AdmitRequest(ctx, set.GetNode(request.member), replyBytes) != nil {
+	if link := set.Client.Config.Transport.GetLink(); !request.isStaggered && link.AdmitRequest(ctx, set.GetNode(request.member), replyBytes) != nil {
 		return nil
 	}
 	// Many pieces may mean many seeks, however small they are.
