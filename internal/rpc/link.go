@@ -18,6 +18,8 @@ const (
 	pieceDuration = 2 * time.Millisecond
 	minPieceBytes = 3 * chunkBytes
 	maxPieceBytes = 16 * chunkBytes
+	// minCreditBytes lets some dozens of small messages share one wait for the gate.
+	minCreditBytes = 4 << 10
 	// scanPieceBytes is the unit of the gates that follow the probes' delay: a millisecond of a 1 Gbit/s link.
 	scanPieceBytes = 96 << 10
 	// probeInterval gives the gate five samples for each of its steps.
@@ -104,15 +106,15 @@ func (l *Link) initialize(transport *Transport, config LinkConfig) {
 	}
 }
 
-// admitPiece returns when a background connection may transfer its next piece in the direction of gate.
-func (l *Link) admitPiece(ctx context.Context, gate *admission.Gate) error {
+// admitPiece returns when a background connection may transfer its next piece, of byteCount, in the direction of gate.
+func (l *Link) admitPiece(ctx context.Context, gate *admission.Gate, byteCount int) error {
 	if l.IsLimited(admission.GetClass(ctx)) {
 		if l.pieceTime == 0 {
 			l.scheduleProbe()
 		}
-		return gate.Wait(ctx, float64(l.pieceBytes))
+		return gate.Wait(ctx, float64(byteCount))
 	}
-	gate.RecordUngatedTime(l.pieceTime)
+	gate.RecordUngatedTime(l.pieceTime * time.Duration(byteCount) / time.Duration(l.pieceBytes))
 	return context.Cause(ctx)
 }
 

@@ -59,7 +59,8 @@ func TestEitherEndPacesBackgroundTransfersAndClientsPassThem(t *testing.T) {
 				require.Zero(t, time.Since(startTime))
 			})
 			// Without a delay, the rate of each direction grows from 75 MB/s by a tenth in each of 30 steps.
-			require.InEpsilon(t, 411e6, rate, 0.15)
+			// A direction misses the steps in which the other one holds the echoes back.
+			require.InEpsilon(t, 360e6, rate, 0.15)
 		})
 	}
 }
@@ -106,6 +107,33 @@ func TestOnlyTheSlowNodeSaysSoFromFormatVersion5(t *testing.T) {
 				node := peer.GetNodeID()
 				require.Equal(t, node == 2 && version == clustermap.FormatVersion5, cluster.GetTransport(1).IsSlow(node), "node %d", node)
 			}
+		}
+	})
+}
+
+func TestIdleConnectionsKeepNoCreditForABurst(t *testing.T) {
+	const peerCount, bytesPerSecond, interval = 16, 125e6, 4 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		cluster := rpctest.NewCluster(t, peerCount+1)
+		cluster.Link.BytesPerSecond = bytesPerSecond
+		sender, ctx := cluster.RestartNode(1), admission.WithClass(t.Context(), admission.ClassMove)
+		for _, peer := range cluster.Transports[1:] {
+			peer.Handle(testMethod, func(context.Context, clustermap.NodeID, []byte) ([]byte, error) { return nil, nil })
+		}
+		for _, size := range []int{100, 2_000_000, 2_000_000} {
+			sender.GetLink().RecordClient()
+			time.Sleep(100 * time.Millisecond)
+			var calls errgroup.Group
+			startBytes := cluster.CountSentBytes(rpctest.GetAddress(1))
+			for _, peer := range cluster.Transports[1:] {
+				calls.Go(func() error {
+					_, err := sender.Call(ctx, peer.GetNodeID(), rpc.ClassBulk, testMethod, make([]byte, size))
+					return err
+				})
+			}
+			time.Sleep(interval)
+			require.Less(t, float64(cluster.CountSentBytes(rpctest.GetAddress(1))-startBytes), 1.25*bytesPerSecond*interval.Seconds())
+			require.NoError(t, calls.Wait())
 		}
 	})
 }

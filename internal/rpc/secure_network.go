@@ -145,6 +145,8 @@ func (c *secureConn) Close() error { return c.socket.Close() }
 const (
 	minSocketBufferBytes = 4 << 10
 	maxSocketBufferBytes = 256 << 10
+	// batchBytes also holds the records' headers, which would otherwise cost a piece of that size a further write and packet.
+	batchBytes = maxSocketBufferBytes + 1<<10
 )
 
 // batchingSocket lies below crypto/tls, which by itself makes one system call for
@@ -198,7 +200,7 @@ func (s *batchingSocket) Write(record []byte) (int, error) {
 func (s *batchingSocket) beginBatch() {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	s.batch = GetBuffer(maxSocketBufferBytes)[:0]
+	s.batch = GetBuffer(batchBytes)[:0]
 }
 
 func (s *batchingSocket) flushBatch() error {

@@ -41,6 +41,7 @@ type stream struct {
 	segments      segmentSample // belongs to the monitor
 	// The read loop and the write loop each hold the rest of the last piece that the link has admitted.
 	readCredit, writeCredit int
+	unwrittenBytes          int // of the write loop's batch
 
 	mutex       sync.Mutex
 	conn        net.Conn
@@ -210,6 +211,7 @@ func (s *stream) runWriteLoop() {
 		if size == 0 {
 			continue
 		}
+		s.unwrittenBytes = size
 		if err := s.writeBatch(batch, borrowed); err != nil {
 			_ = s.closeWithCause(err)
 			return
@@ -256,13 +258,15 @@ func (s *stream) writeChunk(chunk []byte) error {
 				return err
 			}
 		}
-		if err := s.link.admitPiece(s.ctx, s.link.sendGate); err != nil {
+		// A last piece is short. Otherwise idle connections would keep credit, and all spend it at once on the next stripe.
+		pieceBytes := min(s.link.pieceBytes, max(s.unwrittenBytes-s.writeCredit, minCreditBytes))
+		if err := s.link.admitPiece(s.ctx, s.link.sendGate, pieceBytes); err != nil {
 			return err
 		}
-		s.writeCredit += s.link.pieceBytes
+		s.writeCredit += pieceBytes
 	}
 	if s.isBackground {
-		s.writeCredit -= len(chunk)
+		s.writeCredit, s.unwrittenBytes = s.writeCredit-len(chunk), s.unwrittenBytes-len(chunk)
 		s.metrics.backgroundSentBytes.Add(float64(len(chunk)))
 	}
 	_, err := s.conn.Write(chunk)
@@ -272,7 +276,7 @@ func (s *stream) writeChunk(chunk []byte) error {
 // Read records progress, so that a large frame on a slow link counts as activity.
 func (s *stream) Read(destination []byte) (int, error) {
 	for ; s.isBackground && s.readCredit <= 0; s.readCredit += s.link.pieceBytes {
-		if err := s.link.admitPiece(s.ctx, s.link.receiveGate); err != nil {
+		if err := s.link.admitPiece(s.ctx, s.link.receiveGate, s.link.pieceBytes); err != nil {
 			return 0, err
 		}
 	}
