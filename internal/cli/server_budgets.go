@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -81,8 +82,10 @@ func (o *serverOptions) getLinkConfig(logger *slog.Logger) (config rpc.LinkConfi
 		speed, source = min(loopbackSpeed, maxSpeed), "loopback"
 	} else if name != "" {
 		directory := os.DirFS("/sys/class/net")
-		config.ReadSentBytes = func() float64 { return readNumbers(directory, name+"/statistics/tx_bytes", 1)[0] }
-		config.ReadReceivedBytes = func() float64 { return readNumbers(directory, name+"/statistics/rx_bytes", 1)[0] }
+		sent := &counterFile{path: "/sys/class/net/" + name + "/statistics/tx_bytes"}
+		received := &counterFile{path: "/sys/class/net/" + name + "/statistics/rx_bytes"}
+		config.ReadSentBytes = func() float64 { return sent.readNumbers(1)[0] }
+		config.ReadReceivedBytes = func() float64 { return received.readNumbers(1)[0] }
 		if reported := readInterfaceSpeed(directory, name); reported > 0 {
 			speed, source = max(min(reported, maxSpeed), minLinkSpeed), "interface"
 		}
@@ -173,16 +176,17 @@ func (f *driveIOPSFlag) Set(text string) error {
 // getVolumeLimit finds the device of directory in the background, because it may hang.
 func (o *serverOptions) getVolumeLimit(directory string) drive.VolumeLimit {
 	const readCountColumn, writeCountColumn = 0, 4
-	var deviceNumber atomic.Uint64
+	var counters atomic.Pointer[counterFile]
+	counters.Store(&counterFile{})
 	go func() {
 		if status := new(unix.Stat_t); unix.Stat(directory, status) == nil {
-			deviceNumber.Store(uint64(status.Dev))
+			device := uint64(status.Dev)
+			counters.Store(&counterFile{path: fmt.Sprintf("/sys/dev/block/%d:%d/stat", unix.Major(device), unix.Minor(device))})
 		}
 	}()
 	limit := drive.VolumeLimit(o.DriveIOPS)
 	limit.CountRequests = func() (readCount, writeCount float64) {
-		name := fmt.Sprintf("%d:%d/stat", unix.Major(deviceNumber.Load()), unix.Minor(deviceNumber.Load()))
-		columns := readNumbers(os.DirFS("/sys/dev/block"), name, writeCountColumn+1)
+		columns := counters.Load().readNumbers(writeCountColumn + 1)
 		return columns[readCountColumn], columns[writeCountColumn]
 	}
 	return limit
@@ -191,6 +195,38 @@ func (o *serverOptions) getVolumeLimit(directory string) drive.VolumeLimit {
 // readNumbers returns the first count numbers of a file in sysfs. What cannot be read is zero.
 func readNumbers(directory fs.FS, name string, count int) []float64 {
 	content, _ := fs.ReadFile(directory, name)
+	return parseNumbers(content, count)
+}
+
+// counterFile is a file in sysfs that a gate reads up to 200 times a second. Opening it
+// for each read took a fifth of a move's CPU time, so it stays open. See journal/cheaper-bytes.md.
+type counterFile struct {
+	path string
+
+	mutex   sync.Mutex
+	file    *os.File // nil until it has been opened, and after an error
+	content [256]byte
+}
+
+// readNumbers returns the file's first count numbers. What cannot be read is zero.
+func (c *counterFile) readNumbers(count int) []float64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.file == nil {
+		if c.file, _ = os.Open(c.path); c.file == nil {
+			return make([]float64, count)
+		}
+	}
+	// os.File.ReadAt would make a second call to find the end.
+	length, err := unix.Pread(int(c.file.Fd()), c.content[:], 0)
+	if err != nil { // The device may have been created again.
+		_ = c.file.Close()
+		c.file, length = nil, 0
+	}
+	return parseNumbers(c.content[:length], count)
+}
+
+func parseNumbers(content []byte, count int) []float64 {
 	numbers, fields := make([]float64, count), strings.Fields(string(content))
 	for index := range min(count, len(fields)) {
 		numbers[index], _ = strconv.ParseFloat(fields[index], 64)

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"log/slog"
+	"os"
+	"path/filepath"
 	"runtime"
 	"testing"
 	"testing/fstest"
@@ -54,6 +56,16 @@ func TestOnlyHardwareBacksAReportedSpeed(t *testing.T) {
 	} {
 		require.Equal(t, expected, readInterfaceSpeed(interfaces, name), name)
 	}
+}
+
+func TestCounterFileFollowsItsContentWithoutReopening(t *testing.T) {
+	counters := &counterFile{path: filepath.Join(t.TempDir(), "stat")}
+	require.Equal(t, []float64{0, 0}, counters.readNumbers(2))
+	require.NoError(t, os.WriteFile(counters.path, []byte("  1000  2000 3\n"), 0o600))
+	require.Equal(t, []float64{1000, 2000}, counters.readNumbers(2))
+	require.NoError(t, os.WriteFile(counters.path, []byte("7\n"), 0o600))
+	require.NoError(t, os.Remove(counters.path))
+	require.Equal(t, []float64{7, 0}, counters.readNumbers(2))
 }
 
 func TestLinkSpeedOverridesTheInterface(t *testing.T) {
