@@ -65,6 +65,7 @@ type Set struct {
 
 	settingsLock     chan struct{} // held while this replica logs its node's settings
 	isServingCatchUp atomic.Bool
+	isStopping       atomic.Bool // ends the pacing of a flush that the group waits for
 
 	caughtUpTime atomic.Pointer[time.Time] // the replica has applied all that was committed before it
 	comparison   atomic.Pointer[voterComparison]
@@ -187,6 +188,7 @@ func (s *Set) unregisterSet() {
 }
 
 func (s *Set) stop() error {
+	s.isStopping.Store(true)
 	s.unregisterSet()
 	err := s.group.Close()
 	s.supervisor.Wait()
@@ -204,6 +206,7 @@ func (s *Set) openStore(config SetConfig, directory string) (err error) {
 	resources.MaxOpenFiles -= obsoleteFileCount
 	resources.RemoveTable = func(name string) error { return s.reclaimer.Remove(path.Join(directory, name)) }
 	resources.GetSpace = s.reserve.GetSpace
+	resources.HasClients = func() bool { return s.server.config.Transport.GetLink().HasClients() && !s.isStopping.Load() }
 	fs, pebbleDirectory := config.FS.GetPebbleFS(directory)
 	if s.store, err = statemachine.Open(config.ID, fs, pebbleDirectory, resources, s.logger); err != nil {
 		s.reclaimer.Close()

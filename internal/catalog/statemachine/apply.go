@@ -152,6 +152,8 @@ func (a *applyContext) advancePosition() {
 
 func (a *applyContext) commit(isCheckpoint bool) error {
 	a.store.history.Store(a.history)
+	a.store.pacer.recordBatch(a.batch.indexed)
+	a.store.pacer.recordBatch(a.batch.unindexed)
 	if err := a.batch.commit(); err != nil {
 		return err
 	}
@@ -170,7 +172,7 @@ func (a *applyContext) commit(isCheckpoint bool) error {
 func (a *applyContext) flushRangeDeletes() (err error) {
 	if a.rangeDeleteCount >= maxMemTableRangeDeletes {
 		a.rangeDeleteCount = 0
-		_, err = a.store.db.AsyncFlush()
+		_, err = a.store.forceFlush()
 	}
 	return err
 }

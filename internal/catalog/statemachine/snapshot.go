@@ -123,6 +123,8 @@ func IsRestoreFailure(err error) bool {
 // Restore implements replica.StateMachine. It writes the stream to tables, and then
 // replaces the whole key space with them in one manifest edit.
 func (s *Store) Restore(stream io.Reader) (err error) {
+	s.isAwaited.Store(true)
+	defer s.isAwaited.Store(false)
 	if err := s.options.FS.MkdirAll(s.getRestoreDirectory(), 0o700); err != nil {
 		return err
 	}
