@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -116,5 +117,48 @@ func TestRefillAsksOnlyTheSetsWithLongHistories(t *testing.T) {
 		t.Logf("isMoving %v: %d refills of %d sets; %.1f iterators and %.1f records for each query", isMoving, countRefills(),
 			int(c.queryCount.Load())-pageCount*ownerCount, float64(c.iteratorCount.Load())/float64(c.queryCount.Load()),
 			float64(c.stepCount.Load())/float64(c.queryCount.Load()))
+	}
+}
+
+// newDecommissionedSet has one set that drains into another. The first half of the keys has moved. Of every 20 keys,
+// four have a marker as their only version, and one has been deleted since the handoff.
+func newDecommissionedSet(t *testing.T, keyCount int) *largeCluster {
+	const source, owner = 1, 2
+	c := &largeCluster{databases: map[clustermap.SetID]*pebble.DB{}, slots: map[clustermap.SetID]catalog.SlotTable{
+		source: {{Slots: catalog.GetAllSlots(), Status: catalog.SlotSealed, Epoch: 2}}, owner: {{Slots: catalog.GetAllSlots()}},
+	}}
+	c.assignSlots(catalog.GetAllSlots(), owner, []clustermap.Source{{Set: source, SealEpoch: 2}})
+	for set := range c.slots {
+		db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, Logger: quietLogger{pebble.DefaultLogger}})
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, db.Close()) })
+		c.databases[set] = db
+	}
+	for index := range keyCount {
+		version := record.Record{Identity: record.Identity{Kind: record.KindVersion, Key: fmt.Sprintf("%06d", index)}}
+		version.Slot, version.Sequence, version.Marker = c.clusterMap.HashSlot(0, version.Key), record.Sequence{Epoch: 1, Position: 1}, index%5 == 0
+		db := c.databases[source]
+		if index < keyCount/2 {
+			db = c.databases[owner]
+		}
+		require.NoError(t, db.Set(version.AppendKey(nil), version.Encode().Bytes(), pebble.NoSync))
+		if index%20 == 1 {
+			require.NoError(t, c.databases[owner].Set(version.AppendKey(nil), record.NewTombstone(version.Slot).Bytes(), pebble.NoSync))
+		}
+	}
+	return c
+}
+
+func TestMarkersAndTombstonesOfAMoveCauseNoRefill(t *testing.T) {
+	const keyCount, pageSize = 20_000, 1000
+	c := newDecommissionedSet(t, keyCount)
+	for _, mode := range []catalog.ListMode{catalog.ListLatest, catalog.ListVersions} {
+		lister := NewLister(Config{View: c, QuerySet: c.querySet})
+		for start := 0; start < keyCount-2*pageSize; start += pageSize {
+			page, err := lister.List(t.Context(), &catalog.ListRequest{Mode: mode, MaxEntries: pageSize, AfterKey: fmt.Sprintf("%06d", start)})
+			require.NoError(t, err)
+			require.Len(t, page.Entries, pageSize)
+		}
+		assert.Zero(t, testutil.ToFloat64(lister.rounds.WithLabelValues(causeRefill)), "mode %d", mode)
 	}
 }

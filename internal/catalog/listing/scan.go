@@ -23,6 +23,8 @@ const (
 	// A long history makes a set's part of a page larger than its share. So beyond the
 	// square root of that share, a key's rows extend the page, to at most maxPageExtension times its size.
 	maxPageExtension = 8
+	// A source cannot tell which of its rows the owner has deleted, so its page allows for this fraction of them.
+	deletedSourceRowFraction = 0.125
 	// stepsBeforeSeek is the history length above which a seek is cheaper than steps.
 	stepsBeforeSeek = 8
 )
@@ -99,14 +101,11 @@ type listScan struct {
 func (s *listScan) scanRows() (end *listPosition) {
 	// Keys hash uniformly, so a set's part of a page is binomial. With four standard
 	// deviations, a page of 125 sets rarely needs a second round.
-	share := 0.0
-	for _, role := range [...]catalog.SlotStatus{catalog.SlotOwned, catalog.SlotSealed} {
-		if s.roles.includes(role) {
-			share += s.slots.ComputeShare(role)
-		}
-	}
+	sealedShare := s.computeShare(catalog.SlotSealed)
+	share := s.computeShare(catalog.SlotOwned) + sealedShare
 	expected := share * float64(s.entryCount)
-	s.rowLimit = int(min(maxSetPageRows, (expected+4*math.Sqrt(expected*(1-share))+2)*float64(max(1, s.growth))))
+	margin := max(4*math.Sqrt(expected*(1-share)), deletedSourceRowFraction*sealedShare*float64(s.entryCount))
+	s.rowLimit = int(min(maxSetPageRows, (expected+margin+2)*float64(max(1, s.growth))))
 	s.keyRowLimit = int(math.Sqrt(expected)) + 2
 	s.extensionBudget = min(maxPageExtension*s.rowLimit, s.entryCount, maxSetPageRows) - s.rowLimit
 	s.recordBudget = s.rowLimit * scannedRecordsPerRow
@@ -123,6 +122,17 @@ func (s *listScan) scanRows() (end *listPosition) {
 	}
 	return end
 }
+
+// computeShare returns the fraction of all slots that the scan lists in role.
+func (s *listScan) computeShare(role catalog.SlotStatus) float64 {
+	if !s.roles.includes(role) {
+		return 0
+	}
+	return s.slots.ComputeShare(role)
+}
+
+// extendPage keeps the last row from counting towards rowLimit.
+func (s *listScan) extendPage() { s.rowLimit = min(s.rowLimit+1, maxSetPageRows) }
 
 func (s *listScan) openIterators() (iterators []*pebble.Iterator) {
 	next := record.Partition(0)
@@ -182,7 +192,11 @@ func (s *listScan) scanKey(iterator *pebble.Iterator) (end *listPosition) {
 	switch state := s.slots.GetState(value.Slot()); {
 	case !s.roles.includes(state.Status):
 	case s.mode == catalog.ListLatest:
-		s.appendNewestRow(iterator, objectKey, value, state)
+		// A slot at rest has no row for a marker or a tombstone, so those of a move must not shorten the page.
+		givesNoEntry := !state.IsAtRest() && (value.IsMarker() || value.IsTombstone())
+		if s.appendNewestRow(iterator, objectKey, value, state); givesNoEntry && s.page.rowCount > previousRowCount {
+			s.extendPage()
+		}
 	default:
 		end = s.appendHistoryRows(iterator, objectKey, state, commonPrefix != nil)
 	}
@@ -228,8 +242,11 @@ func (s *listScan) appendHistoryRows(
 			if isRolledUp {
 				break
 			}
-			if s.page.rowCount > countedRows && s.extensionBudget > 0 {
-				s.rowLimit, s.extensionBudget = s.rowLimit+1, s.extensionBudget-1
+			if value.IsTombstone() {
+				s.extendPage()
+			} else if s.page.rowCount > countedRows && s.extensionBudget > 0 {
+				s.extensionBudget--
+				s.extendPage()
 			}
 		}
 		s.recordBudget--
