@@ -63,6 +63,16 @@ type index struct {
 	tails map[record.ExtentID][]reference
 	// retainTimes has the last call of Journal.Retain for each extent.
 	retainTimes map[record.ExtentID]time.Time
+	// spanBytes is the result of Journal.SumTailSpans for spanLimit, the limit of its last call. Each staged batch needs it.
+	spanBytes, spanLimit int64
+}
+
+// measureSpan returns what a tail adds to spanBytes.
+func (x *index) measureSpan(references []reference) int64 {
+	if len(references) == 0 {
+		return 0
+	}
+	return min(references[len(references)-1].getEnd()-references[0].offset, x.spanLimit)
 }
 
 // countBelow returns how many references end at or below offset.
@@ -103,7 +113,9 @@ func (x *index) addEntries(entries []entry, stored *segment, base int64) {
 			x.countReference(piece.Extent, references[position], -1)
 			references[position] = added
 		} else {
-			x.tails[piece.Extent] = slices.Insert(references, position, added)
+			x.spanBytes -= x.measureSpan(references)
+			references = slices.Insert(references, position, added)
+			x.tails[piece.Extent], x.spanBytes = references, x.spanBytes+x.measureSpan(references)
 		}
 	}
 }
@@ -167,6 +179,7 @@ func (x *index) releaseSegment(released *segment) []record.ExtentID {
 }
 
 func (x *index) removeReferences(id record.ExtentID, matches func(reference) bool) {
+	x.spanBytes -= x.measureSpan(x.tails[id])
 	x.tails[id] = slices.DeleteFunc(x.tails[id], func(r reference) bool {
 		if !matches(r) {
 			return false
@@ -174,6 +187,7 @@ func (x *index) removeReferences(id record.ExtentID, matches func(reference) boo
 		x.countReference(id, r, -1)
 		return true
 	})
+	x.spanBytes += x.measureSpan(x.tails[id])
 	if len(x.tails[id]) == 0 {
 		delete(x.tails, id)
 	}
@@ -236,11 +250,15 @@ func (j *Journal) ListExtents() []record.ExtentID {
 func (j *Journal) GetLiveBytes() int64 { return j.index.liveBytes.Load() }
 
 // SumTailSpans returns the logical bytes from the first to the last piece of each extent, at most limit for each.
-func (j *Journal) SumTailSpans(limit int64) (total int64) {
-	j.index.mutex.Lock()
-	defer j.index.mutex.Unlock()
-	for _, references := range j.index.tails {
-		total += min(references[len(references)-1].getEnd()-references[0].offset, limit)
+func (j *Journal) SumTailSpans(limit int64) int64 {
+	x := &j.index
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if limit != x.spanLimit {
+		x.spanBytes, x.spanLimit = 0, limit
+		for _, references := range x.tails {
+			x.spanBytes += x.measureSpan(references)
+		}
 	}
-	return total
+	return x.spanBytes
 }
