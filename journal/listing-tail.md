@@ -68,3 +68,17 @@ One run of each shape, with all changes above together, so no change's own gain 
   gateway reads a dozen in a run. It now follows the time of the owners' calls. That change came after these runs.
 - The small decommission's rise was not in the catalog. In the 40 s that hold it, 11 of the 20 listings above 68 ms came from one of 12 clients, which stayed slow afterwards. We did not find why.
 - On 5 sets, a hedge came first only once in 20.
+
+## Refills on few sets
+
+With 100 sets, a move adds no refill. With few it did, because a set's margin of four standard deviations is small, and zero for the only set of a pool. During a move a page also has rows that give no entry:
+tombstones, the source's rows that they hide, and in `ListObjects` every marker. A slot at rest sends none of those.
+
+A marker or tombstone now extends the page by one row, and a source's margin is at least an eighth of its share. `TestMarkersAndTombstonesOfAMoveCauseNoRefill` has one set that drains into another, 20% markers and 5% deleted versions:
+
+| Pages of 18 that needed a second round | Before | After |
+|---|---|---|
+| `ListObjects` | 18 | 0 |
+| `ListObjectVersions` | 17 | 0 |
+
+On real processes, 29 of 117 pages had needed one in that shape. With 8 to 12 sets it was 23 of 970, against none of 158 at rest; the margin of those sets does not change. The page of a pool's only set is an eighth longer during a move.
