@@ -35,11 +35,14 @@ type ListRequest struct {
 	AfterVersion Selector
 	// MaxEntries limits the entries and common prefixes together. Zero gives an empty page.
 	MaxEntries int
-	// Deadline, unless zero, ends a ListLatest page that is still not full, even an empty
-	// one. Any number of keys whose latest version is a marker can lie between two entries.
+	// Deadline, unless zero, ends a page that is still not full, even an empty one. Any number
+	// of keys whose latest version is a marker, or of deleted records, can lie between two entries.
 	Deadline time.Time
 	// ResumeKey, unless empty, is that of the previous page and replaces AfterKey.
 	ResumeKey string
+	// ReserveMemory, unless nil, precedes each round of queries that needs more than the earlier ones.
+	// byteCount estimates the calls and the pages of all sets. An error ends the listing.
+	ReserveMemory func(byteCount int64) error
 }
 
 // ListEntry is a version, a marker or an upload in a listing.
@@ -64,5 +67,6 @@ type ListPage struct {
 	NextKey      string
 	NextSequence record.Sequence
 	// ResumeKey replaces them if the deadline ended the page. It is the first key that was not examined.
+	// If the deadline came inside a key's history, they name the last record that was examined instead.
 	ResumeKey string
 }

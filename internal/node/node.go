@@ -125,7 +125,7 @@ func (n *Node) startAgent() (err error) {
 	}
 	n.transport, err = rpc.NewTransport(rpc.Config{
 		Network: config.Network, ListenAddress: config.ListenAddress, Address: config.Address, Link: config.Link,
-		Faults: &n.faults, Logger: config.Logger, Registerer: config.Registry,
+		DriveCount: len(config.Drives), Faults: &n.faults, Logger: config.Logger, Registerer: config.Registry,
 	})
 	if err != nil {
 		return err

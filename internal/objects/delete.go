@@ -22,7 +22,12 @@ const (
 	sharedDeleteSlots = 16 * deleteConcurrency
 	// slotTableTimeout is enough for a working owner. Each request waits this long once for one that is unavailable.
 	slotTableTimeout = 2 * time.Second
+	// No delete of a batch starts after batchTimeout. With the gateway's queues and the retries of the last deletes,
+	// the response precedes a client's timeout of 60 s.
+	batchTimeout = 25 * time.Second
 )
+
+var errBatchTimeout = fmt.Errorf("%w: the earlier entries have taken %v, and this one was not attempted", catalog.ErrOverloaded, batchTimeout)
 
 // DeleteResult is the outcome of one request of DeleteVersions.
 type DeleteResult struct {
@@ -31,7 +36,7 @@ type DeleteResult struct {
 }
 
 // DeleteVersions runs requests concurrently. Those of one key run in order,
-// unless all of them name a sequence, in which case they commute.
+// unless all of them name a sequence, in which case they commute. Those that cannot start within batchTimeout get ErrOverloaded.
 func (s *Service) DeleteVersions(ctx context.Context, requests []catalog.DeleteRequest) []DeleteResult {
 	type objectName struct {
 		bucket clustermap.BucketID
@@ -47,6 +52,7 @@ func (s *Service) DeleteVersions(ctx context.Context, requests []catalog.DeleteR
 	var group errgroup.Group
 	group.SetLimit(deleteConcurrency)
 	var failures deleteFailures
+	deadline := time.Now().Add(batchTimeout)
 	ownSlots := make(chan struct{}, ownDeleteSlots)
 	startDeletes := func(indexes ...int) {
 		slots := ownSlots
@@ -58,7 +64,9 @@ func (s *Service) DeleteVersions(ctx context.Context, requests []catalog.DeleteR
 		group.Go(func() error {
 			defer func() { <-slots }()
 			for _, index := range indexes {
-				results[index].WriteResult, results[index].Err = s.deleteUnlessUnavailable(ctx, &requests[index], &failures)
+				if results[index].Err = errBatchTimeout; time.Now().Before(deadline) {
+					results[index].WriteResult, results[index].Err = s.deleteUnlessUnavailable(ctx, &requests[index], &failures)
+				}
 			}
 			return nil
 		})

@@ -13,7 +13,6 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
 
@@ -45,7 +44,7 @@ func TestConcurrentBatchDeletesShareABoundedNumberOfGoroutines(t *testing.T) {
 }
 
 // A flood of batches is too large for a test, so the slots that they would share are taken beforehand.
-func TestKnownIssueBatchDeleteInAnOverloadOutlastsItsClient(t *testing.T) {
+func TestBatchDeleteInAnOverloadEndsBeforeItsClientsTimeout(t *testing.T) {
 	const clientTimeout = time.Minute
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t)
@@ -57,12 +56,18 @@ func TestKnownIssueBatchDeleteInAnOverloadOutlastsItsClient(t *testing.T) {
 		c.OccupySharedDeleteSlots()
 		c.Network.SetLinkConditions(rpctest.GetAddress(c.Gateway.ID), rpctest.GetAddress(c.WaitForLeader(1).ID), rpctest.Conditions{Delay: 200 * time.Millisecond})
 		startTime := time.Now()
-		c.DeleteVersions(t.Context(), requests) // A refusal in time is correct.
-		var violation error
-		if duration := time.Since(startTime); duration > clientTimeout {
-			violation = fmt.Errorf("a batch of %d keys got its answer after %v", len(requests), duration)
+		results := c.DeleteVersions(t.Context(), requests)
+		require.Less(t, time.Since(startTime), clientTimeout/2)
+		refusedCount := 0
+		for index, result := range results {
+			if result.Err != nil {
+				require.ErrorIs(t, result.Err, catalog.ErrOverloaded)
+				refusedCount++
+				_, err := c.GetVersion(t.Context(), &catalog.GetRequest{Target: requests[index].Target})
+				require.ErrorIs(t, err, catalog.ErrNoSuchKey, "a refused entry adds no marker")
+			}
 		}
-		knownissue.ExpectFailure(t, "bug-requests-are-not-admitted-by-cost.md", violation)
+		require.True(t, refusedCount > 0 && refusedCount < len(requests), refusedCount)
 	})
 }
 

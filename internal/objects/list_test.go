@@ -67,6 +67,7 @@ func TestListingCrossesLongRunsOfHiddenRecords(t *testing.T) {
 			}
 			require.Equal(t, []string{"a", "deep", "markers-then-live/z", "z"}, listNames(catalog.ListLatest, ""))
 			require.Equal(t, []string{"a", "deep", "z", "markers-then-live/"}, listNames(catalog.ListLatest, "/"))
+			require.Len(t, listNames(catalog.ListVersions, ""), 4+2*longRunLength)
 			require.Equal(t, []string{"a", "deep", "z", "markers-only/", "markers-then-live/"}, listNames(catalog.ListVersions, "/"))
 		}
 	})

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -67,6 +68,9 @@ func (m *model) checkListing() {
 		Bucket: bucketID, Prefix: m.generateName(0, 1), Delimiter: selectItem(m.random, []string{"", "", "/", "/", "a", "\x00", "a/"}),
 		AfterKey: m.generateName(0, 2*m.random.IntN(2)), MaxEntries: selectItem(m.random, []int{1, 2, 7, 7, 1000, 1000}),
 	}
+	if len(m.histories)%2 == 0 { // It takes no random number, so each seed keeps its operations.
+		request.Deadline = time.Now()
+	}
 	expectedItems, expectedPrefixes := m.computeListing(&request)
 	items, prefixes := m.listAllPages(request)
 	require.Equal(m.t, expectedItems, items, "%#v", request)
@@ -119,7 +123,9 @@ func (c *testCluster) listAllPages(request catalog.ListRequest) (items []listIte
 			require.NotZero(c.t, request.Deadline)
 			continue
 		}
-		require.Equal(c.t, request.MaxEntries, len(page.Entries)+len(page.CommonPrefixes), "length of a truncated page")
+		if request.Deadline.IsZero() || request.Mode == catalog.ListLatest { // A deadline can also end a page inside a history.
+			require.Equal(c.t, request.MaxEntries, len(page.Entries)+len(page.CommonPrefixes), "length of a truncated page")
+		}
 		request.AfterKey, request.AfterVersion = page.NextKey, catalog.Selector{Sequence: page.NextSequence}
 	}
 }

@@ -45,9 +45,7 @@ func (s *scanState) getDueTime(now time.Time) time.Time {
 
 // countStored returns the number of stored records of each of the runner's queues.
 func (r *runner) countStored() map[catalog.OutboxQueue]int64 {
-	counts := r.set.CountOutboxRecords()
-	maps.DeleteFunc(counts, func(queue catalog.OutboxQueue, _ int64) bool { return queue.Kind != r.kind || queue.Target != r.target })
-	return counts
+	return r.set.CountTargetRecords(r.kind, r.target)
 }
 
 // countClaimed returns the number of claims for each bucket. The caller holds the mutex.

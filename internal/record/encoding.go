@@ -3,6 +3,7 @@ package record
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
@@ -225,6 +226,7 @@ func (v Value) readImmutableFields(reader *codec.Reader) Immutable {
 	}
 	immutable.Checksum = Checksum{summary.Algorithm, summary.Composite, readByteCopy(reader)}
 	immutable.Headers = ReadPairs(reader)
+	immutable.Parts = slices.Grow(immutable.Parts, min(summary.PartCount, reader.Len()))
 	for range summary.PartCount {
 		part := readPart(reader, &summary.Transform)
 		part.Checksum = append([]byte(nil), part.Checksum...)

@@ -3,9 +3,7 @@ package replication_test
 import (
 	"fmt"
 	"net/http"
-	"runtime"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -114,38 +112,6 @@ func TestKnownIssueSourceAndOwnerSendALargeBodyWithoutEnd(t *testing.T) {
 	})
 }
 
-func TestKnownIssueIdleBacklogsCostTheSquareOfTheirBuckets(t *testing.T) {
-	const bucketCount = 25
-	runWithSites(t, []int{3}, func(t *testing.T, east, west *site) {
-		west.setInterceptor(func(request siteRequest) error {
-			if request.route == "messages" {
-				return syscall.ECONNREFUSED
-			}
-			return nil
-		})
-		createdCount := 0
-		measureWithBacklogs := func(count int) int64 {
-			for ; createdCount < count; createdCount++ {
-				name := fmt.Sprint("bucket-", createdCount)
-				for _, s := range []*site{east, west} {
-					s.requireSuccess(http.MethodPut, "/"+name, "", "X-Amz-Bucket-Object-Lock-Enabled", "true")
-				}
-				east.startReplication(name)
-				east.requireSuccess(http.MethodPut, "/"+name+"/key", "")
-			}
-			time.Sleep(20 * time.Second) // The retry delays reach their maximum.
-			return measureAllocation(20 * time.Second)
-		}
-		idleBytes := measureWithBacklogs(0)
-		fewBytes, manyBytes := measureWithBacklogs(bucketCount)-idleBytes, measureWithBacklogs(4*bucketCount)-idleBytes
-		var violation error
-		if manyBytes > 5*fewBytes { // Linear work gives a factor of 4, and the bug one of 9.
-			violation = fmt.Errorf("%d backlogs allocate %d MiB in 20 s, and four times as many %d MiB", bucketCount, fewBytes>>20, manyBytes>>20)
-		}
-		knownissue.ExpectFailure(t, "bug-requests-are-not-admitted-by-cost.md", violation)
-	})
-}
-
 func TestKnownIssueSlowCopyOfARetainedVersionIsCancelledWithItsRequest(t *testing.T) {
 	runWithReplica(t, []int{3}, func(t *testing.T, east, west *site) {
 		lost := east.putVersion("key", "lost")
@@ -162,13 +128,4 @@ func TestKnownIssueSlowCopyOfARetainedVersionIsCancelledWithItsRequest(t *testin
 		west.responseTimeout.Store(0)
 		east.requireMirrored(bucketName, 2)
 	})
-}
-
-// measureAllocation returns the bytes that the process allocates during duration.
-func measureAllocation(duration time.Duration) int64 {
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	time.Sleep(duration)
-	runtime.ReadMemStats(&after)
-	return int64(after.TotalAlloc - before.TotalAlloc)
 }

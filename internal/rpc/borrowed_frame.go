@@ -57,6 +57,7 @@ func (s *stream) queueBorrowed(queued *borrowedFrame) {
 	if s.closeCause == nil {
 		s.borrowed = append(s.borrowed, queued)
 		s.queuedBytes.Add(int64(queued.size))
+		s.replies.addBytes(int64(queued.size))
 	}
 	s.mutex.Unlock()
 	s.wakeWriteLoop()

@@ -22,3 +22,6 @@ func (t *Transport) CallThroughRelay(relay, node clustermap.NodeID, method Metho
 func (t *Transport) ProbeRelay(relay, node clustermap.NodeID) error { return t.probeRelay(relay, node) }
 func (t *Transport) AsksForRelays(node clustermap.NodeID) bool      { return t.asksForRelays(node) }
 func (t *Transport) HasTunnels() bool                               { return t.hasTunnels() }
+
+// GetQueuedReplyBytes returns the sum of all ReplyQueues.
+func (t *Transport) GetQueuedReplyBytes() int64 { return t.queuedReplyBytes.Load() }

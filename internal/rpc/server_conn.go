@@ -15,9 +15,11 @@ import (
 )
 
 const (
-	// maxActiveBytes bounds the requests that a node's handlers hold at one time.
-	// Large requests may use three quarters, so they cannot starve consensus.
-	maxActiveBytes = 1 << 30
+	// A node's handlers hold at most baseActiveBytes of requests at one time, and driveActiveBytes more for each drive, as its
+	// memory target does. Large requests may use three quarters, so they cannot starve consensus.
+	baseActiveBytes  = 384 << 20
+	driveActiveBytes = 128 << 20
+	maxActiveBytes   = 1 << 30
 	// requestOverheadBytes approximates the goroutine and bookkeeping of a request.
 	requestOverheadBytes = 4 << 10
 	largeRequestBytes    = 128 << 10
@@ -65,6 +67,9 @@ func (t *Transport) serveConn(conn net.Conn, endHandshake func()) {
 	c.admittedNode, c.maxReplyBytes = c.peer.from, MaxPayloadBytes
 	if c.peer.formats.Newest >= clustermap.FormatVersion6 {
 		c.maxReplyBytes = MaxReplyBytes
+	}
+	if !c.isBackground { // The link paces background replies, and their readers have budgets.
+		c.countReplies(t.openReplyQueue(c.admittedNode))
 	}
 	t.servers.Store(c, nil)
 	defer t.servers.Delete(c)
@@ -188,7 +193,7 @@ func (c *serverConn) startRequest(header frame.Header, request []byte) error {
 	if err != nil {
 		return err
 	}
-	cost, limit := int64(len(request)+requestOverheadBytes), int64(maxActiveBytes)
+	cost, limit := int64(len(request)+requestOverheadBytes), c.transport.activeLimit
 	if len(request) >= largeRequestBytes {
 		limit -= limit / 4
 	}

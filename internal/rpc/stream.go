@@ -49,6 +49,7 @@ type stream struct {
 	queue       chunkList
 	borrowed    []*borrowedFrame
 	queuedBytes atomic.Int64  // includes the bytes being written
+	replies     *ReplyQueue   // also counts queuedBytes, on an open connection that serves clients' work
 	drained     chan struct{} // if not nil, closed after the next write
 }
 
@@ -81,6 +82,13 @@ func (s *stream) attachConn(conn net.Conn) {
 	}
 }
 
+// countReplies must precede the first queued frame.
+func (s *stream) countReplies(queue *ReplyQueue) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.replies = queue
+}
+
 // closeWithCause ends both loops and returns the cause given to its first call.
 func (s *stream) closeWithCause(cause error) error {
 	s.mutex.Lock()
@@ -89,6 +97,8 @@ func (s *stream) closeWithCause(cause error) error {
 		s.closeCause = cause
 		s.cancel()
 		s.queue.releaseChunks()
+		s.replies.addBytes(-s.queuedBytes.Load())
+		s.replies = nil
 		if s.conn != nil && (errors.Is(cause, errPeerUnresponsive) || errors.Is(cause, errLinkFailed)) {
 			abortConn(s.conn)
 		} else if s.conn != nil {
@@ -159,6 +169,7 @@ func (s *stream) queueChunks(header frame.Header, large chunkList, parts [][]byt
 		appendFrame(&s.queue, header, parts)
 	}
 	s.queuedBytes.Add(int64(frame.HeaderBytes + header.Length))
+	s.replies.addBytes(int64(frame.HeaderBytes + header.Length))
 	s.mutex.Unlock()
 	if wasEmpty {
 		s.wakeWriteLoop()
@@ -221,6 +232,7 @@ func (s *stream) runWriteLoop() {
 		s.metrics.sentBytes.Add(float64(size))
 		s.mutex.Lock()
 		s.queuedBytes.Add(-int64(size))
+		s.replies.addBytes(-int64(size))
 		if s.drained != nil {
 			close(s.drained)
 			s.drained = nil

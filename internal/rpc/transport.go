@@ -48,6 +48,7 @@ type Config struct {
 	Address    string
 	Faults     *fault.Registry // gets the failed links; may be nil
 	Link       LinkConfig
+	DriveCount int // raises the memory of the requests in progress
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -77,8 +78,12 @@ type Transport struct {
 	identity    atomic.Pointer[identity]
 	handlers    [methodCount]atomic.Pointer[registration]
 	activeBytes atomic.Int64
-	tasks       chan func()
-	idleWorkers atomic.Int32
+	activeLimit int64
+	// replyQueues maps a clustermap.NodeID to its *ReplyQueue, and queuedReplyBytes is their sum.
+	replyQueues      sync.Map
+	queuedReplyBytes atomic.Int64
+	tasks            chan func()
+	idleWorkers      atomic.Int32
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -126,6 +131,7 @@ func NewTransport(config Config) (*Transport, error) {
 		tasks:    make(chan func()),
 	}
 	t.firstSearchSlots, t.repeatedSearchSlots = make(chan struct{}, firstSearchSlotCount), make(chan struct{}, repeatedSearchSlotCount)
+	t.activeLimit = min(baseActiveBytes+int64(max(config.DriveCount, 1))*driveActiveBytes, maxActiveBytes)
 	t.startTime, t.incarnation = time.Now(), rand.Uint64()|1
 	t.link.initialize(t, config.Link)
 	registerLinkMetrics(config.Registerer, &t.link)

@@ -270,3 +270,14 @@ func TestResponsesUseTheConnectionOfTheirMessage(t *testing.T) {
 		}
 	})
 }
+
+func TestWaitingRequestsStayWithinTheMemoryTarget(t *testing.T) {
+	const targetBytes = (576 + 128) << 20 // of a node with one drive, without its cache
+	runWithPair(t, func(t *testing.T, cluster *rpctest.Cluster, _ func() error) {
+		cluster.GetTransport(2).AddActiveBytes(targetBytes * 2 / 3)
+		_, err := cluster.GetTransport(1).Call(t.Context(), 2, rpc.ClassInteractive, testMethod, make([]byte, 1<<20))
+		require.ErrorIs(t, err, rpc.ErrOverloaded)
+		_, err = cluster.GetTransport(1).Call(t.Context(), 2, rpc.ClassInteractive, testMethod, make([]byte, 1<<10))
+		require.NoError(t, err)
+	})
+}

@@ -25,7 +25,10 @@ type Limits struct {
 // that is down takes no slots from the others, and no slots are set aside while all sets answer.
 type admission struct {
 	slots, waitSlots, buffers *budget
-	formCount                 atomic.Int64 // forms whose fields are being read
+	lookups                   *budget                     // of the records that are being read
+	recordHints               [recordHintCount]recordHint // by bucket ID
+	batchEntries              *budget                     // of the DeleteObjects in progress
+	formCount                 atomic.Int64                // forms whose fields are being read
 }
 
 // holdings are what one request has taken. They implement catalog.SetWaiter.
@@ -38,6 +41,9 @@ type reservations struct {
 	mutex sync.Mutex
 	// At most one of slot and waitSlot is held.
 	slot, waitSlot, memory          grant
+	record                          grant       // the memory of a large record, which outlasts a change of share
+	bodyBytes                       int64       // that record includes for the buffers of the version's body
+	lookup                          grant       // ends with the lookup, or once that waits for a stalled set
 	watchTimer                      *time.Timer // nil unless an upload is in progress
 	isUpload, isRefused, isReleased bool
 }
@@ -46,7 +52,9 @@ func newAdmission(limits Limits) *admission {
 	slotCount := int64(cmp.Or(limits.MaxRequests, DefaultMaxRequests))
 	return &admission{
 		slots: newBudget(slotCount), waitSlots: newBudget(slotCount),
-		buffers: newBudget(cmp.Or(limits.MaxBufferBytes, DefaultMaxBufferBytes)),
+		buffers:      newBudget(cmp.Or(limits.MaxBufferBytes, DefaultMaxBufferBytes)),
+		lookups:      newBudget(cmp.Or(limits.MaxBufferBytes, DefaultMaxBufferBytes) / 4),
+		batchEntries: newBudget(slotCount * batchEntriesPerRequest),
 	}
 }
 
@@ -94,8 +102,9 @@ func (a *admission) enterShare(r *request, key shareKey) error {
 func (a *admission) reserveMemory(r *request, byteCount int64) error {
 	r.held.mutex.Lock()
 	a.buffers.releaseGrant(&r.held.memory)
+	coveredBytes := max(unreservedBytes, r.held.bodyBytes)
 	r.held.mutex.Unlock()
-	if byteCount <= unreservedBytes {
+	if byteCount <= coveredBytes {
 		return nil
 	}
 	memory, err := a.buffers.acquireGrant(r.Context(), r.held.share, byteCount, bufferWaitTimeout)
@@ -103,6 +112,16 @@ func (a *admission) reserveMemory(r *request, byteCount int64) error {
 	defer r.held.mutex.Unlock()
 	r.held.memory = memory
 	return err
+}
+
+// admitBatch waits until the node has room for entryCount deletes. Unless it fails, the caller must call release.
+// If all batches advanced together, each would outlast its client.
+func (a *admission) admitBatch(r *request, entryCount int) (release func(), err error) {
+	var entries grant
+	if entryCount > unreservedBatchEntries {
+		entries, err = a.batchEntries.acquireGrant(r.Context(), r.getClientShare(classMetadata), int64(entryCount), workWaitTimeout)
+	}
+	return func() { a.batchEntries.releaseGrant(&entries) }, err
 }
 
 // reserveRead moves the request to the share of the party that can delay a read
@@ -141,6 +160,7 @@ func (a *admission) releaseRequest(r *request) {
 	r.held.mutex.Lock()
 	defer r.held.mutex.Unlock()
 	r.held.isReleased = true
+	a.buffers.releaseGrant(&r.held.record)
 	a.releaseGrants(&r.held)
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 
 	"github.com/poolstore/poolstore/internal/auth"
@@ -259,9 +260,17 @@ func (a *authorization) lookUpVersion(ctx context.Context, selector catalog.Sele
 		a.version, a.isVersionKnown, a.settings = nil, false, nil
 	}
 	a.isLookup = true
-	version, err := a.handler.objects.GetVersion(ctx, &catalog.GetRequest{
-		Target: a.getTarget(), Version: selector, WithBody: withBody,
-		WithReplicationStatus: a.request.bucket != nil && a.request.bucket.Replication != nil,
+	var bodyBytes int64
+	if withBody {
+		if bodyBytes = streamBufferBytes; a.request.Method == http.MethodPut { // a copy
+			bodyBytes += uploadBufferBytes
+		}
+	}
+	version, err := a.handler.admission.admitRecord(a.request, a.getTarget().Bucket, bodyBytes, func() (*catalog.Version, error) {
+		return a.handler.objects.GetVersion(ctx, &catalog.GetRequest{
+			Target: a.getTarget(), Version: selector, WithBody: withBody,
+			WithReplicationStatus: a.request.bucket != nil && a.request.bucket.Replication != nil,
+		})
 	})
 	a.isLookup = false
 	isMissing := errors.Is(err, catalog.ErrNoSuchKey) || errors.Is(err, catalog.ErrNoSuchVersion) || err == nil && version.Marker && selector.IsLatest()

@@ -27,8 +27,12 @@ func (h *Handler) startListing(r *request, list *catalog.ListRequest, rootName, 
 	if list.ResumeKey, err = h.openResumeKey(r, list.ResumeKey); err != nil {
 		return nil, err
 	}
-	if err := h.admission.reserveMemory(r, int64(list.MaxEntries)*listEntryBytes); err != nil {
-		return nil, err
+	list.ReserveMemory = func(byteCount int64) error {
+		return h.admission.reserveMemory(r, int64(list.MaxEntries)*listEntryBytes+byteCount)
+	}
+	// A node of an earlier release would take the NextKeyMarker of such a page for a key.
+	if list.Mode == catalog.ListLatest || h.objects.GetFormatVersion() >= clustermap.FormatVersion6 {
+		list.Deadline = time.Now().Add(listPageTimeout)
 	}
 	list.Bucket, list.AccessKey, list.Authorizer = r.bucket.ID, r.identity.GetName(), &r.access
 	list.Prefix, list.Delimiter = r.query.Get("prefix"), r.query.Get("delimiter")
@@ -63,7 +67,7 @@ func (h *Handler) startListing(r *request, list *catalog.ListRequest, rootName, 
 
 func (h *Handler) listObjectsV1(r *request) error {
 	marker := r.query.Get("marker")
-	list := catalog.ListRequest{Mode: catalog.ListLatest, AfterKey: marker, ResumeKey: decodeResumeMarker(marker), Deadline: time.Now().Add(listPageTimeout)}
+	list := catalog.ListRequest{Mode: catalog.ListLatest, AfterKey: marker, ResumeKey: decodeResumeMarker(marker)}
 	encoder, err := h.startListing(r, &list, "ListBucketResult", "max-keys")
 	if err != nil {
 		return err
@@ -83,7 +87,7 @@ func (h *Handler) listObjectsV2(r *request) error {
 		return errInvalidArgument.withMessage("list-type must be 2, not %q.", listType)
 	}
 	startAfter, token := r.query.Get("start-after"), r.query.Get("continuation-token")
-	list := catalog.ListRequest{Mode: catalog.ListLatest, AfterKey: startAfter, Deadline: time.Now().Add(listPageTimeout)}
+	list := catalog.ListRequest{Mode: catalog.ListLatest, AfterKey: startAfter}
 	if token != "" {
 		afterKey, err := base64.RawURLEncoding.DecodeString(token)
 		if err != nil {
@@ -119,8 +123,8 @@ func (h *Handler) listObjectsV2(r *request) error {
 // resume at a key and the ID in the query parameter idParameter.
 func (h *Handler) startSequenceListing(r *request, mode catalog.ListMode, rootName, sizeParameter, idParameter, idElement string) (*listEncoder, error) {
 	keyMarker, idMarker := r.query.Get("key-marker"), r.query.Get(idParameter)
-	list := catalog.ListRequest{Mode: mode, AfterKey: keyMarker}
-	if keyMarker != "" {
+	list := catalog.ListRequest{Mode: mode, AfterKey: keyMarker, ResumeKey: decodeResumeMarker(keyMarker)}
+	if keyMarker != "" && list.ResumeKey == "" {
 		var ok bool
 		if mode == catalog.ListUploads && idMarker != "" { // an upload is never null or imported
 			list.AfterVersion.Sequence, ok = record.ParseID(idMarker)
@@ -132,7 +136,7 @@ func (h *Handler) startSequenceListing(r *request, mode catalog.ListMode, rootNa
 		if !ok {
 			return nil, errInvalidArgument.withMessage("The %s %q is invalid.", idParameter, idMarker)
 		}
-	} else if idMarker != "" && mode == catalog.ListVersions {
+	} else if keyMarker == "" && idMarker != "" && mode == catalog.ListVersions {
 		return nil, errInvalidArgument.withMessage("version-id-marker requires key-marker.")
 	}
 	encoder, err := h.startListing(r, &list, rootName, sizeParameter)
@@ -141,7 +145,9 @@ func (h *Handler) startSequenceListing(r *request, mode catalog.ListMode, rootNa
 	}
 	encoder.appendKey("KeyMarker", keyMarker)
 	encoder.appendText(idElement, idMarker)
-	if page := encoder.page; page.IsTruncated {
+	if page := encoder.page; page.ResumeKey != "" {
+		encoder.appendKey("NextKeyMarker", encodeResumeMarker(page.ResumeKey))
+	} else if page.IsTruncated {
 		encoder.appendKey("NextKeyMarker", page.NextKey)
 		// A null or imported version is named by its sequence here, which stays valid after the version is replaced.
 		if !page.NextSequence.IsZero() {

@@ -147,6 +147,11 @@ func (h *Handler) deleteObjects(r *request) error {
 	if slices.ContainsFunc(document.Object, func(entry deleteEntryXML) bool { return entry.Key == "" }) {
 		return errMalformedXML.withMessage("Every Object needs a Key.")
 	}
+	release, err := h.admission.admitBatch(r, len(document.Object))
+	if err != nil {
+		return err
+	}
+	defer release()
 	for _, entry := range document.Object {
 		if err := r.access.confirmVersionID(r.Context(), *cmp.Or(entry.VersionID, new(""))); err != nil {
 			return err

@@ -43,6 +43,7 @@ func getSetShare(set clustermap.SetID) shareKey { return shareKey{class: classSt
 // ChargeSet implements catalog.SetWaiter. It may exceed the set's share, so that the requests
 // which were in progress when the set stalled do not compete with later ones.
 func (h *reservations) ChargeSet(set clustermap.SetID) {
+	h.admission.releaseLookup(h)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.slot.share == nil {
@@ -62,8 +63,9 @@ func (h *reservations) ChargeSet(set clustermap.SetID) {
 // AdmitToSet implements catalog.SetWaiter. It refuses no request that holds memory: the
 // buffers bound their number, and refusing the commit of a stored body would discard finished work.
 func (h *reservations) AdmitToSet(set clustermap.SetID) bool {
+	h.admission.releaseLookup(h)
 	h.mutex.Lock()
-	holdsSlot, holdsMemory, isRefused := h.slot.share != nil, h.memory.share != nil, h.isRefused
+	holdsSlot, holdsMemory, isRefused := h.slot.share != nil, h.memory.share != nil || h.record.share != nil, h.isRefused
 	if !holdsMemory {
 		h.admission.slots.releaseGrant(&h.slot)
 	}

@@ -49,6 +49,15 @@ const (
 	tierBufferBytes = 128 << 10
 	// listEntryBytes estimates the memory of one entry of a listing.
 	listEntryBytes = 2 << 10
+	// partBytes and rangeBytes estimate a part and a range of a record, encoded and decoded.
+	partBytes  = 128
+	rangeBytes = 48
+	// recordHintCount makes it rare that two busy buckets share a hint.
+	recordHintCount = 1024
+	// batchEntriesPerRequest gives a lone client 48 full batches, which is three times what keeps a node's deletes busy.
+	batchEntriesPerRequest = 32
+	// unreservedBatchEntries take four round trips, whatever other batches do.
+	unreservedBatchEntries = 8
 )
 
 // Timeouts and retries.
@@ -63,6 +72,10 @@ const (
 	stalledOwnerTimeout = 13 * time.Second
 	// bufferWaitTimeout is longer, because the transfers that hold buffers last for seconds.
 	bufferWaitTimeout = 10 * time.Second
+	// recordHintLifetime spans the pauses of a client that backs off.
+	recordHintLifetime = 5 * time.Second
+	// workWaitTimeout is about how long the admitted batches, or a burst of lookups of large records, take on a slow node.
+	workWaitTimeout = 5 * time.Second
 	// syncTimeout covers an election in the control group.
 	syncTimeout = 5 * time.Second
 	// optionalSyncTimeout is the delay of an operation that can also use cached settings.
@@ -71,7 +84,7 @@ const (
 	formFieldsTimeout = 10 * time.Second
 	// transferIdleTimeout ends a request whose client stops sending or receiving, when that client would too.
 	transferIdleTimeout = clientTimeout
-	// listPageTimeout ends a page that is still skipping delete markers, long before its client gives up.
+	// listPageTimeout ends a page that is still skipping delete markers or deleted records, long before its client gives up.
 	listPageTimeout = 10 * time.Second
 	// keepAliveDelay is as long as clientTimeout and the 50 s of Debian's HAProxy safely allow:
 	// a response that starts early cannot have the header x-amz-version-id.

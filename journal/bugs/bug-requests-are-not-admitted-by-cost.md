@@ -1,19 +1,42 @@
-# Open: requests are not admitted by their cost
+# Requests were not admitted by their cost
 
-**Found by** models that overloaded real processes. The causes come from reading, except where a profile is named. No fix was tried.
+**Found by** models that overloaded real processes.
+
+**The rule.** Every request is admitted by its cost, at the gateway and at each node that works for it, and has a deadline. [Resource limits](../../docs/internals/resource-limits.md#overload) lists each budget.
+The figures are from single runs on 8 cores of a loaded machine, so only the memory means much.
+
+| How it showed | Cause | Fix | Now |
+|---|---|---|---|
+| 10,800 concurrent listings took 4.8 to 7.3 GiB, against 2 GiB. | A replica admitted every scan. Each opens 64 iterators. | `scanQueue`. The gateway also charges its calls to each set, and their rows before each further round. | 0.6 GiB |
+| PUTs of 1 MiB through 9 nodes took 1.4 to 1.7 GiB, against 1 GiB. | Such bodies need no reservation, and waited in the member's memory. | A full member refuses at once, and the gateway then reserves. The transport's limit follows the node's drives. | 0.9 GiB |
+| 190 slow downloads of staged versions on each node took 2.1 to 2.5 GiB, against 1 GiB. | Only frames were charged to the read budget, and pieces were allocated before the wait. | Both are charged first. | 0.9 GiB |
+| Of 3,900 DeleteObjects of 1,000 keys, up to 3,690 got no response in 60 s. | A batch cost one request slot, and all advanced together. | A budget of entries, and a deadline for each batch. | no timeout |
+| 5,000 buckets with a replication backlog took over 2 cores without a client. | Each runner cloned the counts of all queues, under the applier's mutex. | The counts are indexed by target. | IDLE_CORES |
+| In a move, a delimiter listing took 11 s above 20,000 purged keys, and 107 s above 200,000. | The search under a prefix had no deadline, and read one key after another. | After four deleted keys it searches the versions, which needs no read for each key. A page can end inside a prefix. Listings of versions and uploads have the deadline too. | 1.5 s above 120,000 |
+| Range GETs of a version with 10,000 parts took 1.6 to 2.0 GiB. | Nobody charged the record: neither the leader's replies nor the gateway's copies. | `rpc.ReplyQueue` and `admitRecord`. | PARTS_GIB |
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A first-in, first-out queue for scans | Rejected. A page needs every set. If each of 125 refuses a different tenth, 2 pages in a million succeed. A rank from the gateway's ID and the time needs no new field, and all sets agree on it. |
+| A slot for a scan that covers its barrier | Rejected. 32 slots and a barrier of 10 ms would allow 3,200 pages a second on an idle node. |
+| Only a bound on the bodies that wait at a member (160 MiB) | 1,082 MiB. Each body in staging takes four times its size, so the bound is 64 MiB. |
+| Sending a refused body again after a delay | Rejected. A thousand gateways would fill the member's link with bodies that it refuses. |
+| Charging a record only after its lookup | 1,308 MiB. Over a thousand replies were being decoded at once. A bucket's last large record now predicts the next, for 5 s. |
+| 503 for a batch that reaches its deadline | Rejected. Its retry would repeat the finished entries, add markers again, and could never finish either. |
+| Returning only the requested span of a staged piece | Not built. Gateways of the last release cannot combine such a piece with others. |
+
+**Cost.** A listing on 125 sets reserves 2 MiB more at its gateway. After a refusal, short bodies take one more round trip for 3 s. A request for a record of over 370 parts reads it twice if it has to wait for memory.
+A batch whose entries take over 25 s, such as 1,000 deletes of one key over a slow link, gets `SlowDown` for the rest. Each reply costs four more atomic additions.
+
+**Tests.** `TestReplicaBoundsItsScans`, `TestListingWaitsForABurstAndIsRefusedInAnOverload`, `TestOverloadedSetsAdmitTheSameListings`, `TestBodyThatAFullMemberRefusesWaitsAtItsGateway`, `TestWaitingRequestsStayWithinTheMemoryTarget`,
+`TestWaitingReadsHoldNoPieces`, `TestLongRepliesWaitForTheNetwork`, `TestLongRecordsWaitForTheirGateway`, `TestLargeRecordIsDroppedWhileItsRequestWaitsForMemory`, `TestLookupsAreBoundedAfterALargeRecordOfTheirBucket`, `TestBatchesAreAdmittedByTheirEntries`,
+`TestBatchDeleteInAnOverloadEndsBeforeItsClientsTimeout`, `TestCostOfIdleBacklogsIsLinearInTheirBuckets` and `TestDelimiterListingInAMoveKeepsItsDeadline`. Half of the listings of `TestAnswersDoNotDependOnMoves` now have a deadline that has passed.
+
+## Open
 
 | How it shows | Cause | Intended fix |
 |---|---|---|
-| 10,800 concurrent listings of 40,000 objects with 2 KB of metadata took 4.8 to 7.3 GiB, against 2 GiB. | `catalogserver/list_pages.go` admits every scan, and ignores cancellation. Each opens 64 iterators, about 1 MB. | A semaphore for scans, and `ErrOverloaded` beyond a short queue. |
-| PUTs of 1 MiB through 9 nodes took 1.4 to 1.7 GiB, against 1 GiB. | Such bodies need no reservation in the packer. They wait under the RPC server's 768 MiB, which the node's memory target omits. | Derive that limit from the node's memory. |
-| 190 slow downloads of staged 8 MiB versions on each node took 3.9 GiB, against 2 GiB. | `drivestore/read.go` charges only frames to the read budget. `staging/read.go` allocates whole pieces before it waits: 77% of a heap profile. | Charge the pieces first, and return only the requested span. |
-| Of 3,900 DeleteObjects of 1,000 keys, 1,058 to 3,690 got no response in 60 s. | A batch costs one request slot, and all advance together, two deletes at a time. | Admit by entries. |
-| 5,000 buckets with one pending change each took over 2 cores without a client, and PUTs 11 to 16 s. | Each outbox runner clones the counts of all queues, under the applier's mutex. | Index the counts by destination. |
-| In a move, a delimiter listing took 107 s above 200,000 purged keys. | `resolveItem` in `listing/merge.go` clears the deadline, and asks for one item, so it reads one key after another. ListObjectVersions sets no deadline. | Keep the deadline, resume inside the prefix, and resolve in parallel. |
 | While a replica catches up, the p99 of PUTs is 0.4 to 2.2 s. | Bodies of up to 64 KiB of logged changes [pass no gate](../replication-costs.md#the-budget). | Charge old changes to the background budget. |
 | On 1,000 nodes, a partition caused six control leaders in 35 s, and the first traffic 503s. | Bursts of dials. The [partial](../tunnels.md) [fixes](../cold-clusters.md) never ran on a cluster. | Measure again at that size. |
-
-**The rule to build.** Every request is admitted by its cost, at the gateway and at the leader, and has a deadline. Overload ends when the load falls.
-
-**Tests.** [Known issues](../../docs/known-issues.md#overload) names them. They count scans, bytes or simulated time, at a small size. Those of uploads and batch deletes start from the state that a flood leaves in the transport or in the delete slots, so
-a fix in another layer must move them there. The delimiter's test has no reclaimer: a source now removes deleted versions in every state of a run, and the 107 s were measured before that.

@@ -124,7 +124,7 @@ func NewClient(config ClientConfig) *Client {
 	}
 	objects := &ObjectClient{router: r}
 	objects.Lister = listing.NewLister(listing.Config{
-		View: config.View, QuerySet: r.queryListPage, GetVersion: objects.GetVersion, Registerer: config.Registerer,
+		View: config.View, QuerySet: r.retryRefusedPage, GetVersion: objects.GetVersion, Registerer: config.Registerer,
 	})
 	return &Client{r, objects, &ControlClient{r}, &WalkClient{r}, &ExtentClient{r}, &PeerClient{r}, &ReportClient{r}}
 }

@@ -2,11 +2,14 @@ package catalogclient
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
@@ -97,4 +100,14 @@ func (l *callLimit) finishCall(ctx context.Context, startTime time.Time, err err
 	if isUnanswered != l.hasTimedOut.Load() && ctx.Err() == nil && (!isUnanswered || time.Since(startTime) >= retryDuration) {
 		l.hasTimedOut.Store(isUnanswered)
 	}
+}
+
+// retryRefusedPage is queryListPage with a second attempt after a refusal. The listings that have waited for a failover
+// all reach the new leader at once, which is no overload.
+func (c *router) retryRefusedPage(ctx context.Context, set clustermap.SetID, op catalog.Opcode, query []byte) ([]byte, error) {
+	reply, err := c.queryListPage(ctx, set, op, query)
+	if errors.Is(err, catalog.ErrOverloaded) && wait.Sleep(ctx, refusalDelay/2+rand.N(refusalDelay)) == nil {
+		return c.queryListPage(ctx, set, op, query)
+	}
+	return reply, err
 }

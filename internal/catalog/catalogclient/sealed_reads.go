@@ -2,6 +2,7 @@ package catalogclient
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -181,7 +182,7 @@ func (r *route) callAnyReplica(
 				return result.reply, nil
 			}
 			failed = append(failed, result.node)
-			if len(failed) == len(order.nodes) || !isTransient(result.err) {
+			if len(failed) == len(order.nodes) || !isTransient(result.err) && !errors.Is(result.err, catalog.ErrOverloaded) {
 				return nil, result.err
 			}
 		case <-hedge.C:

@@ -81,3 +81,15 @@ func (s *Set) SetComparison(isMatched, isDisputed bool) {
 	changed.isMatched, changed.isDisputed = isMatched, isDisputed
 	s.comparison.Store(&changed)
 }
+
+// OccupyScanSlots takes all slots of an idle scanQueue.
+func (s *Set) OccupyScanSlots() (release func()) {
+	for range maxRunningScans {
+		s.scans.acquireSlot(s.ctx, 0)
+	}
+	return func() {
+		for range maxRunningScans {
+			s.scans.releaseSlot()
+		}
+	}
+}

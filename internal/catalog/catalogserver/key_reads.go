@@ -1,9 +1,13 @@
 package catalogserver
 
 import (
+	"context"
+	"fmt"
 	"sync/atomic"
 
+	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/statemachine"
+	"github.com/poolstore/poolstore/internal/rpc"
 )
 
 // barrierFuture is a read barrier whose callback is chosen after it has started. A channel would do, but
@@ -59,14 +63,37 @@ func (q *keyRequest) handleBarrier(err error) {
 		return
 	}
 	q.endStage(stageBarrier)
+	q.answerRead(q.set.server.config.Transport.FindFullReplyQueue(q.from))
+}
+
+// answerRead follows the barrier. fullQueue is nil if the reply has space. Otherwise the gateway reads any body itself.
+func (q *keyRequest) answerRead(fullQueue *rpc.ReplyQueue) {
 	outcome, err := q.evaluate(true)
 	q.endStage(stageEvaluate)
 	switch body := outcome.AttachedBody; {
 	case outcome.Missing != nil:
 		go q.readWithSources(outcome.Missing)
-	case err == nil && len(body.Location) > 0 && q.reserveBytes(body.Location.Size()):
+	case fullQueue != nil && len(outcome.Reply) >= longReplyBytes:
+		go q.answerWithSpace(fullQueue)
+	case fullQueue == nil && err == nil && len(body.Location) > 0 && q.reserveBytes(body.Location.Size()):
 		q.set.queueBodyRead(body.Set, bodyRead{q, outcome.Reply, body.Location})
 	default:
 		q.finish(outcome.Reply, err)
+	}
+}
+
+// answerWithSpace evaluates the read again, so that it holds no reply while it waits. The state is then only newer.
+func (q *keyRequest) answerWithSpace(fullQueue *rpc.ReplyQueue) {
+	set := q.set
+	ctx, cancel := context.WithTimeout(set.ctx, replySpaceTimeout)
+	defer cancel()
+	switch {
+	case fullQueue.RunWithSpace(ctx, func() { q.answerRead(nil) }) == nil:
+		set.startBodyReads()
+	case set.ctx.Err() != nil:
+		q.finish(nil, fmt.Errorf("%w: set %d", catalog.ErrNoReplica, set.ID()))
+	default:
+		set.server.refusedRequests.Inc()
+		q.finish(nil, fmt.Errorf("%w: the replies of set %d wait for the network", catalog.ErrOverloaded, set.ID()))
 	}
 }

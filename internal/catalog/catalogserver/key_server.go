@@ -21,6 +21,10 @@ const (
 	// state of each, take at most maxAdmittedBytes.
 	maxAdmittedBytes     = 128 << 20
 	requestOverheadBytes = 1 << 10
+	// A reply from longReplyBytes on, such as the record of a version with hundreds of parts, waits for up to
+	// replySpaceTimeout while the gateway's earlier ones wait for the network. The gateway repeats a read after 4 s.
+	longReplyBytes    = 16 << 10
+	replySpaceTimeout = 3 * time.Second
 )
 
 // keyRequest is a key operation in progress on the owner's leader. Its steps run one
@@ -32,7 +36,8 @@ const (
 // A dry run discovers which source records the operation needs, and prefetches the
 // owner's. If the final evaluation needs more, the request returns to reading sources.
 type keyRequest struct {
-	set *Set
+	set  *Set
+	from clustermap.NodeID // the gateway, or its relay
 	statemachine.KeyOperation
 	kind        statemachine.OperationKind
 	oldestEpoch clustermap.Epoch
@@ -49,7 +54,7 @@ type keyRequest struct {
 	stageStartTime time.Time // zero unless the request is sampled
 }
 
-func (s *Server) handleKeyOperation(_ clustermap.NodeID, request []byte, respond func([]byte, error)) {
+func (s *Server) handleKeyOperation(from clustermap.NodeID, request []byte, respond func([]byte, error)) {
 	r, version := codec.NewReader(request), byte(catalog.RequestVersionWithRevision)
 	if len(request) > 0 && (request[0] == catalog.RequestVersionWithConfirmation || request[0] == catalog.RequestVersionWithWrite) {
 		version = request[0]
@@ -64,7 +69,7 @@ func (s *Server) handleKeyOperation(_ clustermap.NodeID, request []byte, respond
 		return
 	}
 	s.config.Transport.GetLink().RecordClient()
-	q := &keyRequest{set: set, kind: statemachine.GetOperationKind(op), respond: respond, requestVersion: version}
+	q := &keyRequest{set: set, from: from, kind: statemachine.GetOperationKind(op), respond: respond, requestVersion: version}
 	q.Op, q.Header, q.oldestEpoch = op, catalog.ReadKeyHeader(r), clustermap.Epoch(r.Uvarint())
 	if version >= catalog.RequestVersionWithConfirmation {
 		q.Attempt.Attempt, q.Origin = sdkattempt.ReadAttempt(r), catalog.ReadOrigin(r)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/catalog"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/queuewait"
 )
 
@@ -15,20 +16,27 @@ const majorityReadTimeout = time.Second
 var listMajorityQueue = queuewait.NewQueue("list_majority")
 
 // serveList scans during its barrier, which hides the deleted records that a source's scan steps over.
-func serveList(ctx context.Context, s *Set, payload []byte) (reply []byte, err error) {
+func (s *Set) serveList(ctx context.Context, gateway clustermap.NodeID, payload []byte) ([]byte, error) {
 	if err := s.checkAllSlotsCurrent(); err != nil {
 		return nil, err
 	}
-	err = s.group.ReadDuringBarrier(ctx, func() (scope []byte, err error) {
-		reply, scope, err = s.store.ScanListPages(payload)
-		return scope, err
+	query := listQuery{set: s, gateway: gateway, payload: payload}
+	err := s.group.ReadDuringBarrier(ctx, func() ([]byte, error) { return query.scanPages(ctx) })
+	return query.reply, err
+}
+
+func (s *Set) serveListSealed(ctx context.Context, gateway clustermap.NodeID, payload []byte) ([]byte, error) {
+	query := listQuery{set: s, gateway: gateway}
+	err := query.runScan(ctx, func() (err error) {
+		query.reply, err = s.store.RunQuery(catalog.OpListSealed, payload)
+		return err
 	})
-	return reply, err
+	return query.reply, err
 }
 
 // serveListWithMajority answers a listing on any voter. Its only error is ErrReplicaBehind: a state that no
 // majority has confirmed cannot refuse a request either.
-func (s *Set) serveListWithMajority(ctx context.Context, payload []byte) (reply []byte, err error) {
+func (s *Set) serveListWithMajority(ctx context.Context, gateway clustermap.NodeID, payload []byte) ([]byte, error) {
 	if s.isAcquiringAnySlot() { // the leader waits for the handoff, and a page without the slots would restart the listing
 		return nil, fmt.Errorf("%w: set %d is acquiring slots", catalog.ErrReplicaBehind, s.ID())
 	}
@@ -41,12 +49,9 @@ func (s *Set) serveListWithMajority(ctx context.Context, payload []byte) (reply 
 	defer listMajorityQueue.ObserveSince(time.Now())
 	ctx, cancel := context.WithTimeout(ctx, majorityReadTimeout)
 	defer cancel()
-	err = s.group.ReadWithMajority(ctx, func() (scope []byte, err error) {
-		reply, scope, err = s.store.ScanListPages(payload)
-		return scope, err
-	})
-	if err != nil {
+	query := listQuery{set: s, gateway: gateway, payload: payload}
+	if err := s.group.ReadWithMajority(ctx, func() ([]byte, error) { return query.scanPages(ctx) }); err != nil {
 		return nil, fmt.Errorf("%w: set %d: %v", catalog.ErrReplicaBehind, s.ID(), err)
 	}
-	return reply, nil
+	return query.reply, nil
 }

@@ -109,7 +109,7 @@ func NewServer(config ServerConfig) *Server {
 		cache:  pebble.NewCache(config.CacheBytes),
 		sets:   map[clustermap.SetID]*Set{},
 		refusedRequests: catalog.NewCounter(config.Registerer, "refused_requests_total",
-			"Key operations refused because of overload."),
+			"Key operations and scans of listings refused because of overload."),
 		sourceReads: catalog.NewCounter(config.Registerer, "source_reads_total",
 			"Reads of a slot's sources for key operations."),
 		queuedWrites: catalog.NewCounter(config.Registerer, "queued_writes_total",
@@ -210,11 +210,14 @@ func (s *Server) handleSetOperation(ctx context.Context, from clustermap.NodeID,
 		}
 	}
 	if op == catalog.OpListWithMajority {
-		return set.serveListWithMajority(ctx, payload)
+		return set.serveListWithMajority(ctx, from, payload)
 	}
 	if statemachine.GetOperationKind(op) == statemachine.KindReplicaQuery {
 		if err := set.checkVotersMatch(); err != nil && op != catalog.OpReadCopy {
 			return nil, err
+		}
+		if op == catalog.OpListSealed {
+			return set.serveListSealed(ctx, from, payload)
 		}
 		return set.store.RunQuery(op, payload)
 	}
@@ -224,7 +227,7 @@ func (s *Server) handleSetOperation(ctx context.Context, from clustermap.NodeID,
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(set.ctx, cancel)()
-	reply, err := set.serveAsLeader(ctx, op, payload)
+	reply, err := set.serveAsLeader(ctx, from, op, payload)
 	if set.ctx.Err() != nil && errors.Is(err, context.Canceled) {
 		err = fmt.Errorf("%w: %w", catalog.ErrNoReplica, err)
 	}

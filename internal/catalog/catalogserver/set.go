@@ -59,6 +59,7 @@ type Set struct {
 	writes    writeSequencer
 	load      loadMeter
 	bodyReads bodyReadQueue
+	scans     scanQueue
 	idCheck   extentIDCheck
 	override  *overrideMarker
 	archive   archiveState

@@ -24,8 +24,6 @@ func getHandler(op catalog.Opcode) (handlerFunc, statemachine.OperationKind) {
 	switch op {
 	case catalog.OpResolveRequest:
 		return serveResolveRequest, statemachine.KindLeaderQuery
-	case catalog.OpList:
-		return serveList, statemachine.KindLeaderQuery
 	case catalog.OpGetSummary:
 		return newJSONHandler(serveGetSummary), statemachine.KindQuery
 	case catalog.OpCatchUpSettings:
@@ -71,7 +69,7 @@ func newJSONHandler[Request, Reply any](serve func(context.Context, *Set, Reques
 	}
 }
 
-func (s *Set) serveAsLeader(ctx context.Context, op catalog.Opcode, payload []byte) ([]byte, error) {
+func (s *Set) serveAsLeader(ctx context.Context, from clustermap.NodeID, op catalog.Opcode, payload []byte) ([]byte, error) {
 	if op == catalog.OpList && s.group.IsLeader() && s.isAcquiringAnySlot() {
 		s.waitForHandoff(ctx, s.isAcquiringAnySlot)
 	}
@@ -79,6 +77,8 @@ func (s *Set) serveAsLeader(ctx context.Context, op catalog.Opcode, payload []by
 	switch {
 	case !s.group.IsLeader():
 		return nil, replica.ErrNotLeader
+	case op == catalog.OpList:
+		return s.serveList(ctx, from, payload)
 	case kind == statemachine.KindCommand:
 		return s.propose(ctx, op, payload)
 	case kind == statemachine.KindQuery:

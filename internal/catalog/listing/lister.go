@@ -20,6 +20,13 @@ import (
 // page, which happens with common prefixes, long histories and many markers.
 const pageGrowth = 8
 
+const (
+	// setCallBytes is the goroutine, the query and the slot table of a call to one set.
+	setCallBytes = 16 << 10
+	// rowBytes is a decoded row, its encoding and its pointers, without its key.
+	rowBytes = 256
+)
+
 // maxAuthorizations bounds the attempts of a page. Each further one follows a change of a policy.
 const maxAuthorizations = 8
 
@@ -99,9 +106,10 @@ func (l *listCall) listPage(ctx context.Context) (*catalog.ListPage, error) {
 	if err != nil {
 		return nil, err
 	}
+	l.start = start
 	// One more item than the page holds tells whether the page is truncated.
 	limit := max(0, l.MaxEntries)
-	items, resumeKey, err := l.collectItems(ctx, start, limit+1)
+	items, resume, err := l.collectItems(ctx, start, limit+1)
 	if err != nil {
 		return nil, err
 	}
@@ -109,8 +117,12 @@ func (l *listCall) listPage(ctx context.Context) (*catalog.ListPage, error) {
 	items = items[:min(len(items), limit)]
 	if page.IsTruncated {
 		page.NextKey, page.NextSequence = items[limit-1].Key, items[limit-1].Sequence
-	} else if resumeKey != "" && limit > 0 {
-		page.IsTruncated, page.ResumeKey = true, resumeKey
+	} else if resume != nil && limit > 0 {
+		if page.IsTruncated = true; resume.after.IsZero() {
+			page.ResumeKey = resume.key
+		} else {
+			page.NextKey, page.NextSequence = resume.key, resume.after
+		}
 	}
 	page.Entries = items[:0]
 	for index := range items {
@@ -140,6 +152,10 @@ type listCall struct {
 	lister           *Lister
 	grant            catalog.Grant
 	settingsRevision uint64
+	start            listPosition // of the page
+	reservedBytes    int64
+	// endsBetweenKeys is set for a search whose caller can continue only at a key.
+	endsBetweenKeys bool
 }
 
 func (l *listCall) findStart(ctx context.Context) (listPosition, error) {
@@ -191,10 +207,10 @@ func (l *listCall) getCommonPrefix(key string) string {
 }
 
 // collectItems returns the first itemCount items after start, or all if there are fewer.
-// resumeKey is not empty if the deadline has ended the search.
+// resume is not nil if the deadline has ended the search. It is then after start, so every page makes progress.
 func (l *listCall) collectItems(
 	ctx context.Context, start listPosition, itemCount int,
-) (items []catalog.ListEntry, resumeKey string, err error) {
+) (items []catalog.ListEntry, resume *listPosition, err error) {
 	pages := listPages{lister: l.lister, call: l}
 	query := Query{
 		mode: l.Mode, Bucket: l.Bucket, AccessKey: l.AccessKey, Grant: l.grant, SettingsRevision: l.settingsRevision,
@@ -202,32 +218,79 @@ func (l *listCall) collectItems(
 	}
 	for {
 		query.entryCount = itemCount - len(items)
+		if err := l.reserveRound(&pages); err != nil {
+			return nil, nil, err
+		}
 		if err := pages.refill(ctx, query); err != nil {
-			return nil, "", err
+			return nil, nil, err
 		}
 		end := pages.findEnd()
 		rows := pages.mergeRows(end)
 		if items == nil {
 			items = make([]catalog.ListEntry, 0, min(itemCount, len(rows)))
 		}
-		for remaining := rows; len(remaining) > 0 && len(items) < itemCount; {
-			if items, remaining, err = l.appendItems(ctx, items, remaining, itemCount); err != nil {
-				return nil, "", err
+		merger := rowMerger{call: l, items: items, itemCount: itemCount, rows: rows}
+		if resume, err = merger.mergeRows(ctx); err != nil {
+			return nil, nil, err
+		}
+		if items = merger.items; len(items) == itemCount || resume != nil || end == nil && len(merger.rows) == 0 {
+			return items, resume, nil
+		}
+		if query.growth = min(query.growth*pageGrowth, maxSetPageRows); merger.isPassingDeletedKeys() {
+			next, isFound, err := l.skipDeletedKeys(ctx, getPositionAfterKey(rows[len(rows)-len(merger.rows)-1].key))
+			if !isFound {
+				return items, next, err
 			}
-		}
-		if end == nil || len(items) == itemCount {
-			return items, "", nil
-		}
-		query.start, query.growth = *end, min(query.growth*pageGrowth, maxSetPageRows)
-		// A prefix with a row is decided as a whole, even if another set's page ends inside it.
-		if commonPrefix := l.getCommonPrefix(end.key); commonPrefix != "" && len(rows) > 0 &&
+			query.start = *next
+		} else if commonPrefix := l.getCommonPrefix(end.key); commonPrefix != "" && len(rows) > 0 &&
 			strings.HasPrefix(rows[len(rows)-1].key, commonPrefix) {
+			// A prefix with a row is decided as a whole, even if another set's page ends inside it.
 			query.start = getPositionAfterPrefix(commonPrefix)
+		} else {
+			query.start = *end
 		}
-		if l.Mode == catalog.ListLatest && !l.Deadline.IsZero() && !time.Now().Before(l.Deadline) {
-			return items, query.start.key, nil
+		if l.canEndAt(&query.start) {
+			return items, &query.start, nil
 		}
 	}
+}
+
+// canEndAt reports whether the deadline has passed, and a page can continue at position. A position inside a history
+// reaches the next page as AfterKey, which would skip the rest of a common prefix.
+func (l *listCall) canEndAt(position *listPosition) bool {
+	return !l.Deadline.IsZero() && !time.Now().Before(l.Deadline) &&
+		(position.after.IsZero() || !l.endsBetweenKeys && l.getCommonPrefix(position.key) == "")
+}
+
+// skipDeletedKeys returns the first key from start that has a version or a marker. A listing of versions finds it without
+// a read for each key. Unless isFound, next is where the deadline has ended the search, or nil if there is no such key.
+func (l *listCall) skipDeletedKeys(ctx context.Context, start listPosition) (next *listPosition, isFound bool, err error) {
+	search := *l
+	search.Mode, search.endsBetweenKeys = catalog.ListVersions, true
+	items, resume, err := search.collectItems(ctx, start, 1)
+	l.reservedBytes = search.reservedBytes
+	if len(items) > 0 {
+		return &listPosition{key: items[0].Key}, true, nil
+	}
+	return resume, false, err
+}
+
+// reserveRound reserves the memory of the next round, whose pages can be pageGrowth times as long as the present ones.
+func (l *listCall) reserveRound(pages *listPages) error {
+	if l.ReserveMemory == nil {
+		return nil
+	}
+	byteCount := int64(len(l.lister.config.View.GetMap().ListLiveSets())) * setCallBytes
+	pages.visitPages(func(_ clustermap.SetID, page *setPage) {
+		if len(page.rows) > 0 {
+			byteCount += int64(min(pageGrowth*len(page.rows), maxSetPageRows) * (rowBytes + 2*len(page.rows[0].key)))
+		}
+	})
+	if byteCount <= l.reservedBytes {
+		return nil
+	}
+	l.reservedBytes = byteCount
+	return l.ReserveMemory(byteCount)
 }
 
 // findVersion returns the selected version or marker, or nil.

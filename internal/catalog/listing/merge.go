@@ -1,11 +1,11 @@
 package listing
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,19 +13,61 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 )
 
-// resolveConcurrency limits the reads with which one listing decides what its rows leave open.
-const resolveConcurrency = 64
+const (
+	// resolveConcurrency limits the reads with which one listing decides what its rows leave open.
+	resolveConcurrency = 64
+	// maxResolvedItems are decided between two checks of the deadline.
+	maxResolvedItems = 4 * resolveConcurrency
+	// After reads have found minSkippedKeys deleted keys in a row, it is cheaper to search for the next version.
+	minSkippedKeys = 4
+)
+
+// rowMerger turns the rows of one round into items.
+type rowMerger struct {
+	call      *listCall
+	items     []catalog.ListEntry
+	itemCount int
+	rows      []*listRow // that have not been used
+	// deletedKeyCount is how many keys after the last item have needed a read, and have no entry.
+	deletedKeyCount int
+}
+
+// undecidedItem is an item that needs further reads.
+type undecidedItem struct {
+	index  int // in rowMerger.items
+	rows   []*listRow
+	resume *listPosition // where the deadline has ended the search under its common prefix
+}
+
+func (m *rowMerger) isPassingDeletedKeys() bool {
+	return m.deletedKeyCount >= minSkippedKeys && m.call.Mode == catalog.ListLatest && m.call.Delimiter == ""
+}
+
+// mergeRows continues until it has itemCount items or no rows, or isPassingDeletedKeys. resume is not nil if the deadline has ended it.
+func (m *rowMerger) mergeRows(ctx context.Context) (resume *listPosition, err error) {
+	for len(m.rows) > 0 && len(m.items) < m.itemCount {
+		if resume, err = m.resolveItems(ctx, m.appendItems()); resume != nil || err != nil || m.isPassingDeletedKeys() {
+			return resume, err
+		}
+		// A history is not split here: its later rows are few, and need reads only if they are corrupt.
+		if len(m.rows) > 0 && len(m.items) < m.itemCount {
+			commonPrefix := m.call.getCommonPrefix(m.rows[0].key)
+			next := &listPosition{key: cmp.Or(commonPrefix, m.rows[0].key)}
+			if (m.call.Mode == catalog.ListLatest || commonPrefix != "") && m.call.canEndAt(next) {
+				return next, nil
+			}
+		}
+	}
+	return nil, nil
+}
 
 // appendItems merges leading rows into items until there may be itemCount of them.
-// It returns the rows that it has not used.
-func (l *listCall) appendItems(
-	ctx context.Context, items []catalog.ListEntry, rows []*listRow, itemCount int,
-) ([]catalog.ListEntry, []*listRow, error) {
-	undecided := map[int][]*listRow{} // by index in items
-	for len(rows) > 0 && len(items) < itemCount {
-		commonPrefix := l.getCommonPrefix(rows[0].key)
-		group := rows[:l.countGroupRows(rows, commonPrefix)]
-		rows = rows[len(group):]
+func (m *rowMerger) appendItems() (undecided []undecidedItem) {
+	l := m.call
+	for len(m.rows) > 0 && len(m.items) < m.itemCount && len(undecided) < maxResolvedItems {
+		commonPrefix := l.getCommonPrefix(m.rows[0].key)
+		group := m.rows[:l.countGroupRows(m.rows, commonPrefix)]
+		m.rows = m.rows[len(group):]
 		item := catalog.ListEntry{Key: commonPrefix}
 		var isDecided bool
 		switch {
@@ -37,25 +79,42 @@ func (l *listCall) appendItems(
 			item, isDecided = mergeCopies(group)
 		}
 		if !isDecided {
-			undecided[len(items)] = group
+			undecided = append(undecided, undecidedItem{index: len(m.items), rows: group})
 		}
 		if item.Key != "" || !isDecided {
-			items = append(items, item)
+			m.items = append(m.items, item)
 		}
 	}
+	return undecided
+}
+
+// resolveItems decides or removes the undecided items. If the deadline leaves one open, it removes that one and all later items.
+func (m *rowMerger) resolveItems(ctx context.Context, undecided []undecidedItem) (resume *listPosition, err error) {
 	if len(undecided) == 0 {
-		return items, rows, nil
+		return nil, nil
 	}
 	resolvers, resolveCtx := errgroup.WithContext(ctx)
 	resolvers.SetLimit(resolveConcurrency)
-	for index, group := range undecided {
+	for index := range undecided {
 		resolvers.Go(func() (err error) {
-			items[index], err = l.resolveItem(resolveCtx, group)
+			item := &undecided[index]
+			m.items[item.index], item.resume, err = m.call.resolveItem(resolveCtx, item.rows)
 			return err
 		})
 	}
-	err := resolvers.Wait()
-	return slices.DeleteFunc(items, func(item catalog.ListEntry) bool { return item.Key == "" }), rows, err
+	if err := resolvers.Wait(); err != nil {
+		return nil, err
+	}
+	if index := slices.IndexFunc(undecided, func(item undecidedItem) bool { return item.resume != nil }); index >= 0 {
+		m.items, resume = m.items[:undecided[index].index], undecided[index].resume
+	}
+	for _, item := range m.items[undecided[0].index:] {
+		if m.deletedKeyCount++; item.Key != "" {
+			m.deletedKeyCount = 0
+		}
+	}
+	m.items = slices.DeleteFunc(m.items, func(item catalog.ListEntry) bool { return item.Key == "" })
+	return resume, nil
 }
 
 // countGroupRows returns how many leading rows contribute to one item.
@@ -123,27 +182,32 @@ func mergeNewestRows(rows []*listRow) (entry catalog.ListEntry, isDecided bool) 
 	return catalog.ListEntry{}, true
 }
 
-// resolveItem decides an item by further reads. It returns the zero entry if there is none.
-func (l *listCall) resolveItem(ctx context.Context, rows []*listRow) (catalog.ListEntry, error) {
+// resolveItem decides an item by further reads. It returns the zero entry if there is none, or if the
+// deadline has ended the search under a common prefix at resume.
+func (l *listCall) resolveItem(ctx context.Context, rows []*listRow) (_ catalog.ListEntry, resume *listPosition, _ error) {
 	key := rows[len(rows)-1].key
 	commonPrefix := l.getCommonPrefix(key)
 	if commonPrefix == "" {
-		return l.resolveEntry(ctx, rows)
+		entry, err := l.resolveEntry(ctx, rows)
+		return entry, nil, err
 	}
 	if l.Mode != catalog.ListUploads {
 		latest, err := l.findVersion(ctx, key, catalog.Selector{})
 		if err != nil && !errors.Is(err, record.ErrCorrupt) ||
 			latest != nil && (!latest.Marker || l.Mode == catalog.ListVersions) {
-			return catalog.ListEntry{Key: commonPrefix}, err
+			return catalog.ListEntry{Key: commonPrefix}, nil, err
 		}
 	}
 	nested := *l
-	nested.Prefix, nested.Delimiter, nested.Deadline = commonPrefix, "", time.Time{}
-	items, _, err := nested.collectItems(ctx, listPosition{}, 1)
-	if len(items) == 0 {
-		return catalog.ListEntry{}, err
+	nested.Prefix, nested.Delimiter, nested.ReserveMemory = commonPrefix, "", nil
+	if nested.endsBetweenKeys = true; !strings.HasPrefix(l.start.key, commonPrefix) { // Otherwise an earlier page has searched up to start.
+		nested.start = listPosition{}
 	}
-	return catalog.ListEntry{Key: commonPrefix}, nil
+	items, resume, err := nested.collectItems(ctx, nested.start, 1)
+	if len(items) == 0 {
+		return catalog.ListEntry{}, resume, err
+	}
+	return catalog.ListEntry{Key: commonPrefix}, nil, nil
 }
 
 // resolveEntry reads the version that rows leave open. The read waits until a corrupt copy is replaced. If that

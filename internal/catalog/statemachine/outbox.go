@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -43,9 +42,33 @@ func getOutboxOperation(op catalog.Opcode) operation {
 // outboxState is what a store publishes about its outbox.
 type outboxState struct {
 	mutex      sync.Mutex
-	counts     map[catalog.OutboxQueue]int64 // none is zero
+	counts     outboxCounts
 	totalCount atomic.Int64
 	subscriber atomic.Pointer[func([]catalog.OutboxRecord)]
+}
+
+// outboxCounts has the counts of each kind and target, under a queue without a bucket. No count is zero, and no inner map empty.
+type outboxCounts map[catalog.OutboxQueue]map[clustermap.BucketID]int64
+
+func (c outboxCounts) addCount(queue catalog.OutboxQueue, delta int64) {
+	target := catalog.OutboxQueue{Kind: queue.Kind, Target: queue.Target}
+	buckets := c[target]
+	if buckets == nil {
+		buckets = map[clustermap.BucketID]int64{}
+		c[target] = buckets
+	}
+	if buckets[queue.Bucket] += delta; buckets[queue.Bucket] == 0 {
+		delete(buckets, queue.Bucket)
+	}
+	if len(buckets) == 0 {
+		delete(c, target)
+	}
+}
+
+func (c outboxCounts) copyTarget(dst map[catalog.OutboxQueue]int64, target catalog.OutboxQueue) {
+	for bucket, count := range c[target] {
+		dst[catalog.OutboxQueue{Kind: target.Kind, Bucket: bucket, Target: target.Target}] = count
+	}
 }
 
 // outboxChanges is what a batch has done to the outbox.
@@ -66,18 +89,19 @@ type queueDelta struct {
 func (o *outboxState) getCount(queue catalog.OutboxQueue) int64 {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	return o.counts[queue]
+	return o.counts[catalog.OutboxQueue{Kind: queue.Kind, Target: queue.Target}][queue.Bucket]
 }
 
 func (o *outboxState) loadCounts(r *reader) {
-	counts, totalCount := map[catalog.OutboxQueue]int64{}, int64(0)
+	counts, totalCount := outboxCounts{}, int64(0)
 	r.scanPrefix(prefixOutboxCount, func(key, value []byte) bool {
 		keyFields, valueFields := codec.NewReader(key[1:]), codec.NewReader(value)
 		queue := catalog.OutboxQueue{
 			Kind: record.Kind(keyFields.Byte()), Bucket: clustermap.BucketID(keyFields.Uint32()), Target: string(keyFields.Rest()),
 		}
-		counts[queue] = valueFields.Varint()
-		totalCount += counts[queue]
+		count := valueFields.Varint()
+		counts.addCount(queue, count)
+		totalCount += count
 		r.check(cmp.Or(keyFields.Finish(), valueFields.Finish()))
 		return true
 	})
@@ -98,9 +122,7 @@ func (o *outboxState) publishChanges(changes *outboxChanges) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	for _, change := range changes.deltas {
-		if o.counts[change.queue] += change.delta; o.counts[change.queue] == 0 {
-			delete(o.counts, change.queue)
-		}
+		o.counts.addCount(change.queue, change.delta)
 		o.totalCount.Add(change.delta)
 	}
 	clear(changes.added)
@@ -253,7 +275,20 @@ func (s LocalReader) SubscribeOutbox(receive func([]catalog.OutboxRecord)) (canc
 func (s LocalReader) CountOutboxRecords() map[catalog.OutboxQueue]int64 {
 	s.store.outbox.mutex.Lock()
 	defer s.store.outbox.mutex.Unlock()
-	return maps.Clone(s.store.outbox.counts)
+	counts := map[catalog.OutboxQueue]int64{}
+	for target := range s.store.outbox.counts {
+		s.store.outbox.counts.copyTarget(counts, target)
+	}
+	return counts
+}
+
+// CountTargetRecords is CountOutboxRecords for the queues of one kind and target. Its cost does not depend on the others.
+func (s LocalReader) CountTargetRecords(kind record.Kind, target string) map[catalog.OutboxQueue]int64 {
+	s.store.outbox.mutex.Lock()
+	defer s.store.outbox.mutex.Unlock()
+	counts := map[catalog.OutboxQueue]int64{}
+	s.store.outbox.counts.copyTarget(counts, catalog.OutboxQueue{Kind: kind, Target: target})
+	return counts
 }
 
 // ScanOutbox visits the live records of queue that this replica stores after the key after (nil for all), until visit returns false.

@@ -3,10 +3,13 @@ package drivestore
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/extent/format"
@@ -21,6 +24,8 @@ const (
 	minDirectPieceBytes = 8 << 10
 	minDirectBytes      = 128 << 10
 	maxConcurrentSpans  = 8
+	// replySpaceTimeout ends the reads that their callers have probably given up, which a drive does not learn.
+	replySpaceTimeout = 10 * time.Second
 )
 
 // storedPiece is a requested span of a shard's payload.
@@ -107,6 +112,30 @@ func chooseSpanMode(spanBytes, requestedBytes, pieceCount int, countsRequests bo
 	return chooseReadMode(requestedBytes, pieceCount)
 }
 
+// callerKey is the context key of the clustermap.NodeID that has sent a request for a client.
+type callerKey struct{}
+
+// reserveReply takes byteCount of getReadBuffers. It holds none while the caller's earlier replies wait for the network.
+func (s *store) reserveReply(ctx context.Context, byteCount int64) error {
+	buffers := s.getReadBuffers(ctx)
+	if err := buffers.Acquire(ctx, byteCount); err != nil {
+		return err
+	}
+	caller, _ := ctx.Value(callerKey{}).(clustermap.NodeID)
+	replies := s.server.config.Transport.FindFullReplyQueue(caller)
+	if replies == nil || caller == 0 {
+		return nil
+	}
+	buffers.Release(byteCount)
+	ctx, cancel := context.WithTimeout(ctx, replySpaceTimeout)
+	defer cancel()
+	var err error
+	if replies.RunWithSpace(ctx, func() { err = buffers.Acquire(ctx, byteCount) }) != nil || err != nil {
+		return fmt.Errorf("%w: the replies of the drive of set %d wait for the network", rpc.ErrOverloaded, s.set)
+	}
+	return nil
+}
+
 // handleReadPieces replies with one status byte per piece, followed by the payload of every piece.
 func (s *store) handleReadPieces(ctx context.Context, request []byte) ([]byte, error) {
 	if !protocol.IsBackground(ctx) {
@@ -119,7 +148,7 @@ func (s *store) handleReadPieces(ctx context.Context, request []byte) ([]byte, e
 	}
 	s.queuedReadBytes.Add(int64(replyBytes))
 	defer s.queuedReadBytes.Add(-int64(replyBytes))
-	if err := s.getReadBuffers(ctx).Acquire(ctx, int64(replyBytes)); err != nil {
+	if err := s.reserveReply(ctx, int64(replyBytes)); err != nil {
 		return nil, err
 	}
 	defer s.getReadBuffers(ctx).Release(int64(replyBytes))
@@ -258,10 +287,11 @@ func (s *store) handleReadWindow(ctx context.Context, request []byte) ([]byte, e
 	if err := reader.Finish(); err != nil {
 		return nil, err
 	}
-	if err := s.getReadBuffers(ctx).Acquire(ctx, frameCount*format.FrameBytes); err != nil {
+	replyBytes := min(frameCount*format.FrameBytes+s.journal.measurePieces(id, start, end, isDataOnly), rpc.MaxPayloadBytes)
+	if err := s.reserveReply(ctx, replyBytes); err != nil {
 		return nil, err
 	}
-	defer s.getReadBuffers(ctx).Release(frameCount * format.FrameBytes)
+	defer s.getReadBuffers(ctx).Release(replyBytes)
 	// A tail is released after its stripes are written, so reading in this order misses nothing.
 	reply, err := s.journal.readPieces(
 		ctx,

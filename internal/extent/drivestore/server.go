@@ -96,8 +96,8 @@ func NewServer(config ServerConfig) *Server {
 		protocol.MethodStoreCheckpoint: (*store).handleStoreCheckpoint,
 		protocol.MethodLoadCheckpoint:  (*store).handleLoadCheckpoint,
 	} {
-		config.Transport.HandlePooled(method, func(_ clustermap.NodeID, request []byte, respond func([]byte, error)) {
-			s.dispatchRequest(handler, request, respond)
+		config.Transport.HandlePooled(method, func(from clustermap.NodeID, request []byte, respond func([]byte, error)) {
+			s.dispatchRequest(handler, from, request, respond)
 		})
 	}
 	config.Transport.Handle(protocol.MethodReadFormerWindow, s.handleReadFormerWindow)
@@ -202,7 +202,7 @@ func (s *Server) admitRequest(request []byte) (target *store, body []byte, err e
 // getRequestClass takes a request that admitRequest has accepted.
 func getRequestClass(request []byte) admission.Class { return admission.Class(request[len(request)-1]) }
 
-func (s *Server) dispatchRequest(handler storeHandler, request []byte, respond func([]byte, error)) {
+func (s *Server) dispatchRequest(handler storeHandler, from clustermap.NodeID, request []byte, respond func([]byte, error)) {
 	target, body, err := s.admitRequest(request)
 	if err != nil {
 		respond(nil, err)
@@ -213,6 +213,8 @@ func (s *Server) dispatchRequest(handler storeHandler, request []byte, respond f
 		ctx := target.ctx
 		if class := getRequestClass(request); class != admission.ClassClient {
 			ctx = admission.WithClass(ctx, class)
+		} else {
+			ctx = context.WithValue(ctx, callerKey{}, from)
 		}
 		respond(handler(target, ctx, body))
 	}()

@@ -297,6 +297,14 @@ func (a *stagingArea) appendPieces(request []byte, done func(error)) {
 	a.journals[0].Append(pieces, done)
 }
 
+// measurePieces is Journal.MeasurePieces for every journal.
+func (a *stagingArea) measurePieces(id record.ExtentID, start, end int64, isDataOnly bool) (byteCount int64) {
+	for _, journal := range a.journals {
+		byteCount += journal.MeasurePieces(id, start, end, isDataOnly)
+	}
+	return byteCount
+}
+
 // readPieces is Journal.ReadPieces for every journal.
 func (a *stagingArea) readPieces(
 	ctx context.Context,

@@ -95,14 +95,31 @@ func (j *Journal) ReadPieces(
 	spareBytes int,
 ) ([]byte, error) {
 	references := j.index.findReferences(id, start, end, isDataOnly)
-	for _, found := range references {
-		spareBytes += int(found.getEntryBytes())
-	}
-	encoded := rpc.GetBuffer(spareBytes)[:0]
-	if err := j.visitReferences(ctx, id, references, func(piece Piece) { encoded = AppendPiece(encoded, piece) }); err != nil {
+	var encoded []byte
+	if err := j.visitReferences(ctx, id, references, func(piece Piece) {
+		if encoded == nil { // A read that waits for admission holds no buffer.
+			encoded = rpc.GetBuffer(spareBytes + int(sumEntryBytes(references)))[:0]
+		}
+		encoded = AppendPiece(encoded, piece)
+	}); err != nil {
 		return nil, err
 	}
+	if encoded == nil {
+		return rpc.GetBuffer(spareBytes)[:0], nil
+	}
 	return encoded, nil
+}
+
+// MeasurePieces returns a bound for the length of the result of ReadPieces.
+func (j *Journal) MeasurePieces(id record.ExtentID, start, end int64, isDataOnly bool) int64 {
+	return sumEntryBytes(j.index.findReferences(id, start, end, isDataOnly))
+}
+
+func sumEntryBytes(references []reference) (byteCount int64) {
+	for _, found := range references {
+		byteCount += found.getEntryBytes()
+	}
+	return byteCount
 }
 
 // VisitPiece passes the data of one piece to visit, once. It fails if that piece is absent or damaged.

@@ -13,6 +13,8 @@ const (
 	windowTime = time.Second
 	// minWindowBytes lets one body arrive while the pieces of another leave.
 	minWindowBytes = 2 * MaxPackedBytes
+	// maxWindowWaiters take about 50 MB.
+	maxWindowWaiters = 4096
 )
 
 // appendWindow admits as many bytes of long bodies to a Packer as it has acknowledged in the last windowTime,
@@ -39,6 +41,10 @@ func (w *appendWindow) acquire(ctx context.Context, byteCount int64, waitStart t
 	waiter := &windowWaiter{byteCount, waitStart, make(chan struct{})}
 	w.mutex.Lock()
 	index := len(w.waiters)
+	if index >= maxWindowWaiters {
+		w.mutex.Unlock()
+		return func() {}, errPackerFull
+	}
 	for index > 0 && w.waiters[index-1].waitStart.After(waitStart) {
 		index--
 	}
@@ -61,6 +67,12 @@ func (w *appendWindow) removeWaiter(waiter *windowWaiter) {
 		w.usedBytes -= waiter.byteCount
 	}
 	w.admitWaiters()
+}
+
+func (w *appendWindow) getUsedBytes() int64 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.usedBytes
 }
 
 func (w *appendWindow) recordAcknowledged(byteCount int) {

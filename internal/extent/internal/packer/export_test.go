@@ -86,6 +86,12 @@ const (
 	MaxSmallBodyBytes    = maxSmallBodyBytes
 	MaxUnreservedBytes   = maxUnreservedBytes
 	MaxUnresponsiveTime  = maxUnresponsiveTime
+	MaxStagingBytes      = maxStagingBytes
 	MemberWatchInterval  = memberWatchInterval
 	PackerPenalty        = packerPenalty
 )
+
+// AddReceivedBytes makes the Packer count byteCount more of bodies.
+func (p *Packer) AddReceivedBytes(t *testing.T, set clustermap.SetID, byteCount int64) {
+	p.requireSet(t, set).receivedBytes.Add(byteCount)
+}

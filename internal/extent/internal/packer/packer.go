@@ -26,6 +26,9 @@ import (
 var (
 	// errPackerBehind refuses a body that has waited for maxAdmissionWait.
 	errPackerBehind = fmt.Errorf("%w: %w: earlier bodies are not written yet", base.ErrUnavailable, base.ErrStagingFull)
+	// errPackerFull refuses a body at once, because the member would have to keep it in memory.
+	// Its sender reserves room and sends it again. The sender of an earlier release answers SlowDown.
+	errPackerFull = fmt.Errorf("%w: %w", errPackerBehind, rpc.ErrOverloaded)
 	// errPackerCutOff fails an append at a member that its gateway reaches, but that cannot reach the rest of its set.
 	errPackerCutOff = rpc.NewError("extent.packer_cut_off", "the packing member cannot reach its set")
 )
@@ -39,6 +42,13 @@ const (
 	maxPendingBytes = 256 << 20
 	// maxSetPendingBytes leaves room for the other sets while one stalls.
 	maxSetPendingBytes = maxPendingBytes / 2
+	// maxWaitingBytes bounds the bodies that wait at a member for its set's pending ones. It absorbs a burst.
+	maxWaitingBytes = 32 << 20
+	// maxStagingBytes replaces the sum of both for the short bodies of a member with a journal. Until it is acknowledged, each takes
+	// four times its size: in pieces at this member, and in requests and journal buffers at the others. It allows 1 GB/s at 64 ms.
+	maxStagingBytes = 64 << 20
+	// handlerBytes is the goroutine and the timers of each such body.
+	handlerBytes = 16 << 10
 	// appendOverheadBytes is charged to each pending append for its bookkeeping.
 	appendOverheadBytes = 256
 	// maxAdmissionWait is how long a body waits for earlier ones. It covers several writes of stripes, and leaves
@@ -58,7 +68,7 @@ type Body struct {
 	Data []byte
 	// WaitStart, if not zero, is since when a client has waited for the body. Long bodies are admitted in that order.
 	WaitStart time.Time
-	// StartDeadline, if not zero, is when a long body that no member has admitted is refused with ErrStagingFull.
+	// StartDeadline, if not zero, is when a body that no member has admitted is refused with ErrStagingFull.
 	StartDeadline time.Time
 }
 

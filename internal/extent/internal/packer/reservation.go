@@ -3,6 +3,7 @@ package packer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -23,7 +24,8 @@ import (
 //	MethodAppendBody         ->    any other member's reservation is cancelled first
 //	cancels the reservation  ->    frees the room
 //
-// So a lost connection frees the room too. A reservation only steers traffic: no append depends on one.
+// It does so for short bodies too for a while after a member has refused one with errPackerFull.
+// A lost connection frees the room too. A reservation only steers traffic: no append depends on one.
 
 const (
 	// maxUnreservedBytes is the longest body for which a further round trip would be noticeable.
@@ -40,7 +42,8 @@ const (
 
 var reservationQueue = queuewait.NewQueue("append_reservation")
 
-// reserveAtMember returns the first of candidates to have room for body. isFound is false if all fail.
+// reserveAtMember returns the first of candidates to have room for body. isFound is false if all fail, and
+// the error is then errPackerFull if one of them has too many waiters.
 // The caller must call release after the append, or after an error.
 func (p *Packer) reserveAtMember(
 	ctx context.Context, set *setState, candidates []uint8, body Body,
@@ -57,6 +60,7 @@ func (p *Packer) reserveAtMember(
 	if !body.StartDeadline.IsZero() {
 		deadline = time.After(time.Until(body.StartDeadline))
 	}
+	var refusal error
 	waitStart := cmp.Or(body.WaitStart, time.Now())
 	for failureCount, delay := 0, nextMemberDelay; failureCount < len(candidates); {
 		var next <-chan time.Time
@@ -72,7 +76,9 @@ func (p *Packer) reserveAtMember(
 				release()
 				return result.member, true, granted, nil
 			}
-			failureCount++
+			if failureCount++; errors.Is(result.err, rpc.ErrOverloaded) {
+				refusal = errPackerFull
+			}
 		case <-next:
 			set.StartProbe(candidates[len(cancels)-1]) // It may be paused, and would then delay every body.
 		case <-deadline:
@@ -81,7 +87,7 @@ func (p *Packer) reserveAtMember(
 			return 0, false, release, ctx.Err()
 		}
 	}
-	return 0, false, release, nil
+	return 0, false, release, refusal
 }
 
 type reservationResult struct {
@@ -118,7 +124,7 @@ func (p *Packer) handleReserveAppend(ctx context.Context, gateway clustermap.Nod
 	if err != nil {
 		return nil, err
 	}
-	release, err := set.appendWindow.acquire(ctx, byteCount, time.Now().Add(-waitTime))
+	release, err := set.appendWindow.acquire(ctx, max(byteCount, 2*handlerBytes), time.Now().Add(-waitTime))
 	defer release()
 	if err == nil {
 		p.client.Config.Transport.Send(gateway, rpc.ClassInteractive, protocol.MethodGrantAppend, codec.AppendUvarint(nil, id))

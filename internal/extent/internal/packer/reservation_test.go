@@ -105,3 +105,44 @@ func TestMemberThatIsBehindWithItsStripesGetsOnlyShortBodies(t *testing.T) {
 		require.Equal(t, []string{extenttest.GetAddress(group)}, requests[protocol.MethodAppendBody])
 	})
 }
+
+func TestBodyThatAFullMemberRefusesWaitsAtItsGateway(t *testing.T) {
+	extenttest.RunStagedCluster(t, 4, 2, func(t *testing.T, c *extenttest.Cluster) {
+		const group, fullBytes = 1, packer.MaxStagingBytes
+		packers := c.StartMemberPackers()
+		for _, member := range packers {
+			member.AddReceivedBytes(t, extenttest.SetID, fullBytes)
+			release := member.FillWindow(t, extenttest.SetID)
+			time.AfterFunc(2*time.Second, func() {
+				member.AddReceivedBytes(t, extenttest.SetID, -fullBytes)
+				release()
+			})
+		}
+		startTime := time.Now()
+		requests := c.RecordRequests(func() { c.PackAtMember(group, 100_000) })
+		require.GreaterOrEqual(t, time.Since(startTime), 2*time.Second)
+		require.Len(t, requests[protocol.MethodAppendBody], 2)
+
+		requests = c.RecordRequests(func() { c.PackAtMember(group, 100_000) })
+		require.Len(t, requests[protocol.MethodReserveAppend], 1)
+		time.Sleep(packer.PackerPenalty)
+		requests = c.RecordRequests(func() { c.PackAtMember(group, 100_000) })
+		require.Empty(t, requests[protocol.MethodReserveAppend])
+		requireEmptyWindows(c, packers)
+		c.RequireBodies(c.Reader)
+	})
+}
+
+func TestBodyIsRefusedAtItsDeadlineIfMembersStayFull(t *testing.T) {
+	extenttest.RunStagedCluster(t, 4, 2, func(t *testing.T, c *extenttest.Cluster) {
+		packers := c.StartMemberPackers()
+		for _, member := range packers {
+			member.AddReceivedBytes(t, extenttest.SetID, packer.MaxStagingBytes)
+		}
+		body := packer.Body{Data: c.GenerateData(100_000), StartDeadline: time.Now().Add(5 * time.Second)}
+		_, err := c.Packer.AppendAtMember(t.Context(), extenttest.SetID, body)
+		require.ErrorIs(t, err, base.ErrStagingFull)
+		require.Less(t, time.Since(body.StartDeadline).Abs(), time.Second)
+		requireEmptyWindows(c, packers)
+	})
+}

@@ -42,9 +42,27 @@ func (p *Packer) AppendAtMember(
 		return nil, err
 	}
 	defer memberAppendQueue.ObserveSince(time.Now())
+	for isReserving := p.isStaged && len(body.Data) > maxUnreservedBytes || time.Now().Before(set.reservationEndTime.Load()); ; isReserving = true {
+		location, err = p.attemptAppend(ctx, set, body, isReserving)
+		if !errors.Is(err, base.ErrStagingFull) || !errors.Is(err, rpc.ErrOverloaded) {
+			return location, err
+		}
+		set.reservationEndTime.Store(time.Now().Add(packerPenalty))
+		if body.StartDeadline.IsZero() {
+			body.StartDeadline = time.Now().Add(maxAdmissionWait)
+		}
+		// Unreserved bodies have taken the room, or the member has granted none. A repetition at once would only load its link.
+		if time.Now().After(body.StartDeadline) || isReserving && wait.Sleep(ctx, windowTime/2) != nil {
+			return nil, errPackerBehind
+		}
+	}
+}
+
+// attemptAppend returns errPackerFull if a member has no memory for body.
+func (p *Packer) attemptAppend(ctx context.Context, set *setState, body Body, isReserving bool) (location record.Location, err error) {
 	var member uint8
 	var isFound bool
-	if p.isStaged && len(body.Data) > maxUnreservedBytes {
+	if isReserving {
 		var release func()
 		member, isFound, release, err = p.reserveAtMember(ctx, set, p.listCandidates(set, body, maxReservedMembers), body)
 		defer release()
@@ -62,7 +80,7 @@ func (p *Packer) AppendAtMember(
 		}
 		stopWatching := set.peers[member].watchAppend()
 		if int(member) == set.FindLocalMember() {
-			location, err = p.Append(ctx, id, body)
+			location, err = p.appendUnlessFull(ctx, set, body)
 			stopWatching()
 			return location, err
 		}
@@ -80,7 +98,7 @@ func (p *Packer) AppendAtMember(
 		}
 		set.peers[member].markBehind()
 	}
-	return p.Append(ctx, id, body)
+	return p.Append(ctx, set.ID, body)
 }
 
 // listCandidates gives each slot group up to count responsive members, by preference, whose nodes lead no set.
@@ -192,11 +210,28 @@ func (p *Packer) appendUnlessCutOff(ctx context.Context, id clustermap.SetID, bo
 			}
 		}
 	}).Stop()
-	location, err := p.Append(ctx, id, body)
+	location, err := p.appendUnlessFull(ctx, set, body)
 	if err != nil && (errors.Is(context.Cause(ctx), errPackerCutOff) || errors.Is(err, base.ErrUnavailable) && set.IsCutOff()) {
 		return nil, errPackerCutOff
 	}
 	return location, err
+}
+
+// appendUnlessFull is Append at a member, which returns errPackerFull at once if it holds too many bodies.
+func (p *Packer) appendUnlessFull(ctx context.Context, set *setState, body Body) (record.Location, error) {
+	limitBytes := int64(maxSetPendingBytes + maxWaitingBytes)
+	if p.isStaged {
+		limitBytes = maxStagingBytes
+	}
+	if len(body.Data) > maxUnreservedBytes { // Short bodies cannot take the room that long ones have reserved.
+		limitBytes += set.appendWindow.getUsedBytes()
+	}
+	cost := int64(len(body.Data) + handlerBytes)
+	defer set.receivedBytes.Add(-cost)
+	if set.receivedBytes.Add(cost) > limitBytes {
+		return nil, errPackerFull
+	}
+	return p.Append(ctx, set.ID, body)
 }
 
 // AbandonAtMembers is Abandon for a result of AppendAtMember. If a request is lost, the next append is rejected too.

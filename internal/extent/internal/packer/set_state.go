@@ -3,6 +3,7 @@ package packer
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -19,6 +20,10 @@ type setState struct {
 	pendingAppends *semaphore.Weighted
 	appendWindow   appendWindow
 	peers          []peerPacker // by member
+	// receivedBytes is the memory of the bodies that this node holds as a member, pending or waiting.
+	receivedBytes atomic.Int64
+	// reservationEndTime is until when this node reserves room for short bodies too, because a member has refused one.
+	reservationEndTime wait.AtomicTime
 	// promotions maps the ID of each extent whose writer has delegated a write of stripes to this node to a
 	// *context.CancelFunc, which promotes the last such write.
 	promotions sync.Map

@@ -1,7 +1,6 @@
 package staging
 
 import (
-	"fmt"
 	"runtime"
 	"sync"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
-	"github.com/poolstore/poolstore/internal/knownissue"
 )
 
 // measureLiveHeap collects twice, which empties the buffer pools.
@@ -23,7 +21,7 @@ func measureLiveHeap() int64 {
 	return int64(statistics.HeapAlloc)
 }
 
-func TestKnownIssueWaitingReadsHoldWholePieces(t *testing.T) {
+func TestWaitingReadsHoldNoPieces(t *testing.T) {
 	const pieceBytes, waitingCount = 1 << 20, 128
 	synctest.Test(t, func(t *testing.T) {
 		j := openTestJournal(t, drivetest.NewFS())
@@ -41,10 +39,6 @@ func TestKnownIssueWaitingReadsHoldWholePieces(t *testing.T) {
 		heldBytes := measureLiveHeap() - heapBefore
 		j.clientReads.Release(maxConcurrentReads)
 		readers.Wait()
-		var violation error
-		if heldBytes > waitingCount*pieceBytes/4 {
-			violation = fmt.Errorf("%d reads of 4 KiB that wait for admission hold %d MiB", waitingCount, heldBytes>>20)
-		}
-		knownissue.ExpectFailure(t, "bug-requests-are-not-admitted-by-cost.md", violation)
+		require.Less(t, heldBytes, int64(waitingCount*pieceBytes/4))
 	})
 }

@@ -1,0 +1,49 @@
+package replication_test
+
+import (
+	"fmt"
+	"net/http"
+	"runtime"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCostOfIdleBacklogsIsLinearInTheirBuckets(t *testing.T) {
+	const bucketCount = 25
+	runWithSites(t, []int{3}, func(t *testing.T, east, west *site) {
+		west.setInterceptor(func(request siteRequest) error {
+			if request.route == "messages" {
+				return syscall.ECONNREFUSED
+			}
+			return nil
+		})
+		createdCount := 0
+		measureWithBacklogs := func(count int) int64 {
+			for ; createdCount < count; createdCount++ {
+				name := fmt.Sprint("bucket-", createdCount)
+				for _, s := range []*site{east, west} {
+					s.requireSuccess(http.MethodPut, "/"+name, "", "X-Amz-Bucket-Object-Lock-Enabled", "true")
+				}
+				east.startReplication(name)
+				east.requireSuccess(http.MethodPut, "/"+name+"/key", "")
+			}
+			time.Sleep(20 * time.Second) // The retry delays reach their maximum.
+			return measureAllocation(20 * time.Second)
+		}
+		idleBytes := measureWithBacklogs(0)
+		fewBytes, manyBytes := measureWithBacklogs(bucketCount)-idleBytes, measureWithBacklogs(4*bucketCount)-idleBytes
+		require.Less(t, manyBytes, 5*fewBytes, "linear work gives a factor of 4, and quadratic work one of 9")
+	})
+}
+
+// measureAllocation returns the bytes that the process allocates during duration.
+func measureAllocation(duration time.Duration) int64 {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	time.Sleep(duration)
+	runtime.ReadMemStats(&after)
+	return int64(after.TotalAlloc - before.TotalAlloc)
+}
