@@ -17,6 +17,7 @@ import (
 	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/iam"
 	"github.com/poolstore/poolstore/internal/objects"
+	"github.com/poolstore/poolstore/internal/rpc"
 	"github.com/poolstore/poolstore/internal/sdkattempt"
 	"github.com/poolstore/poolstore/internal/settings"
 	"github.com/poolstore/poolstore/internal/socket"
@@ -58,6 +59,7 @@ var translations = []struct {
 	{catalog.ErrRestoreInProgress, apiError{status: http.StatusConflict, code: "RestoreAlreadyInProgress"}},
 	{catalog.ErrUnavailable, errServiceUnavailable},
 	{catalog.ErrOutcomeUnknown, errOutcomeUnknown},
+	{rpc.ErrOverloaded, errSlowDown},
 	{catalog.ErrNotOwner, errServiceUnavailable},
 	{catalog.ErrStaleSettings, errServiceUnavailable},
 	{settings.ErrAuthorizationOutdated, errPoliciesUnconfirmed},

@@ -11,9 +11,10 @@ The figures are from single runs on 8 cores of a loaded machine, so only the mem
 | PUTs of 1 MiB through 9 nodes took 1.4 to 1.7 GiB, against 1 GiB. | Such bodies need no reservation, and waited in the member's memory. | A full member refuses at once, and the gateway then reserves. The transport's limit follows the node's drives. | 0.9 GiB |
 | 190 slow downloads of staged versions on each node took 2.1 to 2.5 GiB, against 1 GiB. | Only frames were charged to the read budget, and pieces were allocated before the wait. | Both are charged first. | 0.9 GiB |
 | Of 3,900 DeleteObjects of 1,000 keys, up to 3,690 got no response in 60 s. | A batch cost one request slot, and all advanced together. | A budget of entries, and a deadline for each batch. | no timeout |
-| 5,000 buckets with a replication backlog took over 2 cores without a client. | Each runner cloned the counts of all queues, under the applier's mutex. | The counts are indexed by target. | IDLE_CORES |
+| 5,000 buckets with a replication backlog took over 2 cores without a client. | Each runner cloned the counts of all queues, under the applier's mutex. | The counts are indexed by target. | 0.8 cores, and PUTs of 0.1 s |
 | In a move, a delimiter listing took 11 s above 20,000 purged keys, and 107 s above 200,000. | The search under a prefix had no deadline, and read one key after another. | After four deleted keys it searches the versions, which needs no read for each key. A page can end inside a prefix. Listings of versions and uploads have the deadline too. | 1.5 s above 120,000 |
-| Range GETs of a version with 10,000 parts took 1.6 to 2.0 GiB. | Nobody charged the record: neither the leader's replies nor the gateway's copies. | `rpc.ReplyQueue` and `admitRecord`. | PARTS_GIB |
+| Range GETs of a version with 10,000 parts took 1.6 to 2.0 GiB. | Nobody charged the record: neither the leader's replies nor the gateway's copies. | `rpc.ReplyQueue` and `admitRecord`. | 0.8 GiB |
+| 9,000 GETs of 4 KiB of staged versions took 6.1 GiB, even after the third fix. | Each receives a whole piece of 512 KiB, and after a hedge three. Those waited in the members' connections and at the gateways. | `rpc.ReplyQueue` at the drives, and `admitCodedRead`. | 0.8 GiB |
 
 ## Options
 
@@ -31,8 +32,10 @@ The figures are from single runs on 8 cores of a loaded machine, so only the mem
 A batch whose entries take over 25 s, such as 1,000 deletes of one key over a slow link, gets `SlowDown` for the rest. Each reply costs four more atomic additions.
 
 **Tests.** `TestReplicaBoundsItsScans`, `TestListingWaitsForABurstAndIsRefusedInAnOverload`, `TestOverloadedSetsAdmitTheSameListings`, `TestBodyThatAFullMemberRefusesWaitsAtItsGateway`, `TestWaitingRequestsStayWithinTheMemoryTarget`,
-`TestWaitingReadsHoldNoPieces`, `TestLongRepliesWaitForTheNetwork`, `TestLongRecordsWaitForTheirGateway`, `TestLargeRecordIsDroppedWhileItsRequestWaitsForMemory`, `TestLookupsAreBoundedAfterALargeRecordOfTheirBucket`, `TestBatchesAreAdmittedByTheirEntries`,
+`TestWaitingReadsHoldNoPieces`, `TestOnlyReadsOfCodedPiecesWaitForASlot`, `TestLongRepliesWaitForTheNetwork`, `TestLongRecordsWaitForTheirGateway`, `TestLargeRecordIsDroppedWhileItsRequestWaitsForMemory`, `TestLookupsAreBoundedAfterALargeRecordOfTheirBucket`, `TestBatchesAreAdmittedByTheirEntries`,
 `TestBatchDeleteInAnOverloadEndsBeforeItsClientsTimeout`, `TestCostOfIdleBacklogsIsLinearInTheirBuckets` and `TestDelimiterListingInAMoveKeepsItsDeadline`. Half of the listings of `TestAnswersDoNotDependOnMoves` now have a deadline that has passed.
+
+Another model read the change. It found that a drive's read held its peer's turn while it waited for the drive, which is fixed.
 
 ## Open
 

@@ -118,22 +118,23 @@ type callerKey struct{}
 // reserveReply takes byteCount of getReadBuffers. It holds none while the caller's earlier replies wait for the network.
 func (s *store) reserveReply(ctx context.Context, byteCount int64) error {
 	buffers := s.getReadBuffers(ctx)
-	if err := buffers.Acquire(ctx, byteCount); err != nil {
+	caller, _ := ctx.Value(callerKey{}).(clustermap.NodeID)
+	if err := buffers.Acquire(ctx, byteCount); err != nil || caller == 0 || s.server.config.Transport.FindFullReplyQueue(caller) == nil {
 		return err
 	}
-	caller, _ := ctx.Value(callerKey{}).(clustermap.NodeID)
-	replies := s.server.config.Transport.FindFullReplyQueue(caller)
-	if replies == nil || caller == 0 {
-		return nil
-	}
-	buffers.Release(byteCount)
 	ctx, cancel := context.WithTimeout(ctx, replySpaceTimeout)
 	defer cancel()
-	var err error
-	if replies.RunWithSpace(ctx, func() { err = buffers.Acquire(ctx, byteCount) }) != nil || err != nil {
-		return fmt.Errorf("%w: the replies of the drive of set %d wait for the network", rpc.ErrOverloaded, s.set)
+	for err := error(nil); err == nil; {
+		replies := s.server.config.Transport.FindFullReplyQueue(caller)
+		if replies == nil {
+			return nil
+		}
+		buffers.Release(byteCount)
+		if err = replies.RunWithSpace(ctx, func() {}); err == nil {
+			err = buffers.Acquire(ctx, byteCount)
+		}
 	}
-	return nil
+	return fmt.Errorf("%w: the replies of the drive of set %d wait for the network", rpc.ErrOverloaded, s.set)
 }
 
 // handleReadPieces replies with one status byte per piece, followed by the payload of every piece.

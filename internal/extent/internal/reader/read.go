@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/extent/format"
@@ -41,15 +43,19 @@ func (p piece) locateShard() (shard int, position int64) {
 type ReadClient struct {
 	client  *members.Client
 	buffers *base.StreamBuffers
+	// codedReads has maxCodedReads slots. setCodedReads maps a clustermap.SetID to a *semaphore.Weighted with its share.
+	codedReads    *semaphore.Weighted
+	setCodedReads sync.Map
 }
 
 // NewReadClient returns a ReadClient whose Readers take their memory from buffers.
 func NewReadClient(client *members.Client, buffers *base.StreamBuffers) *ReadClient {
-	return &ReadClient{client, buffers}
+	return &ReadClient{client: client, buffers: buffers, codedReads: semaphore.NewWeighted(maxCodedReads)}
 }
 
 // rangeRead is one call of ReadRanges.
 type rangeRead struct {
+	client     *ReadClient
 	set        *members.Set
 	rangeCount int
 	lookups    map[*members.Extent]*tailLookup
@@ -80,7 +86,7 @@ func (c *ReadClient) ReadRanges(ctx context.Context, set clustermap.SetID, range
 	if err != nil {
 		return slices.Repeat([]error{err}, len(ranges))
 	}
-	read := &rangeRead{set: target, rangeCount: len(ranges)}
+	read := &rangeRead{client: c, set: target, rangeCount: len(ranges)}
 	extents := read.resolveExtents(ctx, ranges)
 	read.lookUpTails(ctx, extents, ranges)
 	requests := read.planRequests(extents, ranges, dst)

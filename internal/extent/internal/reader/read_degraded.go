@@ -39,6 +39,11 @@ func (p piece) getRows() (first, end int64) {
 func (r *rangeRead) recoverMissed(ctx context.Context) {
 	spans, groups := groupByWindow(r.missed)
 	base.RunConcurrently(len(groups), maxConcurrentWindows, func(index int) {
+		release, isAdmitted := r.admitPieces(ctx, groups[index])
+		if !isAdmitted {
+			return
+		}
+		defer release()
 		failed, err := recoverPieces(ctx, groups[index][0].extent, spans[index], groups[index])
 		for _, lost := range failed {
 			r.failRange(lost.rangeIndex, err)

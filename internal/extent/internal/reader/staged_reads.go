@@ -3,18 +3,30 @@ package reader
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
+	"time"
 
+	"golang.org/x/sync/semaphore"
+
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/extent/internal/base"
 	"github.com/poolstore/poolstore/internal/extent/internal/members"
 	"github.com/poolstore/poolstore/internal/extent/internal/stripeio"
 	"github.com/poolstore/poolstore/internal/extent/internal/tail"
+	"github.com/poolstore/poolstore/internal/extent/protocol"
 	"github.com/poolstore/poolstore/internal/extent/staging"
+	"github.com/poolstore/poolstore/internal/rpc"
 )
 
 const (
 	// maxStagedGapBytes is the longest unrequested gap that is fetched to save a round of requests.
 	maxStagedGapBytes = 16 << 10
+	// A read of coded pieces receives whole ones, and a degraded read k shards, so each holds megabytes that its caller has not reserved.
+	// maxCodedReads bounds them, and one set gets half, so that a set that is down holds up no other.
+	maxCodedReads = 128
+	// codedReadTimeout is how long such a read waits for the others.
+	codedReadTimeout = 5 * time.Second
 )
 
 // readStaged fills the pieces that are probably still in the journals, and adds the others to missed.
@@ -35,7 +47,15 @@ func (r *rangeRead) readStaged(ctx context.Context) {
 	base.RunConcurrently(len(groups), maxConcurrentRequests, func(index int) {
 		pieces := groups[index]
 		extent, start, end := pieces[0].extent, pieces[0].offset, ends[index]
-		stripeio.VisitStaged(ctx, extent, start, end, r.findStagedSource(extent, start, end), func(fragments staging.Fragments) {
+		source := r.findStagedSource(extent, start, end)
+		if !source.HasCopies {
+			release, isAdmitted := r.admitPieces(ctx, pieces)
+			if !isAdmitted {
+				return
+			}
+			defer release()
+		}
+		stripeio.VisitStaged(ctx, extent, start, end, source, func(fragments staging.Fragments) {
 			pieces = slices.DeleteFunc(
 				pieces,
 				func(staged piece) bool { return fragments.ReadAt(staged.dst, staged.offset) },
@@ -53,4 +73,50 @@ func (r *rangeRead) findStagedSource(extent *members.Extent, start, end int64) (
 		source = lookup.source
 	}
 	return source
+}
+
+// admitPieces fails the ranges of pieces unless it admits them. Background work has budgets of its own.
+func (r *rangeRead) admitPieces(ctx context.Context, pieces []piece) (release func(), isAdmitted bool) {
+	if protocol.IsBackground(ctx) {
+		return func() {}, true
+	}
+	release, err := r.client.admitCodedRead(ctx, r.set.ID)
+	if err != nil {
+		for _, refused := range pieces {
+			r.failRange(refused.rangeIndex, err)
+		}
+	}
+	return release, err == nil
+}
+
+// admitCodedRead waits for a slot of set and one of the node. Unless it fails, the caller must call release.
+func (c *ReadClient) admitCodedRead(ctx context.Context, set clustermap.SetID) (release func(), err error) {
+	stored, exists := c.setCodedReads.Load(set)
+	if !exists {
+		stored, _ = c.setCodedReads.LoadOrStore(set, semaphore.NewWeighted(maxCodedReads/2))
+	}
+	setReads := stored.(*semaphore.Weighted)
+	if err := acquireReadSlot(ctx, setReads); err != nil {
+		return nil, err
+	}
+	if err := acquireReadSlot(ctx, c.codedReads); err != nil {
+		setReads.Release(1)
+		return nil, err
+	}
+	return func() {
+		c.codedReads.Release(1)
+		setReads.Release(1)
+	}, nil
+}
+
+func acquireReadSlot(ctx context.Context, slots *semaphore.Weighted) error {
+	if slots.TryAcquire(1) {
+		return nil
+	}
+	waitContext, cancel := context.WithTimeout(ctx, codedReadTimeout)
+	defer cancel()
+	if slots.Acquire(waitContext, 1) == nil {
+		return nil
+	}
+	return cmp.Or(ctx.Err(), fmt.Errorf("%w: %w: too many staged or degraded reads are in progress", base.ErrUnavailable, rpc.ErrOverloaded))
 }
