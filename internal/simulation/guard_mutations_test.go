@@ -239,7 +239,7 @@ func listGuardGroups() []guardGroup {
 			{"a.check(a.batch.indexSpan(lower, upper))", ""},
 			{"r.check(r.batch.indexSpan(key, key))", ""},
 			{"r.check(r.batch.indexSpan(lower, upper))", ""},
-			{"b.db.NewBatch(), position-1", "b.db.NewBatch(), position"},
+			{"b.newUnindexedBatch(), position-1", "b.newUnindexedBatch(), position"},
 			{"joined.Apply(b.indexed, nil), joined.Apply(b.unindexed, nil)", "joined.Apply(b.unindexed, nil), joined.Apply(b.indexed, nil)"},
 			{"return position < l.forgottenPosition", "return false"},
 			{"t.spans.mayHaveWritten(afterPosition, prefix, key)", "false"},
