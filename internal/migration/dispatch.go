@@ -33,7 +33,7 @@ func (w *walk) moveToTarget(t *target) {
 		r.isOpened.Store(true)
 		var dispatch func() error
 		var copiedCount int64
-		if w.hasLargeBodies(r.Slots) {
+		if r.isInPositionOrder = w.hasLargeBodies(r.Slots); r.isInPositionOrder {
 			_ = scanSlots.Acquire(context.Background(), 1)
 			dispatch = func() error {
 				defer scanSlots.Release(1)

@@ -61,6 +61,8 @@ type slotRange struct {
 	target   *target
 	isBorder bool
 	batches  sync.WaitGroup
+	// isInPositionOrder is hasLargeBodies when its dispatch began.
+	isInPositionOrder bool
 	// precedingCount is the number of records in the earlier ranges of its target.
 	precedingCount int64
 	copies         *savedCopies // nil unless its bodies are copied ahead

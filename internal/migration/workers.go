@@ -54,8 +54,7 @@ func (w *walk) callWorker(a *attempt, call func(clustermap.NodeID) error) error 
 	if set == nil || clusterMap.GetSet(a.task.Target) == nil { // It is abandoned, so watchState ends the walk.
 		return errOwnershipChanged
 	}
-	if size.work.Bytes >= largeBodyBytes*size.work.Records &&
-		!w.workers.chooseSourceSide(computeSourceShare(clusterMap, set.ID, a.task.Target)) {
+	if w.workers.chooseTargetSide(clusterMap, a.task) {
 		set = clusterMap.GetSet(a.task.Target)
 	}
 	// Leaders are the busiest nodes that clients wait for.
@@ -119,6 +118,13 @@ func computeSourceShare(clusterMap *clustermap.Map, source, target clustermap.Se
 	coded := 1 + float64(targetPool.ParityShards)/float64(targetPool.DataShards)
 	// This solves (1 + share*coded) / sourceLinks = (coded + 1 - share) / targetLinks.
 	return min(max(((coded+1)*sourceLinks-targetLinks)/(coded*targetLinks+sourceLinks), 0), 1)
+}
+
+// chooseTargetSide reports whether a node of the target should run t. Small bodies stay with the
+// source's nodes, unless they lie among large ones: the source's links then limit their range.
+func (p *workerPool) chooseTargetSide(clusterMap *clustermap.Map, t *task) bool {
+	return (t.isInPositionOrder || t.size.work.Bytes >= largeBodyBytes*t.size.work.Records) &&
+		!p.chooseSourceSide(computeSourceShare(clusterMap, t.Source.Set, t.Target))
 }
 
 // chooseSourceSide returns true for sourceShare of its calls, evenly spaced.

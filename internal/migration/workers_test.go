@@ -63,6 +63,16 @@ func TestWorkersOfLargeBodiesUseTheSideWithFreeLinks(t *testing.T) {
 	}
 }
 
+func TestSmallBodiesAmongLargeOnesLeaveADrainingSourcesLinks(t *testing.T) {
+	clusterMap := buildPools(t, 5, 1)
+	clusterMap.Pools[0].State = clustermap.PoolDraining
+	small := newTestTask()
+	small.Source.Set, small.size.work.Records, small.size.work.Bytes = 1, 1000, 5_000_000
+	for _, small.isInPositionOrder = range []bool{false, true} {
+		require.Equal(t, small.isInPositionOrder, newWorkerPool().chooseTargetSide(clusterMap, small))
+	}
+}
+
 func TestSlowNodeGetsABatchWhenTheOthersHaveTwo(t *testing.T) {
 	pool, members := newWorkerPool(), []clustermap.Member{{Node: 1}, {Node: 2}}
 	for _, expected := range []clustermap.NodeID{2, 2, 1} {
