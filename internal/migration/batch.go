@@ -114,8 +114,17 @@ var scanBufferPool bufferpool.Pool
 func readBatch(
 	set *catalogserver.Set, fence catalog.Fence, after, through record.Key, hasSpace func(batchSize, recordSize) bool,
 ) (*batch, error) {
+	return readBatchInSteps(set, fence, after, through, hasSpace, func(time.Time) error { return nil })
+}
+
+// readBatchInSteps is readBatch that calls afterStep, without an iterator, with the start time of each step but the last.
+func readBatchInSteps(
+	set *catalogserver.Set, fence catalog.Fence, after, through record.Key, hasSpace func(batchSize, recordSize) bool,
+	afterStep func(startTime time.Time) error,
+) (_ *batch, err error) {
 	b := &batch{batchHeader: batchHeader{fence, false, record.PartitionSlots}, after: after, encoded: scanBufferPool.Get()[:0]}
-	err := set.ScanRecords(fence.Slots, after, func(key record.Key, value record.Value) bool {
+	var stepEndCount int64
+	visitRecord := func(key record.Key, value record.Value) bool {
 		if through != nil && bytes.Compare(key, through) > 0 {
 			return false
 		}
@@ -124,8 +133,16 @@ func readBatch(
 			return false
 		}
 		b.addRecord(key, value, size)
-		return true
-	})
+		return b.work.Records < stepEndCount
+	}
+	for cursor := after; err == nil; cursor = bytes.Clone(b.last) {
+		startTime := time.Now()
+		stepEndCount += recordsPerBatchScanStep
+		if err = set.ScanRecords(fence.Slots, cursor, visitRecord); err != nil || b.work.Records < stepEndCount {
+			break
+		}
+		err = afterStep(startTime)
+	}
 	scanBuffer := b.encoded
 	b.encoded = bytes.Clone(scanBuffer)
 	scanBufferPool.Put(scanBuffer)

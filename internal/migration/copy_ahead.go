@@ -119,9 +119,14 @@ func (w *walk) loadSavedCopies(r *slotRange) (hasCopies bool, err error) {
 // copyStage adds the bodies of the next stage, which follows the key after, to r.copies. It returns the stage's last key,
 // or nil for the last stage, during which it calls onLastDispatched. An error ends the walk.
 func (w *walk) copyStage(r *slotRange, after record.Key, stages *stagePlan, onLastDispatched func()) (through record.Key) {
+	if err := r.target.pacer.waitToStart(w.ctx, copyOfStage); err != nil {
+		w.cancel(err)
+	}
+	leadCount, isFirstStage := w.countRecordsThrough(r)-stages.remainingCount, stages.precedingCount == 0
 	recordCount, isLast := stages.takeStage()
 	meanBytes := w.set.CountBytes(r.Slots) / max(w.set.CountRecords(r.Slots), 1)
-	c := &copyCutter{walk: w, slotRange: r, uncutBytes: recordCount * meanBytes}
+	c := &copyCutter{walk: w, slotRange: r, isFirstStage: isFirstStage, uncutBytes: recordCount * meanBytes}
+	c.schedule = r.target.pacer.addSchedule(copyOfStage, recordCount, c.uncutBytes, leadCount)
 	finder := &referenceFinder{
 		walk: w, slotRange: r, after: after, limitBytes: w.getScanBytes(rangesPerTarget), appendReferences: appendSmallBodyReference,
 	}
@@ -146,6 +151,16 @@ func (w *walk) copyStage(r *slotRange, after record.Key, stages *stagePlan, onLa
 	return finder.through
 }
 
+// countRecordsThrough returns the number of records that are still to be moved in r and in the ranges before it.
+func (w *walk) countRecordsThrough(r *slotRange) (count int64) {
+	for _, other := range r.target.ranges[:slices.Index(r.target.ranges, r)+1] {
+		if !other.isFinished.Load() {
+			count += max(w.set.CountRecords(other.Slots)-other.failedCount.Load(), 0)
+		}
+	}
+	return count
+}
+
 // appendSmallBodyReference leaves out a body of several ranges, whose CRC no one read range could check.
 func appendSmallBodyReference(dst []reference, value record.Value, location record.Location) []reference {
 	if len(location) > 1 || location[0].Length == 0 || location[0].Length > maxCopiedAheadBytes || checkSourceRecord(value, location).isFailure() {
@@ -157,9 +172,11 @@ func appendSmallBodyReference(dst []reference, value record.Value, location reco
 // copyCutter divides the small bodies of a range into read ranges.
 type copyCutter struct {
 	*walk
-	slotRange  *slotRange
-	uncutBytes int64
-	copies     sync.WaitGroup
+	slotRange    *slotRange
+	uncutBytes   int64
+	copies       sync.WaitGroup
+	schedule     *copySchedule
+	isFirstStage bool // of its flow
 
 	// The next read range has the encoded references from first to last.
 	encoded     []byte
@@ -185,7 +202,7 @@ func (c *copyCutter) addReferences(references []reference) error {
 			}
 		}
 		if len(c.encoded) == 0 {
-			c.first, c.limit = next, c.chooseBatchLimit(c.slotRange.target, true).spreadEvenly(c.uncutBytes)
+			c.first, c.limit = next, c.chooseReadRangeLimit()
 			c.limit.records = maxCopiedAheadBodies
 		}
 		c.encoded = codec.AppendUvarint(codec.AppendUvarint(codec.AppendUvarint(c.encoded, next.Extent), next.Offset), next.Length)
@@ -196,6 +213,16 @@ func (c *copyCutter) addReferences(references []reference) error {
 	return nil
 }
 
+// chooseReadRangeLimit divides the first stage of a paced flow among several workers, because the log waits for
+// it, and the link of one would take seconds. Later read ranges are longer, since each costs the target's drives a sync.
+func (c *copyCutter) chooseReadRangeLimit() batchLimit {
+	limit := c.chooseBatchLimit(c.slotRange.target, true)
+	if c.isFirstStage && c.pacesCopies() {
+		limit.bytes = min(limit.bytes, minBatchBytes)
+	}
+	return limit.spreadEvenly(c.uncutBytes)
+}
+
 // startCopy returns when the pending read range is in flight.
 func (c *copyCutter) startCopy() error {
 	if len(c.encoded) == 0 {
@@ -203,7 +230,7 @@ func (c *copyCutter) startCopy() error {
 	}
 	r, encoded, count := c.slotRange, c.encoded, c.size.work.Records
 	slot := c.config.View.GetMap().HashSlot(c.first.key.Bucket(), c.first.key.ObjectKey())
-	t := &task{slotRange: r, isStream: true, size: batchSize{throttle.Work{Bytes: c.size.work.Bytes}, c.size.encodedBytes}}
+	t := &task{slotRange: r, isStream: true, schedule: c.schedule, size: batchSize{throttle.Work{Bytes: c.size.work.Bytes}, c.size.encodedBytes}}
 	c.encoded, c.size = make([]byte, 0, len(encoded)), batchSize{}
 	return c.startTask(&c.copies, t, func() error {
 		return c.runTask(t, func(a *attempt) error {
@@ -288,6 +315,9 @@ func (s *Service) handleCopyAhead(ctx context.Context, from clustermap.NodeID, e
 		return nil, err
 	}
 	w := &worker{Service: s, leader: from, attempt: request.attempt}
+	if err := w.reportActivity(ctx); err != nil { // The reply chooses the buffers.
+		return nil, err
+	}
 	c := w.newCopier(ctx, request.fence, request.getSlotGroup(request.slot), request.ranges, true)
 	// The extents stay open, and so cannot be dropped, until the saved copy references them.
 	defer c.writer.Close()

@@ -104,9 +104,10 @@ func (w *walk) dispatchFirstBatch(r *slotRange) (last record.Key, recordCount in
 
 // dispatchInKeyOrder returns when the records in (after, through] are in flight. A nil key is no bound, and saved may be nil.
 func (w *walk) dispatchInKeyOrder(r *slotRange, after, through record.Key, saved *savedCopies) error {
+	pauseScan := func(startTime time.Time) error { return r.target.pacer.pauseScan(w.ctx, startTime) }
 	for unreadCount := w.set.CountRecords(r.Slots); unreadCount > 0 && w.ctx.Err() == nil; {
 		limit := w.chooseBatchLimit(r.target, false)
-		b, err := readBatch(w.set, r.Fence, after, through, limit.hasSpace)
+		b, err := readBatchInSteps(w.set, r.Fence, after, through, limit.hasSpace, pauseScan)
 		if b == nil {
 			return err
 		}
@@ -186,7 +187,7 @@ func (w *walk) startScattered(r *slotRange, keys []record.Key, groupSlots int, p
 func (w *walk) startBatch(r *slotRange, b *batch, parts []readRangePart, saved *savedCopies) error {
 	t := &task{slotRange: r, batch: b}
 	if b != nil {
-		t.size = b.batchSize
+		t.size, t.isInKeyOrder = b.batchSize, !b.isScattered
 	}
 	if saved != nil { // Nearly all of its bodies are copied.
 		t.size.work.Bytes = t.size.encodedBytes
@@ -204,6 +205,7 @@ func (w *walk) startBatch(r *slotRange, b *batch, parts []readRangePart, saved *
 		defer w.metrics.recordsInFlight.Sub(float64(t.size.work.Records))
 		var failures []catalog.FailedSpan
 		err := w.runTask(t, func(a *attempt) (err error) {
+			defer r.target.pacer.interruptImports(&t.imports)
 			copies := saved.translateBatch(a.batch)
 			if !a.isRetry && copies.byteCount > 0 {
 				w.countSavedBytes(r, -copies.byteCount) // The attempt counts them from now on.

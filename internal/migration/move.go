@@ -82,6 +82,7 @@ func (s *Service) handleMoveBatch(ctx context.Context, from clustermap.NodeID, r
 		return nil, err
 	}
 	m := s.newMover(from, attempt, header, entries)
+	m.isPaced.Store(waiter.isPaced.Load())
 	if err := m.adoptCopies(extension.copies); err != nil {
 		return nil, err
 	}

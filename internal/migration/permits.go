@@ -13,7 +13,7 @@ import (
 	"github.com/poolstore/poolstore/internal/throttle"
 )
 
-// Without a fixed rate a permit only reports progress, so a worker asks only
+// Without a fixed rate or a copySchedule a permit only reports progress, so a worker asks only
 // after reportInterval, or for a step of at least minReportedBytes.
 const (
 	reportInterval   = 200 * time.Millisecond // A worker goes on for so long after an overload has begun.
@@ -28,12 +28,16 @@ type permitRequest struct {
 	// CommitRecords and CommitBytes describe an import. From the permit on, the removal counts its bodies.
 	CommitRecords int   `json:"CommitRecords"`
 	CommitBytes   int64 `json:"CommitBytes"`
+	// PendingRecords counts the records of a copied batch that await their import. It follows only a permit with IsPaced.
+	PendingRecords *int64 `json:"PendingRecords,omitempty"`
 }
 
 // permit is the reply. An older leader sends none.
 type permit struct {
 	// MayReadParity means that the leader repeats the copy of a body that does not match its CRC, without parity.
 	MayReadParity bool `json:"MayReadParity"`
+	// IsPaced asks for a request before each read, and for PendingRecords. It needs format version 6.
+	IsPaced bool `json:"IsPaced,omitempty"`
 }
 
 // handleRequestPermit returns when the throttle admits the work. Its error is also how a worker
@@ -57,6 +61,14 @@ func (s *Service) waitForPermit(request permitRequest) (permit, error) {
 	if a.task.isStream && request.CommitRecords > 0 {
 		a.task.target.leaveQueue(a.task)
 	}
+	if request.PendingRecords != nil {
+		a.task.target.pacer.recordImports(&a.task.imports, *request.PendingRecords)
+	}
+	if a.task.schedule != nil && request.Work.Bytes > 0 && request.CommitRecords == 0 {
+		if err := a.task.target.pacer.waitToRead(a.ctx, a.task.schedule, request.Work.Bytes); err != nil {
+			return permit{}, err
+		}
+	}
 	// The worker may not know of a pause. Permits that were given during one would all be used at its end.
 	for {
 		err := a.walk.gate.waitUntilResumed(a.ctx)
@@ -64,7 +76,10 @@ func (s *Service) waitForPermit(request permitRequest) (permit, error) {
 			err = a.walk.limiter.Wait(a.ctx, request.Work)
 		}
 		if err != nil || !a.walk.gate.isPaused() {
-			return permit{MayReadParity: a.task.isStream && !a.task.readsDataOnly.Load()}, err
+			return permit{
+				MayReadParity: a.task.isStream && !a.task.readsDataOnly.Load(),
+				IsPaced:       a.walk.isPaced(a.task),
+			}, err
 		}
 	}
 }
@@ -75,9 +90,10 @@ type worker struct {
 	leader  clustermap.NodeID
 	attempt uint64
 	// copiedBytes counts the bodies that are not yet being imported: a part when written, and the rest when verified.
-	copiedBytes   atomic.Int64
-	reportTime    atomic.Int64 // of the last permit, in Unix nanoseconds
-	mayReadParity atomic.Bool  // as in that permit
+	copiedBytes atomic.Int64
+	reportTime  atomic.Int64 // of the last permit, in Unix nanoseconds
+	// These are as in that permit.
+	mayReadParity, isPaced atomic.Bool
 }
 
 // requestPermit returns when the source's leader admits work, and migration is not paused.
@@ -97,9 +113,18 @@ func (w *worker) requestCommitPermit(ctx context.Context, size batchSize) error 
 	})
 }
 
+// reportPendingRecords tells a leader that paces the copies how many records of the batch await their import.
+func (w *worker) reportPendingRecords(ctx context.Context, recordCount int64) error {
+	if !w.isPaced.Load() {
+		return nil
+	}
+	return w.sendRequest(ctx, permitRequest{PendingRecords: &recordCount})
+}
+
 func (w *worker) sendRequest(ctx context.Context, request permitRequest) error {
 	now := time.Now().UnixNano()
-	if w.config.View.GetSettings().GetMigration().Throttle.BytesPerSecond == 0 && request.Work.Bytes+request.CommitBytes < minReportedBytes &&
+	isPacedStep := request.PendingRecords != nil || w.isPaced.Load() && request.Work.Bytes > 0 && request.CommitRecords == 0
+	if !isPacedStep && w.config.View.GetSettings().GetMigration().Throttle.BytesPerSecond == 0 && request.Work.Bytes+request.CommitBytes < minReportedBytes &&
 		time.Duration(now-w.reportTime.Load()).Abs() < reportInterval {
 		return context.Cause(ctx)
 	}
@@ -108,6 +133,7 @@ func (w *worker) sendRequest(ctx context.Context, request permitRequest) error {
 		request)
 	w.reportTime.Store(time.Now().UnixNano()) // While the leader withholds a permit, every other step asks too.
 	w.mayReadParity.Store(reply.MayReadParity)
+	w.isPaced.Store(reply.IsPaced)
 	return err
 }
 

@@ -92,6 +92,7 @@ func (f *fixture) findKeysByPosition(limitBytes int) (keys []string) {
 	w.ctx, w.cancel = context.WithCancelCause(f.t.Context())
 	defer w.cancel(nil)
 	r := &slotRange{Fence: catalog.Fence{Slots: record.GetPartition(0).Slots()}, target: newTarget(2)}
+	r.target.pacer = &copyPacer{}
 	finder := &referenceFinder{walk: w, slotRange: r, limitBytes: limitBytes, appendReferences: w.appendBodyReferences}
 	require.NoError(f.t, finder.visitReferences(func(references []reference) error {
 		for _, found := range references {

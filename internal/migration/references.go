@@ -278,7 +278,12 @@ func (f *referenceFinder) scanReferences(cursor reference) (found []reference, i
 		return !f.isListed[next.Extent] && compareReferences(*next, cursor) > 0 && (isLast || compareReferences(*next, bound) <= 0)
 	}
 	var recordCount int64
-	err = f.scanPartition(f.slotRange.Slots, f.after, nil, func(key record.Key, value record.Value) bool {
+	stepStart := time.Now()
+	pauseScan := func() error {
+		defer func() { stepStart = time.Now() }()
+		return f.slotRange.target.pacer.pauseScan(f.ctx, stepStart)
+	}
+	err = f.scanPartition(f.slotRange.Slots, f.after, pauseScan, func(key record.Key, value record.Value) bool {
 		if f.through != nil && bytes.Compare(key, f.through) > 0 {
 			return false
 		}

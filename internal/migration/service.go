@@ -95,6 +95,8 @@ type Config struct {
 	DriveCount int // of this node
 	// CountWaitingRuns describes this node's drive of a set. It may be nil.
 	CountWaitingRuns func(clustermap.SetID, admission.Class) (count int, isHardDisk bool)
+	// IsHardDisk reports whether that drive is known to be one. A drive with only small bodies may never be measured. It may be nil.
+	IsHardDisk func(clustermap.SetID) bool
 	// IsRunEnding reports whether this node has acknowledged the stop of a run. It may be nil.
 	IsRunEnding func(clustermap.RunID) bool
 	// DisablesReclaimer is for tests that need the deleted records of a source to stay.
@@ -137,6 +139,9 @@ func New(config Config) *Service {
 	}
 	if config.CountWaitingRuns == nil {
 		config.CountWaitingRuns = func(clustermap.SetID, admission.Class) (int, bool) { return 0, false }
+	}
+	if config.IsHardDisk == nil {
+		config.IsHardDisk = func(clustermap.SetID) bool { return false }
 	}
 	if config.Now == nil {
 		config.Now = time.Now

@@ -19,6 +19,7 @@ type target struct {
 	ranges []*slotRange
 	// Streams wait for the drives and other batches for the logs, so neither kind waits behind the other.
 	streams, batches taskQueue
+	pacer            *copyPacer
 
 	mutex           sync.Mutex
 	encodedBytes    int64
@@ -118,6 +119,11 @@ func (w *walk) startTask(group *sync.WaitGroup, next *task, run func() error) er
 	t, queue := next.target, next.getQueue()
 	queue.admission <- struct{}{}
 	defer func() { <-queue.admission }()
+	if next.isInKeyOrder {
+		if err := t.pacer.waitToStart(w.ctx, copyOfBatch); err != nil {
+			return err
+		}
+	}
 	for !w.tryAdmit(next) {
 		select {
 		case <-queue.released:
@@ -126,8 +132,16 @@ func (w *walk) startTask(group *sync.WaitGroup, next *task, run func() error) er
 			return context.Cause(w.ctx)
 		}
 	}
+	if next.isInKeyOrder {
+		leadCount := t.pacer.addBatch(&next.imports, next.size.work.Records)
+		schedule := t.pacer.addSchedule(copyOfBatch, next.size.work.Records, next.size.getBodyBytes(), leadCount)
+		if next.size.getBodyBytes() > 0 { // Otherwise it copies only the few bodies that were not copied ahead.
+			next.schedule = schedule
+		}
+	}
 	w.runInGroup(group, func() error {
 		defer t.releaseTask(next)
+		defer t.pacer.removeBatch(&next.imports)
 		return run()
 	})
 	return w.gate.waitUntilResumed(w.ctx) // the caller reads the next batch
@@ -139,7 +153,7 @@ func (w *walk) tryAdmit(next *task) bool {
 		return false
 	}
 	taskLimit := w.getTaskLimit(t, next.isStream)
-	if next.isStream && w.hasClients() {
+	if next.isStream && w.hasClients() && !w.isPaced(next) {
 		taskLimit = w.sourceQueue.limitFirstStreams(taskLimit, time.Since(w.startTime))
 	}
 	stepDuration := minBatchDuration // longer batches in key order wait only for the throttle, and need no overlap

@@ -25,6 +25,10 @@ type task struct {
 	*slotRange
 	size     batchSize // what it counts as in flight
 	isStream bool
+	// The flow's copyPacer counts the records of a batch in key order, and spaces the reads of a task that has a schedule.
+	isInKeyOrder bool
+	imports      importProgress
+	schedule     *copySchedule
 	// readsDataOnly is set after a body did not match its CRC, which wrong parity may have caused.
 	readsDataOnly atomic.Bool
 	// hasFailed takes size.work out of target.inFlight. It is guarded by target.mutex.

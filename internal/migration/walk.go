@@ -147,6 +147,7 @@ func (w *walk) addRanges(fences []catalog.Fence, states []catalog.SlotState) {
 	for _, fence := range joinRanges(fences, w.hasLargeBodies) {
 		if targets[fence.Target] == nil {
 			targets[fence.Target] = newTarget(fence.Target)
+			targets[fence.Target].pacer = w.newCopyPacer(targets[fence.Target])
 			w.targets = append(w.targets, targets[fence.Target])
 		}
 		r := &slotRange{Fence: fence, target: targets[fence.Target], isBorder: adjoinsOwnedSlot(fence.Slots, states)}

@@ -70,7 +70,7 @@ func (w *walk) callWorker(a *attempt, call func(clustermap.NodeID) error) error 
 	pauseCount, yieldTime := w.pauseCount.Load(), w.config.Throttle.GetMoveYieldTime()
 	err := call(node)
 	var secondsPerByte float64
-	if a.task.isStream && w.pauseCount.Load() == pauseCount && w.config.Throttle.GetMoveYieldTime() == yieldTime &&
+	if a.task.isStream && !w.isPaced(a.task) && w.pauseCount.Load() == pauseCount && w.config.Throttle.GetMoveYieldTime() == yieldTime &&
 		size.work.Bytes >= minBatchBytes/2 && math.IsInf(w.limiter.GetRate(), 1) {
 		secondsPerByte = time.Since(startTime).Seconds() / float64(size.work.Bytes)
 	}

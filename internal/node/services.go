@@ -131,7 +131,8 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	})
 	walker := migration.New(migration.Config{
 		Transport: transport, View: view, Catalog: s.Catalog.WalkClient, Extents: s.Extents, Throttle: s.Throttle, IsRunEnding: view.IsRunEnding,
-		Tiers: s.Tiers, CountWaitingRuns: s.ExtentServer.CountWaitingRuns, Limits: config.MigrationLimits, DisablesReclaimer: config.DisablesReclaimer,
+		Tiers: s.Tiers, CountWaitingRuns: s.ExtentServer.CountWaitingRuns, IsHardDisk: s.ExtentServer.IsHardDisk,
+		Limits: config.MigrationLimits, DisablesReclaimer: config.DisablesReclaimer,
 		DriveCount: len(config.Drives), Now: config.Now, Logger: logger, Registerer: registry,
 	})
 	s.Importer = importer.New(importer.Config{

@@ -58,6 +58,12 @@ func (s *Server) CountWaitingRuns(set clustermap.SetID, class admission.Class) (
 	return attached.scheduler.CountWaitingRuns(class), attached.scheduler.MayBeHardDisk()
 }
 
+// IsHardDisk reports whether the drive of set is attached, and has been measured as a hard disk.
+func (s *Server) IsHardDisk(set clustermap.SetID) bool {
+	scheduler := s.GetScheduler(set)
+	return scheduler != nil && scheduler.IsHardDisk()
+}
+
 // GetScheduler returns the scheduler of the drive of set, or nil if none is attached.
 func (s *Server) GetScheduler(set clustermap.SetID) *drive.Scheduler {
 	s.mutex.RLock()
