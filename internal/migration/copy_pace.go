@@ -31,6 +31,8 @@ const (
 	maxScanPause    = 10 * time.Millisecond
 	// recordsPerBatchScanStep take about half a millisecond.
 	recordsPerBatchScanStep = 1024
+	// minCopyBytesPerSecond bounds the time of a copy whose mean body is tiny, or much larger than that of its range.
+	minCopyBytesPerSecond = 1e6
 	// maxCopyLateness is the longest idle time that a copy makes up for.
 	maxCopyLateness = 10 * time.Millisecond
 )
@@ -40,6 +42,8 @@ type copyPacer struct {
 	// isEnabled reports whether the copies have to wait. getInitialRate returns records a second.
 	isEnabled      func() bool
 	getInitialRate func() float64
+	// getRunTime returns the age of the walk, without the time in which it has yielded to an overload.
+	getRunTime func() time.Duration
 
 	mutex sync.Mutex
 	// Of the records in the flow's batches in key order, pendingCount await their import, and importedCount no longer do.
@@ -64,7 +68,7 @@ const (
 type importMeter struct {
 	recordCount, seconds float64
 	totalDuration        time.Duration
-	updateTime           time.Time
+	runTime              time.Duration // the highest result of copyPacer.getRunTime
 }
 
 // copySchedule spaces the reads of a batch, or of all read ranges of a stage. Its fields are guarded by copyPacer.mutex.
@@ -86,7 +90,11 @@ type importProgress struct {
 }
 
 func (w *walk) newCopyPacer(t *target) *copyPacer {
+	initialYieldTime := w.config.Throttle.GetMoveYieldTime()
 	return &copyPacer{
+		getRunTime: func() time.Duration {
+			return time.Since(w.startTime) - (w.config.Throttle.GetMoveYieldTime() - initialYieldTime)
+		},
 		isEnabled:      w.pacesCopies,
 		getInitialRate: func() float64 { return float64(w.divideLimits(t, initialSourceImportRate, initialTargetImportRate)) },
 	}
@@ -162,13 +170,13 @@ func (p *copyPacer) setProgressLocked(progress *importProgress, next importProgr
 }
 
 func (p *copyPacer) advanceMeterLocked() {
-	m, now := &p.meter, time.Now()
-	if elapsed := now.Sub(m.updateTime); p.importingCount > 0 {
+	m, runTime := &p.meter, max(p.getRunTime(), p.meter.runTime)
+	if elapsed := runTime - m.runTime; p.importingCount > 0 {
 		decay := math.Exp(-elapsed.Seconds() / importRateDuration.Seconds())
 		m.recordCount, m.seconds = m.recordCount*decay, m.seconds*decay+(1-decay)*importRateDuration.Seconds()
 		m.totalDuration += elapsed
 	}
-	m.updateTime = now
+	m.runTime = runTime
 }
 
 // estimateRateLocked returns the records that the flow imports in a second while it has copied ones.
@@ -201,7 +209,7 @@ func (p *copyPacer) waitToRead(ctx context.Context, s *copySchedule, byteCount i
 		if leadCount := s.dueCount - p.importedCount; leadCount > 0 && s.unreadBytes > 0 && p.importingCount > 0 {
 			factor = min(max(float64(s.unreadBytes)/bytesPerRecord/float64(leadCount), minCopyRateFactor), factor)
 		}
-		bytesPerSecond := factor * importRate * bytesPerRecord
+		bytesPerSecond := max(factor*importRate*bytesPerRecord, minCopyBytesPerSecond)
 		s.debtBytes = max(s.debtBytes-bytesPerSecond*time.Since(s.updateTime).Seconds(), -bytesPerSecond*maxCopyLateness.Seconds())
 		if s.updateTime = time.Now(); s.debtBytes > 0 {
 			return s.debtBytes / bytesPerSecond

@@ -26,7 +26,11 @@ const (
 )
 
 func newTestPacer() *copyPacer {
-	return &copyPacer{isEnabled: func() bool { return true }, getInitialRate: func() float64 { return initialTargetImportRate }}
+	startTime := time.Now()
+	return &copyPacer{
+		isEnabled: func() bool { return true }, getInitialRate: func() float64 { return initialTargetImportRate },
+		getRunTime: func() time.Duration { return time.Since(startTime) },
+	}
 }
 
 // pacedFlow models a flow's window of batches, their workers, and a log that takes importRate records a second.
@@ -129,7 +133,7 @@ func TestStalledLogSlowsCopiesOnlyWhileItHasRecords(t *testing.T) {
 		p, progress := newTestPacer(), &importProgress{}
 		p.recordImports(progress, p.addBatch(progress, 10)+10)
 		time.Sleep(time.Minute)
-		require.InEpsilon(t, pacedBatchCount/(minCopyRateFactor*minImportRate), measureCopy(t, p, 1e9).Seconds(), 0.05)
+		require.InEpsilon(t, pacedBatchCount*pacedBodyBytes/minCopyBytesPerSecond, measureCopy(t, p, 1e9).Seconds(), 0.05)
 
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
@@ -142,6 +146,28 @@ func TestStalledLogSlowsCopiesOnlyWhileItHasRecords(t *testing.T) {
 		require.InEpsilon(t, 1.0*pacedBatchCount/(maxCopyRateFactor*initialTargetImportRate), measureCopy(t, p, 1e9).Seconds(), 0.05)
 		p.isEnabled = func() bool { return false }
 		require.Zero(t, measureCopy(t, p, 1e9))
+	})
+}
+
+func TestStageWithAMeanBodyOfZeroBytesIsCopied(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newTestPacer()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		schedule := p.addSchedule(copyOfStage, 40_000_000, 0, 0)
+		for range 40 {
+			require.NoError(t, p.waitToRead(ctx, schedule, pacedBufferBytes))
+		}
+	})
+}
+
+func TestYieldToAnOverloadDoesNotLowerTheImportRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, progress := newTestPacer(), &importProgress{}
+		p.getRunTime = func() time.Duration { return 0 }
+		p.recordImports(progress, p.addBatch(progress, 10)+10)
+		time.Sleep(time.Minute)
+		require.InEpsilon(t, 1.0*pacedBatchCount/(maxCopyRateFactor*initialTargetImportRate), measureCopy(t, p, 0).Seconds(), 0.05)
 	})
 }
 
