@@ -165,7 +165,7 @@ func (l *raftLoop) shutDown() {
 		l.group.Fail(fmt.Errorf("raft: %w", err))
 	}
 	l.updateLeader(&raft.SoftState{})
-	l.group.notifyReaders(l.group.readers.popAll(true), ErrNotLeader)
+	l.group.notifyReaders(l.group.readers.popAll(true).callbacks, ErrNotLeader)
 	l.publishStatus()
 }
 

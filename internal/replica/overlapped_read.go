@@ -19,7 +19,8 @@ type leaderSample struct {
 // sees every command of its scope that was committed before, and every command that a leader had applied.
 //
 // A leader reads while the barrier is in progress. If the barrier then succeeds in the same term, no other leader had
-// committed anything when the read began, so only this one's unapplied entries can be missing.
+// committed anything when the read began, so only this one's unapplied entries can be missing. If none of those
+// conflicts, the quorum's confirmation suffices, and the read does not wait for the applier, which a move keeps busy.
 //
 // The caller waits for the slowest of many groups. So up to maxUrgentReadRate times a second, the barrier
 // starts a round of heartbeats without waiting for other requests to share it.
@@ -28,22 +29,29 @@ func (g *Group) ReadDuringBarrier(ctx context.Context, read func() (scope []byte
 	if err != nil {
 		return cmp.Or(ctx.Err(), ErrNotLeader)
 	}
-	done, startTime := make(chan error, 1), time.Now()
-	g.queueBarrier(func(err error) {
-		urgentBarrierWaits.ObserveSince(startTime)
-		done <- err
-	}, true)
+	defer urgentBarrierWaits.ObserveSince(time.Now())
+	done, confirmed := make(chan error, 1), make(chan struct{})
+	g.queueBarrier(func(err error) { done <- err }, confirmed)
 	isCurrent := false
 	if sample.term != 0 {
 		scope, err := read()
 		isCurrent = err == nil && !slices.ContainsFunc(sample.unapplied, func(e *raftpb.Entry) bool { return g.hasConflict(scope, e) })
 	}
-	if err := awaitBarrier(ctx, done); err != nil {
-		return err
-	}
-	// A barrier of a later term takes a further iteration of the Raft loop, before which that term is published.
-	if isCurrent && g.published.Load().Term == sample.term {
-		return nil
+	for isApplied := false; !isApplied; {
+		select {
+		case <-confirmed:
+			confirmed = nil
+		case err := <-done:
+			if isApplied = true; err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		// A barrier of a later term takes a further iteration of the Raft loop, before which that term is published.
+		if isCurrent && g.published.Load().Term == sample.term {
+			return nil
+		}
 	}
 	_, err = read()
 	return err

@@ -45,3 +45,26 @@ func TestOverlappedReadIsRepeatedInALaterTerm(t *testing.T) {
 		require.Equal(t, 2, readCount)
 	})
 }
+
+func TestOverlappedReadWaitsForTheApplierOnlyAfterAConflict(t *testing.T) {
+	for scope, expectedErr := range map[string]error{"unapplied": context.DeadlineExceeded, "other": nil} {
+		runCluster(t, 3, 3, func(t *testing.T, c *testCluster) {
+			leader, resume := c.getReplica(c.findLeader()), make(chan struct{})
+			defer close(resume)
+			c.observeApply.Store(new(func([]Command) { <-resume }))
+			leader.ProposeAsync([]byte("unapplied"), func(any, error) {})
+			time.Sleep(5 * time.Millisecond)
+			ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+			defer cancel()
+			require.Equal(t, expectedErr, leader.ReadDuringBarrier(ctx, func() ([]byte, error) { return []byte(scope), nil }), scope)
+		})
+	}
+}
+
+func TestOverlappedReadFailsOnAnIsolatedLeader(t *testing.T) {
+	runCluster(t, 3, 3, func(t *testing.T, c *testCluster) {
+		leader := c.findLeader()
+		c.isolate(leader)
+		require.ErrorIs(t, c.getReplica(leader).passUrgentBarrier(t.Context()), ErrNotLeader)
+	})
+}

@@ -108,7 +108,7 @@ func (l *raftLoop) advanceProposals() time.Time {
 		leadership.clientIndex = batch.index
 		proposalWaits.ObserveSince(batch.queueTime)
 		if len(readers) > 0 {
-			l.reads.batches = append(l.reads.batches, readBatch{readers, batch.index, l.now.Add(readTimeout)})
+			l.reads.batches = append(l.reads.batches, readBatch{callbacks: readers, index: batch.index, deadline: l.now.Add(readTimeout)})
 		}
 	}
 	return time.Time{}

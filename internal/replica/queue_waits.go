@@ -10,5 +10,5 @@ var (
 	logSyncWaits  = queuewait.NewQueue("raft_log_sync")
 )
 
-// urgentBarrierWaits has the barriers of ReadDuringBarrier, which only listings use.
+// urgentBarrierWaits has the calls of ReadDuringBarrier, which only listings use.
 var urgentBarrierWaits = queuewait.NewQueue("list_barrier")

@@ -20,15 +20,18 @@ type readerQueue struct {
 	mutex     sync.Mutex
 	closed    bool
 	callbacks []func(error)
-	isUrgent  bool // one of callbacks is from ReadDuringBarrier
+	// confirmations has a channel for each of callbacks that is from ReadDuringBarrier; see readBatch.
+	confirmations []chan<- struct{}
 }
 
-// push returns the new length of the queue, or zero if the queue is closed.
-func (q *readerQueue) push(done func(error), isUrgent bool) int {
+// push returns the new length of the queue, or zero if the queue is closed. confirmed may be nil.
+func (q *readerQueue) push(done func(error), confirmed chan<- struct{}) int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if !q.closed {
-		q.callbacks, q.isUrgent = append(q.callbacks, done), q.isUrgent || isUrgent
+		if q.callbacks = append(q.callbacks, done); confirmed != nil {
+			q.confirmations = append(q.confirmations, confirmed)
+		}
 	}
 	return len(q.callbacks)
 }
@@ -42,15 +45,15 @@ func (q *readerQueue) isEmpty() bool {
 func (q *readerQueue) hasUrgentBarrier() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.isUrgent
+	return len(q.confirmations) > 0
 }
 
-func (q *readerQueue) popAll(closeQueue bool) []func(error) {
+func (q *readerQueue) popAll(closeQueue bool) readBatch {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	callbacks := q.callbacks
-	q.callbacks, q.closed, q.isUrgent = nil, closeQueue, false
-	return callbacks
+	batch := readBatch{callbacks: q.callbacks, confirmations: q.confirmations}
+	q.callbacks, q.confirmations, q.closed = nil, nil, closeQueue
+	return batch
 }
 
 // readBatch is the barriers that share one read index.
@@ -58,6 +61,8 @@ type readBatch struct {
 	callbacks []func(error)
 	index     uint64 // zero until a quorum has confirmed the leader
 	deadline  time.Time
+	// confirmations are closed if heartbeats confirm that this replica leads. It may not have applied index then.
+	confirmations []chan<- struct{}
 }
 
 type readState struct {
@@ -73,7 +78,7 @@ func (r *readState) hasUnconfirmedBatch() bool {
 // that was committed before the call. It works on followers too, and relies on no clock.
 func (g *Group) ReadBarrier(ctx context.Context) error {
 	done := make(chan error, 1)
-	g.queueBarrier(func(err error) { done <- err }, false)
+	g.queueBarrier(func(err error) { done <- err }, nil)
 	return awaitBarrier(ctx, done)
 }
 
@@ -89,13 +94,14 @@ func awaitBarrier(ctx context.Context, done <-chan error) error {
 // ReadBarrierAsync is ReadBarrier with a callback, which is called exactly once.
 // The callbacks of a batch run on goroutines of their own, so they may
 // read the state machine. Close waits for them.
-func (g *Group) ReadBarrierAsync(done func(err error)) { g.queueBarrier(done, false) }
+func (g *Group) ReadBarrierAsync(done func(err error)) { g.queueBarrier(done, nil) }
 
-func (g *Group) queueBarrier(done func(err error), isUrgent bool) {
-	switch length := g.readers.push(done, isUrgent); {
+// queueBarrier queues an urgent barrier unless confirmed is nil.
+func (g *Group) queueBarrier(done func(err error), confirmed chan<- struct{}) {
+	switch length := g.readers.push(done, confirmed); {
 	case length == 0:
 		done(ErrNotLeader)
-	case length == 1 || isUrgent:
+	case length == 1 || confirmed != nil:
 		g.events.wakeConsumer()
 	}
 }
@@ -110,6 +116,12 @@ func (l *raftLoop) confirmRead(state raft.ReadState) {
 			r.batches[len(r.batches)-1].index = max(state.Index, l.leadership.firstIndex)
 		} else {
 			l.group.applier.tasks.wakeConsumer()
+		}
+		if batch := &r.batches[len(r.batches)-1]; l.getRole() == RoleLeader {
+			for _, confirmed := range batch.confirmations {
+				close(confirmed)
+			}
+			batch.confirmations = nil
 		}
 		l.completeReads()
 	}
@@ -143,7 +155,7 @@ func (l *raftLoop) takeReadersForEntry() []func(error) {
 		return nil
 	}
 	l.pacing.entryBatchCount++
-	return l.group.readers.popAll(false)
+	return l.group.readers.popAll(false).callbacks
 }
 
 // advanceReads completes the barriers that are satisfied and requests a read index for the queued ones.
@@ -152,7 +164,7 @@ func (l *raftLoop) advanceReads() time.Time {
 	l.completeReads()
 	if !r.hasUnconfirmedBatch() && !queue.isEmpty() {
 		if l.leaderID == 0 {
-			l.group.notifyReaders(queue.popAll(false), ErrNotLeader)
+			l.group.notifyReaders(queue.popAll(false).callbacks, ErrNotLeader)
 			return time.Time{}
 		}
 		dueTime := l.pacing.getReadDueTime(l.now)
@@ -162,10 +174,11 @@ func (l *raftLoop) advanceReads() time.Time {
 		if l.now.Before(dueTime) && (!queue.hasUrgentBarrier() || !l.pacing.admitUrgentRead(l.now)) {
 			return dueTime
 		}
-		callbacks := queue.popAll(false)
-		r.batches = append(r.batches, readBatch{callbacks: callbacks, deadline: l.now.Add(readTimeout)})
+		batch := queue.popAll(false)
+		batch.deadline = l.now.Add(readTimeout)
+		r.batches = append(r.batches, batch)
 		l.group.host.starvation.requestSample()
-		l.pacing.recordReadRound(l.now, len(callbacks))
+		l.pacing.recordReadRound(l.now, len(batch.callbacks))
 		r.sequence++
 		l.requestReadIndex(codec.AppendUint64(nil, r.sequence))
 	}

@@ -29,7 +29,8 @@ func isInvisibleToListings(op catalog.Opcode) bool {
 	case catalog.OpImportRecords, catalog.OpImportCompressedRecords, catalog.OpRemove, catalog.OpRemoveWithSequence,
 		catalog.OpSaveSegment, catalog.OpDropSegments, catalog.OpPurgeTombstones, catalog.OpCancelRequest,
 		catalog.OpOpenExtent, catalog.OpCloseExtent, catalog.OpDropExtents, catalog.OpRelocate, catalog.OpMergeRetries,
-		catalog.OpPurgeRetries, catalog.OpRemoveUnread, catalog.OpFinishOutbox, catalog.OpPurgeListedTombstones:
+		catalog.OpPurgeRetries, catalog.OpRemoveUnread, catalog.OpFinishOutbox, catalog.OpPurgeListedTombstones,
+		catalog.OpSaveCopy, catalog.OpDropCopies:
 		return true
 	}
 	return false
