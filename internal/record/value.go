@@ -286,7 +286,17 @@ func matchesDigest(header, section []byte) bool {
 // WithOwnerFields returns a copy of an intact, live value with the fields that the owner decides
 // when it creates the record. It is equivalent to decoding, setting them and encoding.
 func (v Value) WithOwnerFields(slot clustermap.Slot, modTime int64, isNull bool, location Location) Value {
-	v = v.WithLocation(location)
+	return v.WithLocation(location).setOwnerFields(slot, modTime, isNull)
+}
+
+// AppendWithOwnerFields is WithOwnerFields for a copy at the end of arena.
+func (v Value) AppendWithOwnerFields(arena []byte, slot clustermap.Slot, modTime int64, isNull bool, location Location) ([]byte, Value) {
+	arena, v = v.RelocateInto(arena, location)
+	return arena, v.setOwnerFields(slot, modTime, isNull)
+}
+
+// setOwnerFields changes v in place.
+func (v Value) setOwnerFields(slot clustermap.Slot, modTime int64, isNull bool) Value {
 	v.data[1] = v.data[1]&^flagNull | selectFlag(isNull, flagNull)
 	binary.BigEndian.PutUint16(v.data[2:], uint16(slot))
 	binary.BigEndian.PutUint64(v.getImmutableSection()[digestBytes:], uint64(modTime))

@@ -60,6 +60,8 @@ type keyContext struct {
 	slotState     *catalog.SlotState
 	sourceRecords sourceRecords
 	writes        []stagedWrite
+	// writeArena has the keys and values of the new versions among writes. The next operation overwrites it.
+	writeArena []byte
 
 	// extraPositions is how many positions after that of sequence the operation has used, and the log skips.
 	extraPositions int
@@ -191,7 +193,7 @@ func (a *applyContext) applyKeyWrite(op operation, r *codec.Reader) ([]byte, err
 	k := &a.key
 	*k = keyContext{
 		Target: header.Target, slot: header.Slot, now: a.advanceTime(now), location: location, writes: k.writes[:0],
-		formatVersion: a.formatVersion, origin: origin,
+		formatVersion: a.formatVersion, origin: origin, writeArena: k.writeArena[:0],
 	}
 	if err := k.bind(&a.reader, &header, op, a.position, &carried); err != nil {
 		return nil, err

@@ -3,6 +3,7 @@ package statemachine
 import (
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -79,6 +80,9 @@ func (s *Store) NeedsDryRun(q *KeyOperation, oldestEpoch clustermap.Epoch) bool 
 	return len(slot.Sources) > 0 && oldestEpoch < slot.Epoch
 }
 
+// keyContextPool saves each evaluation its largest allocation. Its items are zero, except for an empty writeArena.
+var keyContextPool = sync.Pool{New: func() any { return new(keyContext) }}
+
 // Evaluate runs the operation on the locally applied state and discards its writes.
 // isCurrent says that a read barrier has passed, and that the state holds all that the sources had removed.
 func (s *Store) Evaluate(q *KeyOperation, now int64, isCurrent bool) (KeyOutcome, error) {
@@ -87,7 +91,12 @@ func (s *Store) Evaluate(q *KeyOperation, now int64, isCurrent bool) (KeyOutcome
 	if run == nil {
 		run = operation.keyWrite.apply
 	}
-	k := &keyContext{Target: q.Header.Target, slot: q.Header.Slot, now: now, location: q.Location, formatVersion: s.GetFormatVersion()}
+	k := keyContextPool.Get().(*keyContext)
+	defer func() {
+		*k = keyContext{writeArena: k.writeArena[:0]}
+		keyContextPool.Put(k)
+	}()
+	k.Target, k.slot, k.now, k.location, k.formatVersion = q.Header.Target, q.Header.Slot, now, q.Location, s.GetFormatVersion()
 	// Neither the deleted ranges nor the position may be newer than the view.
 	abandonmentEpoch := s.GetAbandonmentEpoch()
 	k.deletedRanges = s.readerDeletedRanges.get(k.getVersionPrefix(), abandonmentEpoch)

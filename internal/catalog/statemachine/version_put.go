@@ -3,6 +3,7 @@ package statemachine
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -62,9 +63,11 @@ func (k *keyContext) insertEncodedVersion(
 			return catalog.WriteResult{}, err
 		}
 	}
-	k.writes = append(k.writes, stagedWrite{
-		key: k.encodeKey(record.KindVersion, k.sequence), value: value.WithOwnerFields(k.slot, k.now, isNull, location),
-	})
+	identity, keyStart := k.getIdentity(record.KindVersion, k.sequence), len(k.writeArena)
+	k.writeArena = identity.AppendKey(k.writeArena)
+	write := stagedWrite{key: slices.Clip(k.writeArena[keyStart:])}
+	k.writeArena, write.value = value.AppendWithOwnerFields(k.writeArena, k.slot, k.now, isNull, location)
+	k.writes = append(k.writes, write)
 	return catalog.WriteResult{
 		Sequence: k.sequence, Null: isNull, Marker: value.IsMarker(), ModTime: k.now, Versioning: k.bucket.Versioning,
 	}, nil
