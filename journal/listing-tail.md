@@ -82,3 +82,9 @@ A marker or tombstone now extends the page by one row, and a source's margin is 
 | `ListObjectVersions` | 17 | 0 |
 
 On real processes, 29 of 117 pages had needed one in that shape. With 8 to 12 sets it was 23 of 970, against none of 158 at rest; the margin of those sets does not change. The page of a pool's only set is an eighth longer during a move.
+
+## The wait for the applier
+
+A leader scanned during its barrier, but then waited until its applier had reached the read index, although it returned the first scan anyway. During a move that is a wait for imports or removals, up to 1.6 ms for each round
+of the log and longer on a starved machine, and a page pays the longest of all sets. A page without a conflict now needs only the quorum's confirmation. A barrier that rides on a log entry still waits.
+`TestOverlappedReadWaitsForTheApplierOnlyAfterAConflict` blocks the applier. Saving or dropping a copy also counted as a conflict, and caused a second scan. Another model read the change, and found no fault.
