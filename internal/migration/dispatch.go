@@ -67,6 +67,7 @@ func (w *walk) moveToTarget(t *target) {
 			if err := dispatch(); err != nil {
 				w.cancel(err)
 			}
+			t.dispatchedRangeCount.Add(1)
 			openSlots.Release(1)
 			if r.batches.Wait(); w.ctx.Err() != nil {
 				return nil

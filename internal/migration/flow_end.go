@@ -27,7 +27,7 @@ func (w *walk) runFlow(t *target) {
 
 func (w *walk) expediteFlowEnd(ctx context.Context, t *target) {
 	for callCount := 0; callCount < maxFlowEndCalls && wait.Sleep(ctx, flowEndInterval) == nil; {
-		if w.hasStartedLastCommits(t) {
+		if t.hasStartedLastCommits() {
 			callCount++
 			w.set.ExpediteArchive()
 			_ = w.config.Catalog.ExpediteArchive(ctx, t.id) // The removals report a target that does not answer.
@@ -35,10 +35,10 @@ func (w *walk) expediteFlowEnd(ctx context.Context, t *target) {
 	}
 }
 
-// hasStartedLastCommits reports whether every remaining record for t is in flight, and no stream still copies.
-func (w *walk) hasStartedLastCommits(t *target) bool {
-	remainingCount := w.measureRemainingWork(t).Records
+// hasStartedLastCommits reports whether every range of t is dispatched, and no stream still copies.
+// The records of divided bodies may not be in flight yet: they follow the removals of their last read ranges.
+func (t *target) hasStartedLastCommits() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return remainingCount <= t.inFlight.Records && t.streams.taskCount == 0
+	return int(t.dispatchedRangeCount.Load()) == len(t.ranges) && t.streams.taskCount == 0
 }

@@ -171,16 +171,20 @@ func (s *Service) RunSet(ctx context.Context, set *catalogserver.Set) {
 		loops.Go(func() { s.runReclaimer(ctx, set) })
 	}
 	loops.Go(func() { s.config.Throttle.FollowPriority(ctx, set.ID(), set.SetMovePriority) })
-	for ctx.Err() == nil {
+	for failedRun := clustermap.RunID(0); ctx.Err() == nil; {
 		changed, delay := set.StateChanged(), reclaimInterval
 		if run := set.GetRun(); run != 0 && s.config.IsRunEnding(run) {
 			delay = walkRestartDelay // the stop may yet be refused
 		} else if run != 0 && s.gate.forSet(set).isPaused() {
 			delay = walkRestartDelay
 		} else if run != 0 && !set.GetWalkReport().Finished {
+			if run != failedRun { // A walk first waits for the archive. One that keeps failing is left to the archive's pace.
+				set.ExpediteArchive()
+			}
+			failedRun = 0
 			if err := s.runWalk(ctx, set, run); err != nil {
 				s.config.Logger.Info("walk was interrupted", "set", set.ID(), "run", run, "cause", err)
-				delay = walkRestartDelay
+				delay, failedRun = walkRestartDelay, run
 			}
 		}
 		select {

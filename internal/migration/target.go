@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -20,6 +21,8 @@ type target struct {
 	// Streams wait for the drives and other batches for the logs, so neither kind waits behind the other.
 	streams, batches taskQueue
 	pacer            *copyPacer
+	// dispatchedRangeCount counts the ranges whose dispatch has ended.
+	dispatchedRangeCount atomic.Int64
 
 	mutex           sync.Mutex
 	encodedBytes    int64
