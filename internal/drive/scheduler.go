@@ -303,7 +303,11 @@ func (s *Scheduler) accountElapsedTime() {
 		s.device.postponeCachedWrites(previous, elapsed)
 	}
 	var totalShare float64
+	// Runs that began before the drive counted as a hard disk are active without being exclusive.
 	var totalUsedTime time.Duration
+	if s.clientCount == 0 && s.backgroundCount > 0 {
+		totalUsedTime = elapsed
+	}
 	for class := admission.ClassClient + 1; class < admission.ClassCount; class++ {
 		isExclusive := s.exclusive != nil && s.exclusive.class == class
 		if !isExclusive && len(s.waiting[class]) == 0 {
@@ -311,7 +315,7 @@ func (s *Scheduler) accountElapsedTime() {
 		}
 		var usedTime time.Duration
 		if isExclusive && s.clientCount == 0 {
-			usedTime, totalUsedTime = elapsed, elapsed
+			usedTime = elapsed
 			s.usedTimes[class] += elapsed
 			s.exclusive.usedTime += elapsed
 		}
