@@ -171,7 +171,7 @@ func (w *walk) tryAdmit(next *task) bool {
 		w.limiter.EstimateDuration(t.inFlight) >= durationLimit {
 		return false
 	}
-	if next.isStream && !w.sourceQueue.tryStartStream(queue.taskCount == 0) {
+	if next.isStream && !w.sourceQueue.tryStartStream(t.id, queue.taskCount, t.sourceShare) {
 		return false
 	}
 	queue.taskCount++
