@@ -8,8 +8,8 @@ import (
 	"github.com/poolstore/poolstore/internal/record"
 )
 
-// ErrUnknownMarker means that ListRequest.AfterVersion is a null or imported version that does not exist.
-var ErrUnknownMarker = errors.New("version-id-marker names a null or imported version that does not exist; continue from NextVersionIdMarker")
+// ErrUnknownMarker means that ListRequest.AfterVersion is a deleted version whose position is unknown.
+var ErrUnknownMarker = errors.New("version-id-marker names a deleted version whose position is unknown, such as a null or imported one; continue from NextVersionIdMarker")
 
 // ListMode selects what a listing returns.
 type ListMode uint8
@@ -33,6 +33,8 @@ type ListRequest struct {
 	AfterKey string
 	// AfterVersion, unless zero, starts the page after that version or upload of AfterKey.
 	AfterVersion Selector
+	// IsAfterVersionID means that AfterVersion comes from a version's ID, which need not have the version's last position.
+	IsAfterVersionID bool
 	// MaxEntries limits the entries and common prefixes together. Zero gives an empty page.
 	MaxEntries int
 	// Deadline, unless zero, ends a page that is still not full, even an empty one. Any number

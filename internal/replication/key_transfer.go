@@ -47,6 +47,10 @@ type keyTransfer struct {
 
 // sendChanges returns the error of each of changes.
 func (s *Service) sendChanges(id keyWorkerID, bucketName string, w *keyWorker, changes []keyChange) []error {
+	if bucket := s.config.Agent.GetSettings().GetBucket(bucketName); bucket != nil && bucket.ID == id.bucket &&
+		bucket.Replication != nil && bucket.Replication.Role == clustermap.RoleReplica {
+		return s.quarantineDeletes(id.term, bucket, id.key, changes)
+	}
 	errs := make([]error, len(changes))
 	t, err := s.newKeyTransfer(id, bucketName, w)
 	var byType [catalog.ChangeResync + 1][]int

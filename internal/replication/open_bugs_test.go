@@ -2,9 +2,13 @@ package replication_test
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -21,29 +25,88 @@ func undoDelete(east, west *site, path string, versionCount int) {
 	west.requireMirrored(bucketName, versionCount)
 }
 
-func TestKnownIssueForcedPromotionUndoesAnUnreplicatedDelete(t *testing.T) {
+func TestFormerPrimaryQuarantinesItsUnreplicatedDeletes(t *testing.T) {
 	runWithReplica(t, []int{3}, func(t *testing.T, east, west *site) {
-		undoDelete(east, west, east.putVersion("key", "body"), 1)
-		var violation error
-		if len(east.listVersions(bucketName)) > 0 && len(east.getStatus(bucketName).Quarantines) == 0 {
-			violation = errors.New("the deleted version has returned, and no quarantine records its delete")
+		version, replicated := east.putVersion("key", "body"), east.putVersion("replicated", "body")
+		markerID := east.requireSuccess(http.MethodDelete, bucketPath+"/hidden", "").Header().Get("X-Amz-Version-Id")
+		east.requireSuccess(http.MethodDelete, replicated, "")
+		east.waitUntilSynchronized(bucketName)
+		setPartition(true, east, west)
+		east.requireSuccess(http.MethodDelete, version, "")
+		east.requireSuccess(http.MethodDelete, bucketPath+"/hidden?versionId="+markerID, "")
+		unreplicated := east.putVersion("key", "only at east")
+		west.requirePromotion(true)
+		setPartition(false, east, west)
+		west.requireMirrored(bucketName, 2)
+
+		quarantines := east.getStatus(bucketName).Quarantines
+		require.Len(t, quarantines, 2)
+		require.Equal(t, "only at east", east.requireSuccess(http.MethodGet, "/"+east.openQuarantine()+"/key", "").Body.String())
+		require.Contains(t, quarantines[1], "-undone-delete-")
+		require.Equal(t, http.StatusForbidden, east.sendRequest(http.MethodGet, "/"+quarantines[1]+"?versions", "").Code)
+		east.requireSuccess(http.MethodDelete, "/"+quarantines[1]+"?policy", "")
+		page := east.requireSuccess(http.MethodGet, "/"+quarantines[1]+"?versions", "").Body.String()
+		require.NotContains(t, page, getVersionID(unreplicated))
+		var listed []string
+		for _, match := range regexp.MustCompile(`<DeleteMarker><Key>(.*?)</Key><VersionId>(.*?)<`).FindAllStringSubmatch(page, -1) {
+			listed = append(listed, bucketPath+"/"+match[1]+"?versionId="+match[2])
 		}
-		knownissue.ExpectFailure(t, "bug-replica-drops-what-only-it-has.md", violation)
+		require.Equal(t, []string{bucketPath + "/hidden?versionId=" + markerID, version}, listed)
+
+		for _, path := range listed { // the manual's procedure
+			west.requireSuccess(http.MethodDelete, path, "")
+		}
+		west.requireMirrored(bucketName, 0)
 	})
 }
 
-func TestKnownIssueIDOfAReorderedAndDeletedVersionSkipsOlderOnesAsAMarker(t *testing.T) {
+func TestKnownIssueLoserOfTwoForcedPromotionsListsNoUndoneDelete(t *testing.T) {
 	runWithReplica(t, []int{3}, func(t *testing.T, east, west *site) {
-		oldest, newest := east.putVersion("key", "oldest"), east.putVersion("key", "newest")
-		undoDelete(east, west, oldest, 2)
-		west.requireSuccess(http.MethodDelete, newest, "")
-		west.requireMirrored(bucketName, 1)
-		require.Len(t, east.listVersions(bucketName), 1)
+		version := east.putVersion("key", "body")
+		east.waitUntilSynchronized(bucketName)
+		setPartition(true, east, west)
+		west.requirePromotion(true)
+		west.requireSuccess(http.MethodDelete, version, "")
+		time.Sleep(time.Minute)
+		east.requirePromotion(true)
+		setPartition(false, east, west)
+		east.requireMirrored(bucketName, 1)
 		var violation error
-		page := east.requireSuccess(http.MethodGet, bucketPath+"?versions&key-marker=key&version-id-marker="+getVersionID(newest), "").Body.String()
-		if !strings.Contains(page, "<Version>") {
-			violation = errors.New("the listing omits the older version")
+		if len(west.getStatus(bucketName).Quarantines) == 0 {
+			violation = errors.New("the deleted version has returned, and no quarantine records its delete")
 		}
-		knownissue.ExpectFailure(t, "bug-order-after-a-failback.md", violation)
+		knownissue.ExpectFailure(t, "bug-forced-promotion-undoes-deletes.md", violation)
+	})
+}
+
+func TestIDOfAReorderedAndDeletedVersionSkipsNoOlderOneAsAMarker(t *testing.T) {
+	runWithReplica(t, []int{3}, func(t *testing.T, east, west *site) {
+		listAfter := func(key, marker string) *httptest.ResponseRecorder {
+			return east.sendRequest(http.MethodGet, bucketPath+"?versions&prefix="+key+"&key-marker="+key+"&version-id-marker="+marker, "")
+		}
+		getNextMarker := func(key string, entryCount int) string {
+			page := east.requireSuccess(http.MethodGet, fmt.Sprint(bucketPath, "?versions&prefix=", key, "&max-keys=", entryCount), "").Body.String()
+			return regexp.MustCompile(`<NextVersionIdMarker>(.*?)<`).FindStringSubmatch(page)[1]
+		}
+		oldest, newest := east.putVersion("key", "oldest"), east.putVersion("key", "newest")
+		ordered := []string{east.putVersion("ordered", "0"), east.putVersion("ordered", "1"), east.putVersion("ordered", "2")}
+		mixed := []string{east.putVersion("mixed", "0"), east.putVersion("mixed", "1")}
+		undoDelete(east, west, oldest, 7)
+		west.putVersion("mixed", "2")
+		west.requireMirrored(bucketName, 8)
+		reorderedMarker, mixedMarker := getNextMarker("key", 1), getNextMarker("mixed", 2)
+		for _, path := range []string{newest, ordered[1], mixed[1]} {
+			west.requireSuccess(http.MethodDelete, path, "")
+		}
+		west.requireMirrored(bucketName, 5)
+
+		response := listAfter("key", getVersionID(newest))
+		require.Equal(t, http.StatusBadRequest, response.Code, response.Body.String())
+		for expected, response := range map[string]*httptest.ResponseRecorder{
+			oldest: listAfter("key", reorderedMarker), mixed[0]: listAfter("mixed", mixedMarker), ordered[0]: listAfter("ordered", getVersionID(ordered[1])),
+		} {
+			require.Contains(t, response.Body.String(), "<VersionId>"+getVersionID(expected))
+			require.Equal(t, 1, strings.Count(response.Body.String(), "<Version>"))
+		}
 	})
 }

@@ -24,6 +24,9 @@ import (
 // A quarantine is an ordinary bucket at the replica's site, so S3 lists and reads it, and moves and repair need nothing for it.
 // It is the replica of no site: it takes no writes until its replication configuration is deleted.
 
+// A link can have one quarantine of each kind. The infixes of their names have at most 13 bytes.
+const versionsQuarantineInfix, deletesQuarantineInfix = "quarantine", "undone-delete"
+
 // quarantinePolicy denies everything to everyone, until an administrator replaces or deletes it.
 const quarantinePolicy = `{"Version": "2012-10-17", "Statement": [{"Sid": "Quarantine", "Effect": "Deny", "Principal": "*", "Action": "s3:*",
   "Resource": ["arn:aws:s3:::%[1]s", "arn:aws:s3:::%[1]s/*"]}]}`
@@ -114,7 +117,7 @@ func (s *Service) moveToQuarantine(ctx context.Context, request *quarantineReque
 // copyToQuarantine keeps an earlier copy, whose tags and lock the primary's messages may have replaced in version since.
 // Of a damaged body, it copies the record and the readable ranges.
 func (s *Service) copyToQuarantine(ctx context.Context, bucket *clustermap.Bucket, version *catalog.Version) error {
-	quarantine, err := s.ensureQuarantine(ctx, bucket)
+	quarantine, err := s.ensureQuarantine(ctx, bucket, versionsQuarantineInfix)
 	if err != nil {
 		return err
 	}
@@ -203,7 +206,7 @@ func (s *Service) measureReadableRange(ctx context.Context, version *catalog.Ver
 }
 
 func (s *Service) storeSalvagedRange(ctx context.Context, bucket *clustermap.Bucket, version *catalog.Version, offset int64, piece *catalog.Version) error {
-	quarantine, err := s.ensureQuarantine(ctx, bucket)
+	quarantine, err := s.ensureQuarantine(ctx, bucket, versionsQuarantineInfix)
 	if err != nil {
 		return err
 	}
@@ -218,11 +221,11 @@ func (s *Service) storeSalvagedRange(ctx context.Context, bucket *clustermap.Buc
 	return cmp.Or(err, body.Close())
 }
 
-// ensureQuarantine returns the quarantine of the bucket's present link. It creates that if it does not exist.
-func (s *Service) ensureQuarantine(ctx context.Context, bucket *clustermap.Bucket) (*clustermap.Bucket, error) {
+// ensureQuarantine returns the quarantine of the bucket's present link whose name has infix. It creates that if it does not exist.
+func (s *Service) ensureQuarantine(ctx context.Context, bucket *clustermap.Bucket, infix string) (*clustermap.Bucket, error) {
 	const maxPrefixBytes = 40 // of the 63 that a bucket's name may have
 	agent, link := s.config.Agent, bucket.Replication.Link
-	name := fmt.Sprintf("%s-quarantine-%08x", strings.TrimRight(bucket.Name[:min(len(bucket.Name), maxPrefixBytes)], ".-"), uint32(link))
+	name := fmt.Sprintf("%s-%s-%08x", strings.TrimRight(bucket.Name[:min(len(bucket.Name), maxPrefixBytes)], ".-"), infix, uint32(link))
 	if agent.GetSettings().GetBucket(name) == nil {
 		err := agent.CreateBucket(ctx, clustermap.Bucket{
 			Name: name, Versioning: clustermap.VersioningEnabled, ObjectLock: clustermap.ObjectLock{Enabled: bucket.ObjectLock.Enabled},

@@ -29,6 +29,7 @@ func (s *Service) ListSenders() map[record.Kind]outbox.Sender {
 func (s sender) GetLimits(string) outbox.Limits { return s.limits }
 
 // IsDropped implements outbox.Sender. A record is dropped once its bucket has left the record's link, by a promotion or the deletion of its configuration.
+// An undone delete goes to a quarantine instead.
 func (s sender) IsDropped(stored *catalog.OutboxRecord) bool {
 	current := s.config.Agent.GetSettings()
 	change, err := catalog.DecodeChange(stored.Payload)
@@ -36,7 +37,7 @@ func (s sender) IsDropped(stored *catalog.OutboxRecord) bool {
 		return false
 	}
 	replication := current.GetBucketSummary(stored.Key.Bucket()).Replication
-	return replication == nil || err == nil && replication.Link != change.Link
+	return replication == nil || err == nil && replication.Link != change.Link && !isUndoneDelete(change, replication.Role, replication.Link)
 }
 
 // keyWorkerID names a key within one term of one set's leader.
@@ -56,9 +57,10 @@ type keyWorker struct {
 // keyChange is one record of a batch.
 type keyChange struct {
 	catalog.Change
-	sequence record.Sequence
-	index    int
-	results  chan<- changeResult
+	sequence   record.Sequence
+	commitTime int64 // Unix nanoseconds
+	index      int
+	results    chan<- changeResult
 }
 
 type changeResult struct {
@@ -128,7 +130,7 @@ func (s *Service) submitChanges(ctx context.Context, records []catalog.OutboxRec
 			go s.runKeyWorker(id, string(stored.Key.OutboxTarget()), w)
 		}
 		if len(w.waiting) < maxWaitingChanges {
-			workers[index], w.waiting = w, append(w.waiting, keyChange{change, stored.Key.Sequence(), index, results})
+			workers[index], w.waiting = w, append(w.waiting, keyChange{change, stored.Key.Sequence(), stored.CommitTime, index, results})
 		}
 	}
 	return workers

@@ -29,6 +29,8 @@ type description struct {
 	FormatVersion clustermap.FormatVersion      `json:"format_version,omitempty"`
 	History       clustermap.ReplicationHistory `json:"history,omitzero"`
 	EventEra      int64                         `json:"event_era,omitempty"`
+	// FormerBacklog is what a replica still has from its time as a primary. Its deletes go to a quarantine.
+	FormerBacklog Backlog `json:"former_backlog,omitzero"`
 }
 
 // hasFormat6 reports whether every node of the site accepts the requests and fields of format version 6.
@@ -64,14 +66,17 @@ func (s *Service) describeBucket(ctx context.Context, request describeRequest) (
 	if result.EventEra = bucket.GetEventEra(); !request.WithBacklog || bucket.Replication == nil {
 		return result, nil
 	}
-	for name, other := range current.ListBuckets() {
+	if bucket.Replication.Role != clustermap.RoleReplica {
+		result.Backlog = s.sumBacklog(ctx, bucket)
+	} else {
+		result.FormerBacklog = s.queryBacklogs(ctx, bucket)
+	}
+	for name, other := range s.config.Agent.GetSettings().ListBuckets() {
 		if isQuarantineOf(other, bucket) {
 			result.Quarantines = append(result.Quarantines, name)
 		}
 	}
-	if bucket.Replication.Role != clustermap.RoleReplica {
-		result.Backlog = s.sumBacklog(ctx, bucket)
-	}
+	slices.Sort(result.Quarantines)
 	return result, nil
 }
 
@@ -170,7 +175,7 @@ type Status struct {
 	// These are zero if the other site does not answer.
 	SiteRole       clustermap.ReplicationRole `json:"site_role"`
 	SiteGeneration uint32                     `json:"site_generation"`
-	// Backlog is that of the primary, whichever site that is.
+	// Backlog is that of the primary, whichever site that is. It also counts the changes that the replica still has from its time as a primary.
 	Backlog         Backlog  `json:"backlog"`
 	Quarantines     []string `json:"quarantines"`
 	SiteQuarantines []string `json:"site_quarantines"`
@@ -197,6 +202,12 @@ func (s *Service) GetStatus(ctx context.Context, name string) (Status, error) {
 	if err == nil {
 		if status.SiteRole, status.SiteGeneration = peer.Replication.Role, peer.Replication.Generation; state.Role == clustermap.RoleReplica {
 			status.Backlog = peer.Backlog
+		}
+		for _, former := range [...]*Backlog{&local.FormerBacklog, &peer.FormerBacklog} { // A planned promotion would drop it, and so must wait.
+			if former.ChangeCount > 0 {
+				status.Backlog.ChangeCount += former.ChangeCount
+				status.Backlog.LastError = cmp.Or(status.Backlog.LastError, former.LastError)
+			}
 		}
 		err = explainStates(bucket, peer.Replication)
 	}

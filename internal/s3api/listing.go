@@ -119,19 +119,28 @@ func (h *Handler) listObjectsV2(r *request) error {
 	return encoder.writeResponse(r)
 }
 
+// positionMarkerPrefix tells a NextVersionIdMarker from a version's ID in a bucket that has been a replica, where a scan can
+// store a version again. It needs format version 6.
+const positionMarkerPrefix = "at-"
+
 // startSequenceListing is startListing for versions and uploads, whose pages
 // resume at a key and the ID in the query parameter idParameter.
 func (h *Handler) startSequenceListing(r *request, mode catalog.ListMode, rootName, sizeParameter, idParameter, idElement string) (*listEncoder, error) {
 	keyMarker, idMarker := r.query.Get("key-marker"), r.query.Get(idParameter)
 	list := catalog.ListRequest{Mode: mode, AfterKey: keyMarker, ResumeKey: decodeResumeMarker(keyMarker)}
+	marksPositions := mode == catalog.ListVersions && h.objects.GetFormatVersion() >= clustermap.FormatVersion6
 	if keyMarker != "" && list.ResumeKey == "" {
-		var ok bool
-		if mode == catalog.ListUploads && idMarker != "" { // an upload is never null or imported
+		position, isPosition := strings.CutPrefix(idMarker, positionMarkerPrefix)
+		sequence, ok := record.ParseID(position)
+		if isPosition && ok {
+			list.AfterVersion.Sequence = sequence
+		} else if mode == catalog.ListUploads && idMarker != "" { // an upload is never null or imported
 			list.AfterVersion.Sequence, ok = record.ParseID(idMarker)
 		} else if err := r.access.confirmVersionID(r.Context(), idMarker); err != nil {
 			return nil, err
 		} else {
 			list.AfterVersion, ok = catalog.ParseBucketSelector(r.bucket, idMarker)
+			list.IsAfterVersionID = marksPositions
 		}
 		if !ok {
 			return nil, errInvalidArgument.withMessage("The %s %q is invalid.", idParameter, idMarker)
@@ -150,7 +159,9 @@ func (h *Handler) startSequenceListing(r *request, mode catalog.ListMode, rootNa
 	} else if page.IsTruncated {
 		encoder.appendKey("NextKeyMarker", page.NextKey)
 		// A null or imported version is named by its sequence here, which stays valid after the version is replaced.
-		if !page.NextSequence.IsZero() {
+		if !page.NextSequence.IsZero() && marksPositions && r.bucket.Mirror != nil {
+			encoder.appendText("Next"+idElement, positionMarkerPrefix+page.NextSequence.FormatID())
+		} else if !page.NextSequence.IsZero() {
 			encoder.appendText("Next"+idElement, page.NextSequence.FormatID())
 		}
 	}

@@ -292,6 +292,8 @@ type versionState struct {
 	isDeleteSent, isDeleted bool
 	// isAtRisk means that east may have acknowledged the version, or its deletion, too late for a forced promotion.
 	isAtRisk bool
+	// isDeleteAtRisk means that east has acknowledged such a deletion of a version that it had.
+	isFromEast, isDeleteAtRisk bool
 }
 
 // sharedHistory has the acknowledged versions of sharedBucket.
@@ -331,9 +333,11 @@ func (h *sharedHistory) writeVersions(ctx context.Context, sites []*site, random
 		id, err := s.sendWatchedRequest(s.servers[random.IntN(len(s.servers))], &request)
 		h.mutex.Lock()
 		if version := (sharedVersion{request.Key, id}); err == nil && len(request.Query) == 0 {
-			h.versions[version], h.recent = &versionState{isAtRisk: isAtRisk}, append(h.recent, version)
+			h.versions[version], h.recent = &versionState{isAtRisk: isAtRisk, isFromEast: s.name == "east"}, append(h.recent, version)
 		} else if err == nil && deleted != nil && !isAtRisk {
 			deleted.isDeleted = true
+		} else if err == nil && deleted != nil {
+			deleted.isDeleteAtRisk = deleted.isFromEast
 		}
 		h.mutex.Unlock()
 	}
@@ -414,17 +418,23 @@ func (h *sharedHistory) requireEqualSites(primary *site, bucket, replicaBucket s
 	}
 	require.Equal(t, len(expected), len(actual), "the sites differ in their number of keys")
 	require.Empty(t, status.Quarantines)
-	isQuarantined := map[sharedVersion]bool{}
-	if len(status.SiteQuarantines) > 0 {
+	var isQuarantined, isUndone map[sharedVersion]bool
+	for _, quarantine := range status.SiteQuarantines {
 		require.True(t, h.isDiverging && bucket == sharedBucket, "a version was quarantined without a forced promotion")
-		_, err := replica.exchangeDocument(s3client.Request{Method: http.MethodDelete, Bucket: status.SiteQuarantines[0], Query: []s3client.Field{{Name: "policy"}}}, "")
+		_, err := replica.exchangeDocument(s3client.Request{Method: http.MethodDelete, Bucket: quarantine, Query: []s3client.Field{{Name: "policy"}}}, "")
 		require.NoError(t, err)
-		_, isQuarantined = replica.describeBucket(status.SiteQuarantines[0])
+		_, isNamed := replica.describeBucket(quarantine)
+		if strings.Contains(quarantine, "-undone-delete-") {
+			isUndone = isNamed
+		} else {
+			isQuarantined = isNamed
+		}
 	}
 	for _, version := range h.recent {
 		if state := h.versions[version]; bucket == sharedBucket {
 			require.True(t, isListed[version] || state.isDeleteSent || state.isAtRisk && isQuarantined[version], "the acknowledged version %v is lost", version)
 			require.False(t, isListed[version] && state.isDeleted, "the deleted version %v has returned", version)
+			require.False(t, isListed[version] && state.isDeleteAtRisk && !isUndone[version], "no quarantine lists the undone delete of version %v", version)
 		}
 	}
 }
@@ -449,6 +459,7 @@ func listSecondSiteMutations() []mutation {
 			insertAtStart("admin", "Client", "waitForBacklog", "return nil"), insertAtStart("admin", "Client", "requireEqualSites", "return nil"),
 		}, lost + `|` + differ},
 		{"quarantine keeps no copy", []edit{{"replication", `err = copyVersion\(version\);`, "err = nil;"}}, lost},
+		{"former primary drops its deletes", []edit{{"replication", `change\.Type == catalog\.ChangeDeleted && role`, "false && role"}}, `no quarantine lists the undone delete`},
 		{"primary accepts the stop of an ended promotion", []edit{{"replication", ` \|\| bucket\.ReplicationHistory\.HasEnded\(request\.StopToken\)`, ""}},
 			`a late request has stopped the primary`},
 	}

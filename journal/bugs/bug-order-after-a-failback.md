@@ -10,5 +10,7 @@
 A prefix of the generation and the bucket's ID fails once a promoted bucket is created again, because the generation restarts, and the IDs of two sites are unrelated.
 
 **Cost.** One more read for such a listing. An event has 8 more bytes. A forced promotion and a new bucket rely on the clock.
-The ID of a version that was stored again and then deleted still selects its first position, because a `NextVersionIdMarker` has the same form. That marker is always right.
-A fix needs a record of each such deleted ID, and was not tried: `TestKnownIssueIDOfAReorderedAndDeletedVersionSkipsOlderOnesAsAMarker`.
+
+The ID of a version that was stored again and then deleted selected its first position, and the listing omitted the older versions. Its last position would need a record of each such ID, which a second scan would outdate.
+So it now gets 400, as [other IDs without a position](bug-deleted-version-marker.md) do, if the next higher version of its key came from the other site or a scan. That costs one page, and also refuses some IDs whose position was right.
+A `NextVersionIdMarker` had the same form, so from format version 6 it starts with `at-` in such a bucket. `TestIDOfAReorderedAndDeletedVersionSkipsNoOlderOneAsAMarker` tests both.

@@ -19,8 +19,7 @@
 During the scan after a forced promotion, the first change of an older version compares its key. A version that both sites have ever retagged is copied although nothing of it may be lost.
 A comparison reads one byte of each range of each listed version. It and a scan wait until a restored set has its list.
 
-**Not fixed.** A former primary's unreplicated deletes are still undone: nothing tells them from versions that it never had (`TestKnownIssueForcedPromotionUndoesAnUnreplicatedDelete`).
-Its backlog has them, but applying them would destroy versions that the new primary's clients have seen since. Nothing compares by itself after a loss, because only an operator knows which site is right,
+**Not fixed.** A former primary's unreplicated deletes are still undone, and [now listed](bug-forced-promotion-undoes-deletes.md). Nothing compares by itself after a loss, because only an operator knows which site is right,
 so `synchronized` still describes the backlog alone. Damage that no list has stays unseen until a read or a move.
 
 Another model read the change. It found that a denied or archived remote object would have been dropped, that a copy without a body counted as a copy, and a loop without a bound.

@@ -546,7 +546,8 @@ func (r *stressRun) injectForcedPromotion() error {
 		return err
 	}
 	for _, quarantine := range status.Quarantines {
-		if !slices.Contains(earlierQuarantines, quarantine) {
+		// The markers that list undone deletes excuse the loss of no version.
+		if !slices.Contains(earlierQuarantines, quarantine) && !strings.Contains(quarantine, "-undone-delete-") {
 			err = errors.Join(err, r.readQuarantine(d, bucket, quarantine))
 		}
 	}

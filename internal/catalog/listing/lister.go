@@ -3,6 +3,7 @@ package listing
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,9 @@ const (
 	// rowBytes is a decoded row, its encoding and its pointers, without its key.
 	rowBytes = 256
 )
+
+// maxReorderCheckVersions makes checkNotReordered cost at most a full page.
+const maxReorderCheckVersions = 1000
 
 // maxAuthorizations bounds the attempts of a page. Each further one follows a change of a policy.
 const maxAuthorizations = 8
@@ -184,7 +188,10 @@ func (l *listCall) findStart(ctx context.Context) (listPosition, error) {
 		return listPosition{l.AfterKey, version.Sequence}, nil
 	}
 	if selector.IsNotNull { // the version is deleted, or the marker is a NextVersionIdMarker
-		return listPosition{l.AfterKey, selector.Sequence}, nil
+		if l.IsAfterVersionID {
+			err = l.checkNotReordered(ctx, selector.Sequence)
+		}
+		return listPosition{l.AfterKey, selector.Sequence}, err
 	}
 	// The position of a deleted null or imported version is unknown, which matters unless its key has no version.
 	latest, err := l.findVersion(ctx, l.AfterKey, catalog.Selector{})
@@ -192,6 +199,24 @@ func (l *listCall) findStart(ctx context.Context) (listPosition, error) {
 		err = catalog.ErrUnknownMarker
 	}
 	return getPositionAfterKey(l.AfterKey), err
+}
+
+// checkNotReordered returns catalog.ErrUnknownMarker if a version that is older than the deleted one of AfterKey with sequence may
+// have been stored again above it. Every newer version would have been stored again too, so the next higher one decides.
+func (l *listCall) checkNotReordered(ctx context.Context, sequence record.Sequence) error {
+	history := *l
+	history.Prefix, history.Delimiter, history.Deadline = l.AfterKey, "", time.Time{}
+	items, _, err := history.collectItems(ctx, listPosition{}, maxReorderCheckVersions)
+	higherCount := slices.IndexFunc(items, func(item catalog.ListEntry) bool {
+		return item.Key != l.AfterKey || item.Sequence.Compare(sequence) < 0
+	})
+	if higherCount < 0 {
+		higherCount = len(items)
+	}
+	if higherCount == maxReorderCheckVersions || higherCount > 0 && items[higherCount-1].External.Pass != 0 {
+		return catalog.ErrUnknownMarker
+	}
+	return err
 }
 
 // getCommonPrefix returns the common prefix that key rolls up to, or "".
