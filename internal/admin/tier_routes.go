@@ -189,7 +189,7 @@ func (h *Handler) findVersionID(ctx context.Context, lost lifecycle.LostVersion,
 	tierCtx, cancelTierRequest := context.WithDeadline(ctx, tierDeadline)
 	defer cancelTierRequest()
 	switch {
-	case err == nil && (version.Remote != lost.Remote || h.config.GetDataServices().Objects.CheckRemoteObject(tierCtx, version) == nil):
+	case err == nil && (version.Remote != lost.Remote || !lost.IsCorrupt && h.config.GetDataServices().Objects.CheckRemoteObject(tierCtx, version) == nil):
 		return "", nil
 	case err == nil:
 		return version.VersionID(), nil

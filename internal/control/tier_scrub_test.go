@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"bytes"
 	"net/http"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/control"
+	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
 
@@ -46,4 +48,26 @@ func TestScrubRequestDuringAScrubChecksEveryVersionAgain(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.Equal(t, lostVersionCount, countLostVersions(t, c))
 	})
+}
+
+func TestCorruptionThatAGetFindsIsNamedByStatusAndTierLost(t *testing.T) {
+	for name, runCluster := range map[string]func(*testing.T, []int, func(*testing.T, *nodetest.Cluster)){
+		"plain": nodetest.RunWithCluster, "encrypted": nodetest.RunWithEncryption,
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+				putVersions(t, c)
+				transitionVersions(t, c)
+				stored := c.Tier.GetObjects()
+				for key, data := range stored {
+					stored[key] = bytes.Clone(data)
+					stored[key][len(data)-1] ^= 1
+				}
+				c.Tier.SetObjects(stored)
+				require.GreaterOrEqual(t, c.GetGateway().SendS3Request(http.MethodGet, "/archive/key", nil).Code, http.StatusInternalServerError)
+				c.WaitForProblem(fault.KindRemoteObjectsLost)
+				require.Equal(t, 1, countLostVersions(t, c))
+			})
+		})
+	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/objects"
@@ -136,4 +137,37 @@ func TestRepairOfARemoteObjectLeaksNothingIfItsVersionIsDeleted(t *testing.T) {
 		time.Sleep(testDayLength / 4)
 		require.Empty(t, c.stores[oldHost].ListKeys())
 	})
+}
+
+func TestCorruptionThatAReadFindsIsListedUntilAScrubHasVerifiedTheObject(t *testing.T) {
+	for _, size := range []int{2000, 300_000} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := newTestCluster(t, clustermap.NewestFormatVersion)
+				c.startLifecycle()
+				c.gateway.HandleRemoteCorruption(New(Config{View: c.view, Objects: c.gateway, Reports: c.Gateway.Client.ReportClient}).ListCorruptVersion)
+				body := c.putTieredBody("key", size)
+				requireLostAfterScrub := func(expectedCount int) {
+					c.startScrub()
+					time.Sleep(time.Minute)
+					lostCount, hasEnded := c.getScrubResult()
+					require.True(t, hasEnded)
+					require.Equal(t, expectedCount, lostCount)
+				}
+				c.flipRemoteBit(1000)
+				requireLostAfterScrub(0)
+				require.Error(t, c.readBody("key", body))
+				lostCount, _ := c.getScrubResult()
+				require.Equal(t, 1, lostCount)
+				requireLostAfterScrub(1)
+
+				c.HandOff(catalog.GetAllSlots(), 2) // The entry follows its key, and the record stays on set 1.
+				time.Sleep(time.Minute)
+				requireLostAfterScrub(1)
+				c.flipRemoteBit(1000)
+				requireLostAfterScrub(0)
+				require.NoError(t, c.readBody("key", body))
+			})
+		})
+	}
 }

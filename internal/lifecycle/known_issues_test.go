@@ -13,25 +13,6 @@ import (
 	"github.com/poolstore/poolstore/internal/knownissue"
 )
 
-func TestKnownIssueCorruptionThatAReadFindsIsNotListed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newTestCluster(t, clustermap.NewestFormatVersion)
-		c.startLifecycle()
-		body := c.putTieredBody("key", 2000)
-		c.flipRemoteBit(1000)
-		require.ErrorContains(t, c.readBody("key", body), "does not match the checksum")
-		c.startScrub()
-		time.Sleep(time.Minute)
-		lostCount, hasEnded := c.getScrubResult()
-		require.True(t, hasEnded)
-		var violation error
-		if lostCount == 0 {
-			violation = errors.New("a read has found the remote object corrupt, and no list names its version")
-		}
-		knownissue.ExpectFailure(t, "bug-damage-that-goes-unnoticed.md", violation)
-	})
-}
-
 // Each of two sources has one version, which is current by its own records.
 func TestKnownIssueActionThatOnlyAMergedHistoryMakesDueWaitsForTheRun(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

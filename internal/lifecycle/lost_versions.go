@@ -20,7 +20,7 @@ import (
 	"github.com/poolstore/poolstore/internal/tier"
 )
 
-// LostVersion is a tiered version whose remote object is missing, truncated, archived or denied.
+// LostVersion is a tiered version whose remote object is missing, truncated, corrupt, archived or denied.
 type LostVersion struct {
 	Bucket    clustermap.BucketID `json:"Bucket"`
 	Key       string              `json:"Key"`
@@ -28,6 +28,8 @@ type LostVersion struct {
 	Remote    record.Remote       `json:"Remote"`
 	Cause     string              `json:"Cause"`
 	FoundTime time.Time           `json:"FoundTime"`
+	// IsCorrupt means that a read has found wrong bytes, so only a read of the whole object removes the entry. It needs format version 6.
+	IsCorrupt bool `json:"IsCorrupt,omitempty"`
 }
 
 // A remote object belongs to one version, so its name identifies the entry.
@@ -72,7 +74,7 @@ func (l *lostList) refreshIfDue(ctx context.Context) error {
 	for _, version := range versions {
 		current, isLost, err := l.findVersion(ctx, version)
 		isCheckDue := l.checkTimes[version.Remote.Object].IsZero() || confirmedCount < lostChecksPerRefresh
-		if current != nil && isCheckDue && !failingTiers[version.Remote.Tier] {
+		if current != nil && isCheckDue && !version.IsCorrupt && !failingTiers[version.Remote.Tier] {
 			checkErr := l.config.Objects.CheckRemoteObject(ctx, current)
 			if isLost = checkErr != nil; tier.IsPermanent(checkErr) {
 				l.checkTimes[version.Remote.Object], confirmedCount = time.Now(), confirmedCount+1
@@ -124,6 +126,40 @@ func (l *lostList) addVersion(ctx context.Context, version LostVersion) error {
 	return nil
 }
 
+// ListCorruptVersion adds the version whose read has failed with cause to the list of its key's owner.
+func (s *Service) ListCorruptVersion(ctx context.Context, read *catalog.Version, cause error) {
+	if s.config.View.GetMap().GetFormatVersion() < clustermap.FormatVersion6 || !s.corruptionReports.Allow() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, corruptionReportTimeout)
+	defer cancel()
+	_, owner := s.config.Objects.GetOwner(read.Bucket, read.Key)
+	listed, err := ListLostVersions(ctx, s.config.Reports, owner)
+	if slices.ContainsFunc(listed, func(entry LostVersion) bool { return entry.Remote == read.Remote && entry.IsCorrupt }) {
+		return
+	}
+	if version := (LostVersion{read.Bucket, read.Key, read.Sequence, read.Remote, cause.Error(), s.config.Now(), true}); err == nil && len(listed) < maxLostVersions {
+		err = s.storeProperty(ctx, owner, version.getPropertyName(), version)
+	}
+	s.config.Logger.Error("a read has found the remote object of a tiered version corrupt", "bucket_id", read.Bucket,
+		"key", read.Key, "version_id", read.VersionID(), "cause", cause, "listing_error", err)
+}
+
+// isListedAsCorrupt asks the key's owner too, as removeVersion does.
+func (l *lostList) isListedAsCorrupt(ctx context.Context, version LostVersion) (bool, error) {
+	properties, err := l.set.ListProperties(version.getPropertyName())
+	if _, owner := l.config.Objects.GetOwner(version.Bucket, version.Key); owner != l.set.ID() && err == nil {
+		var owned []catalog.Property
+		owned, err = l.config.Reports.ListProperties(ctx, owner, version.getPropertyName())
+		properties = append(properties, owned...)
+	}
+	if err != nil {
+		return false, err
+	}
+	entries, err := decodeLostVersions(properties)
+	return slices.ContainsFunc(entries, func(entry LostVersion) bool { return entry.IsCorrupt }), err
+}
+
 // removeVersion also removes the entry of the key's owner, whose scrub does not visit a record that is still on this set.
 func (l *lostList) removeVersion(ctx context.Context, version LostVersion) error {
 	if _, owner := l.config.Objects.GetOwner(version.Bucket, version.Key); owner != l.set.ID() {
@@ -139,7 +175,7 @@ func (l *lostList) removeVersion(ctx context.Context, version LostVersion) error
 }
 
 func (l *lostList) removeLocalEntry(ctx context.Context, version LostVersion) error {
-	if !l.names[version.getPropertyName()] {
+	if !l.names[version.getPropertyName()] && !version.IsCorrupt { // A read may have added that one since the last refresh.
 		return nil
 	}
 	if err := l.deleteProperty(ctx, l.set.ID(), version.getPropertyName()); err != nil {

@@ -211,7 +211,7 @@ func (r *remoteScrub) visitRecord(ctx context.Context, stored storedRecord) erro
 		version := LostVersion{
 			Bucket: stored.key.Bucket(), Key: stored.key.ObjectKey(), Sequence: stored.key.Sequence(), Remote: mutable.Remote,
 		}
-		if err := r.checkVersion(ctx, version, stored.value.StoredSize()); err != nil {
+		if err := r.checkVersion(ctx, version, stored.value); err != nil {
 			return err
 		}
 	}
@@ -222,7 +222,7 @@ func (r *remoteScrub) visitRecord(ctx context.Context, stored storedRecord) erro
 	return errors.Join(r.storeCheckpoint(ctx), r.lost.refreshIfDue(ctx))
 }
 
-func (r *remoteScrub) checkVersion(ctx context.Context, version LostVersion, size int64) error {
+func (r *remoteScrub) checkVersion(ctx context.Context, version LostVersion, stored record.Value) error {
 	clusterMap, settingsRevision := r.config.View.GetMap(), r.config.View.GetSettings().Revision
 	nextTime := time.Now().Add(r.requestSpacing)
 	client, err := r.config.Tiers.GetClient(version.Remote.Tier)
@@ -230,7 +230,15 @@ func (r *remoteScrub) checkVersion(ctx context.Context, version LostVersion, siz
 		r.state.SkippedCount++
 		return nil
 	}
-	err = client.CheckObject(ctx, version.Remote.Object, size)
+	if version.IsCorrupt, err = r.lost.isListedAsCorrupt(ctx, version); err != nil {
+		return err
+	}
+	if err = client.CheckObject(ctx, version.Remote.Object, stored.StoredSize()); err == nil && version.IsCorrupt {
+		var decoded record.Record
+		if decoded, err = stored.Decode(); err == nil {
+			err = client.VerifyObject(ctx, version.Remote.Object, stored.StoredSize(), decoded.BodyCRC)
+		}
+	}
 	if errors.Is(err, tier.ErrAccessDenied) {
 		// A tier that denies every request has lost nothing.
 		if probeErr := client.Probe(ctx, clusterMap.ClusterID); probeErr != nil {

@@ -33,6 +33,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"github.com/poolstore/poolstore/internal/audit"
 	"github.com/poolstore/poolstore/internal/catalog/catalogclient"
@@ -67,6 +68,8 @@ type Service struct {
 	scans          prometheus.Counter
 	scannedRecords prometheus.Counter
 	uploadLimiters sync.Map // of *uploadLimiter, by uploadLimiterKey
+
+	corruptionReports *rate.Limiter
 }
 
 // New returns a Service.
@@ -79,7 +82,7 @@ func New(config Config) *Service {
 	}
 	metrics := promauto.With(config.Registerer)
 	return &Service{
-		config: config,
+		config: config, corruptionReports: rate.NewLimiter(corruptionReportsPerSecond, corruptionReportBurst),
 		actions: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "poolstore_lifecycle_actions_total", Help: "Lifecycle and tiering actions, by result.",
 		}, []string{"action", "result"}),

@@ -102,4 +102,8 @@ const (
 	lostChecksPerRefresh = 10
 	// maxLostVersions bounds a set's list to about 1 MiB. Further ones are counted, and named in the log.
 	maxLostVersions = 1000
+	// A node lists this many corrupt objects that its reads find. Each costs a read of its set's list, and clients retry.
+	corruptionReportsPerSecond, corruptionReportBurst = 2, 100
+	// corruptionReportTimeout delays the error of such a read.
+	corruptionReportTimeout = 2 * time.Second
 )

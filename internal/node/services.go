@@ -119,6 +119,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 		DayLength: config.DayLength, LateUploadWindow: config.LateUploadWindow,
 		Now: config.Now, Logger: logger, Registerer: registry,
 	})
+	s.Objects.HandleRemoteCorruption(scanner.ListCorruptVersion)
 	s.Archive = archive.NewService(archive.Config{
 		Transport: transport, View: view, Agent: view, Replicas: s.Replicas, Catalogs: s.CatalogServer,
 		Reports: s.Catalog.ReportClient, Versions: s.Catalog.ObjectClient, Extents: s.Extents, HasCatalogDirectory: config.CatalogFS != nil,

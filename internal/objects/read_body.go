@@ -12,6 +12,7 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/checksum"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/encryption"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/tier"
 )
@@ -143,7 +144,17 @@ func (r *bodyReader) WriteTo(dst io.Writer) (written int64, _ error) {
 
 func (r *bodyReader) Close() error {
 	r.releaseRemoteLease()
-	return r.closeStream()
+	err := r.closeStream()
+	isCorrupt := errors.Is(r.err, ErrCorruptBody) || errors.Is(r.err, tier.ErrObjectCorrupt) || errors.Is(r.err, encryption.ErrNotAuthentic)
+	if handler := r.service.corruptionHandler.Load(); isCorrupt && r.isRemote() && r.version.Body == nil && handler != nil {
+		(*handler)(context.WithoutCancel(r.ctx), r.version, r.err)
+	}
+	return err
+}
+
+// HandleRemoteCorruption makes each reader that has failed for wrong bytes of a tier call handler when it is closed.
+func (s *Service) HandleRemoteCorruption(handler func(ctx context.Context, version *catalog.Version, cause error)) {
+	s.corruptionHandler.Store(&handler)
 }
 
 func (r *bodyReader) releaseRemoteLease() {

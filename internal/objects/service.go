@@ -9,10 +9,12 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogclient"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/extent"
@@ -58,6 +60,7 @@ type Service struct {
 	now                      func() time.Time
 	openReads                openReads
 	damage                   damageCache
+	corruptionHandler        atomic.Pointer[func(context.Context, *catalog.Version, error)]
 }
 
 // GetFormatVersion returns the cluster's active format version.
