@@ -8,6 +8,9 @@ import (
 	"strings"
 )
 
+// IfMatchParameter is the If-Match of a read whose client can send no header, as in a download of the console.
+const IfMatchParameter = "x-poolstore-if-match"
+
 // IsHeaderParameter reports whether a query parameter stands for the header of the same name, in any letter case.
 func IsHeaderParameter(name string) bool {
 	const prefix = "x-amz-"

@@ -50,7 +50,9 @@ func parseS3Request(arguments url.Values) (s3Request, error) {
 		parsed.query.Set("response-content-type", "application/octet-stream")
 		parsed.query.Set("response-content-disposition", mime.FormatMediaType("attachment", map[string]string{"filename": path.Base(parsed.key)}))
 		parsed.query.Set("response-content-encoding", "identity") // The browser must save the stored bytes, and not decode them.
-		copyArguments("versionId")
+		if copyArguments("versionId"); arguments.Get("etag") != "" { // A null version can be replaced after the page has checked it.
+			parsed.query.Set(auth.IfMatchParameter, arguments.Get("etag"))
+		}
 	case "DeleteMarker":
 		// The key's set tests the condition when it applies the delete, and only a marker meets it.
 		parsed.method, parsed.key = http.MethodDelete, arguments.Get("key")

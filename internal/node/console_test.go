@@ -180,3 +180,17 @@ func TestConsoleIsRefusedAtTheOriginOfABucket(t *testing.T) {
 		}
 	})
 }
+
+func TestDownloadFailsIfItsNullVersionIsReplacedAfterTheCheck(t *testing.T) {
+	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+		setVersioning(c, "Suspended")
+		etag := c.Servers[0].SendS3Request(http.MethodPut, consoleBucketPath+"/cut", []byte("shown")).Header()["ETag"][0]
+		session := startConsoleSession(c, clustermap.AccessKey{ID: "reader", Permission: clustermap.PermissionRead})
+		var presigned struct{ URL string }
+		query := "presign?bucket=archive&operation=GetObject&key=cut&versionId=null&etag=" + url.QueryEscape(etag)
+		require.NoError(t, json.Unmarshal(session.callAPI(http.MethodGet, query).Body.Bytes(), &presigned))
+		require.Equal(t, "shown", sendAsBrowser(c.Servers[0], http.MethodGet, presigned.URL, "", "If-Match", etag).Body.String())
+		sendAsRoot(c, http.MethodPut, "/cut", "replaced")
+		require.Equal(t, http.StatusPreconditionFailed, sendAsBrowser(c.Servers[0], http.MethodGet, presigned.URL, "").Code)
+	})
+}

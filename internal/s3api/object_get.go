@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/socket"
@@ -39,7 +41,9 @@ func (h *Handler) getObject(r *request) error {
 	etag := version.ETag()
 	r.setHeader("ETag", quoteETag(etag))
 	r.setHeader("Last-Modified", formatHTTPTime(time.Unix(0, version.ModTime)))
-	switch parseReadConditions(r, "").evaluate(etag, version.ModTime) {
+	conditions := parseReadConditions(r, "")
+	conditions.ifMatch = cmp.Or(r.query.Get(auth.IfMatchParameter), conditions.ifMatch)
+	switch conditions.evaluate(etag, version.ModTime) {
 	case http.StatusPreconditionFailed:
 		return errPreconditionFailed
 	case http.StatusNotModified:

@@ -10,7 +10,9 @@ Download returned other bytes than its row described, and failed for an object w
 **Fix.** Undelete compares a fresh listing with the shown entries, removes only shown markers, and checks afterwards that the expected version is current. A row that hides further markers opens the versions.
 Download reads its first byte with the row's ETag as `If-Match`, then names the version that answered, and asks for the encoding `identity`. The notice is below the table, and the second click of a double click is ignored.
 
-**Cost.** Undelete sends one more listing, and an object with several markers needs a second click. A read ignores conditions in its URL, so a null version, or one
-that the key may read only as the current one, can still be replaced in the milliseconds between that byte and the download.
+**Cost.** Undelete sends one more listing, and an object with several markers needs a second click.
 
-**Test.** `TestObjectBrowserActsOnlyOnWhatItShows`.
+A null version, or one that the key may read only as the current one, could still be replaced between that byte and the download, because a read ignores `If-Match` in its URL, as on AWS.
+The URL now has the ETag in a signed parameter of poolstore's own, `x-poolstore-if-match`, so that download fails. A node of an earlier release ignores it.
+
+**Tests.** `TestObjectBrowserActsOnlyOnWhatItShows`, `TestDownloadFailsIfItsNullVersionIsReplacedAfterTheCheck`.

@@ -82,9 +82,9 @@ const createChangeError = (key, consequence) =>
   Object.assign(new Error(`${key} has changed since the page listed it. ${consequence} The list is now up to date.`), { isStale: true });
 
 // Resolves to a URL that the browser saves as a file. It reads one byte first, because a failed download shows no reason.
-// That read compares the ETag, which a URL cannot, and finds the version of an entry that was listed without its ID.
+// Both compare the ETag. That read also finds the version of an entry that was listed without its ID.
 export async function prepareDownload(bucket, { key, versionId, etag }) {
-  const request = await presignRequest("GetObject", { bucket, key, versionId });
+  const request = await presignRequest("GetObject", { bucket, key, versionId, etag });
   const response = await sendRequest(request, { Range: "bytes=0-0", "If-Match": etag }).catch((error) => {
     if ([404, 412].includes(error.status)) throw createChangeError(key, "Nothing was downloaded.");
     if (error.status !== 416) throw error; // 416: it is empty
