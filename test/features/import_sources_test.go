@@ -101,6 +101,7 @@ func TestImportFromStoresThatDifferFromAWS(t *testing.T) {
 		"pending-deletes":   {run: testPendingDeletes},
 		"pending-hidden":    {sourcetest.Behavior{HidesChildren: true}, testPendingDeleteOfHiddenKey},
 		"grouped-skew":      {sourcetest.Behavior{GroupsMarkers: "last"}, testSkewedMarkerOfGroupedPage},
+		"trailing-skew":     {sourcetest.Behavior{ListsMarkersLast: true}, testSkewedMarkerThatIsAlwaysListedLast},
 		"grouped-refusal":   {sourcetest.Behavior{GroupsMarkers: "last"}, testGroupedPageWithoutSingleEntries},
 		"partless-checksum": {run: testCompositeChecksumWithoutParts},
 		"proxy-headers":     {run: testHeadersOfProxy},

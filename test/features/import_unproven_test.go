@@ -78,6 +78,11 @@ func testSkewedMarkerOfGroupedPage(e *emulatedImport) {
 	e.finishUnorderedImport("key")
 }
 
+func testSkewedMarkerThatIsAlwaysListedLast(e *emulatedImport) {
+	e.putSkewedMarker()
+	e.requireRefusedFinish("key .*unordered")
+}
+
 func testGroupedPageWithoutSingleEntries(e *emulatedImport) {
 	e.putSkewedMarker()
 	e.editResponses(func(query url.Values) {

@@ -80,6 +80,9 @@ func (p *listingPage) interleavesMarkers() bool {
 	return changeCount == 2
 }
 
+// HasInterleavedMarkers reports whether a page that c has listed proves that the store lists markers by their age.
+func (c *Client) HasInterleavedMarkers() bool { return c.interleavesMarkers.Load() }
+
 // mayBeGrouped reports whether a grouping could have changed the order of a key's noncurrent entries.
 func mayBeGrouped(versions []Version) bool {
 	return len(versions) > 2 && slices.ContainsFunc(versions, func(version Version) bool { return version.IsMarker != versions[0].IsMarker })

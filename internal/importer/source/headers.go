@@ -52,7 +52,8 @@ func (c *Client) CompareHeaders(
 	// No store sends a version's headers with its tags, unless it ignores the subresource and sends the version.
 	header, err := c.getHeader(ctx, newSubresourceRequest(key, version.ID, "tagging"))
 	if answer := getStatusError(err); answer.status == http.StatusNotImplemented || answer.isPermanent() || header.Get("ETag") != "" {
-		return "", "", nil
+		// A proxy may add nothing to an error. Every import may list, but a proxy can treat the bucket's path differently.
+		header, err = c.getHeader(ctx, newListingRequest(listingQuery{prefix: key, maxVersions: 1}))
 	}
 	ofTags := removeExpiry(listStoredHeaders(header))
 	for _, pair := range removeExpiry(candidates) {
