@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -305,6 +306,31 @@ func TestScrubThatCannotStartIsNotAcknowledged(t *testing.T) {
 		_ = leader.Set.StartScrub(t.Context()) // It stops the replica, perhaps before the reply.
 		<-leader.Set.Group().Done()
 		require.Error(t, f.operator.StartScrub(t.Context(), testSet))
+	})
+}
+
+func TestScrubRequestDuringARequestedScrubChecksEveryExtentAgain(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for index := range 5 {
+			f.putObjects(fmt.Sprint("extent", index), 1, 200_000)
+		}
+		disk := f.Nodes[1].FS
+		disk.SetFaultHook(func(operation drivetest.Operation, name string) error {
+			if operation == drivetest.OperationRead && strings.HasPrefix(name, shardsDirectory) {
+				time.Sleep(200 * time.Millisecond)
+			}
+			return nil
+		})
+		require.NoError(t, f.operator.StartScrub(t.Context(), testSet))
+		for checkedCount := 0; checkedCount == 0; time.Sleep(10 * time.Millisecond) {
+			status, err := f.operator.GetStatus(t.Context(), testSet)
+			require.NoError(t, err)
+			require.True(t, status.Scrub.IsRunning)
+			checkedCount = int(status.Scrub.CheckedExtents)
+		}
+		require.True(t, disk.FlipBit(slices.Min(disk.ListFiles(shardsDirectory)), 100))
+		require.Equal(t, 1, f.runScrub().Scrub.CorruptShards)
+		f.requireHealth()
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/poolstore/poolstore/internal/admission"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/wait"
@@ -31,6 +32,8 @@ type scrubCheckpoint struct {
 	// The extents above Cursor, up to LastExtent, remain to be checked.
 	Cursor     record.ExtentID `json:"Cursor"`
 	LastExtent record.ExtentID `json:"LastExtent"`
+	// IsRepeatDue means that a request has arrived during this scrub, which may have passed later damage. It needs format version 6.
+	IsRepeatDue bool `json:"IsRepeatDue,omitempty"`
 }
 
 // scrubber reads every shard to find the damage that no client has run into.
@@ -92,7 +95,11 @@ func (s *scrubber) start(ctx context.Context, isRequested bool) error {
 	s.mutex.Lock()
 	if !s.checkpoint.IsRunning || !s.checkpoint.IsRequested {
 		s.checkpoint.ScrubStatus, s.checkpoint.Cursor, s.checkpoint.LastExtent = status, 0, totals.NextID-1
+		s.checkpoint.IsRepeatDue = false
 		s.startCount++
+	} else if s.worker.service.config.View.GetMap().GetFormatVersion() >= clustermap.FormatVersion6 {
+		// Restarting at once would let a daily request keep a scrub of weeks from ever reaching its end.
+		s.checkpoint.IsRepeatDue = true
 	}
 	s.mutex.Unlock()
 	s.storeCheckpoint(ctx)
@@ -163,10 +170,22 @@ func (s *scrubber) scrubNextExtent(ctx context.Context) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.startCount == startCount {
-		progress.Revision = s.checkpoint.Revision
-		s.checkpoint = progress
+	if s.startCount != startCount {
+		return nil
 	}
+	progress.Revision, progress.IsRepeatDue = s.checkpoint.Revision, s.checkpoint.IsRepeatDue
+	if !progress.IsRunning && progress.IsRepeatDue { // No end is shown, and the counts of damage stay.
+		totals, err := s.worker.set.GetExtentTotals()
+		if err != nil {
+			return err
+		}
+		progress.ScrubStatus = ScrubStatus{
+			IsRunning: true, IsRequested: true, StartTime: progress.EndTime, TotalBytes: totals.StoredBytes,
+			CorruptShards: progress.CorruptShards, RepairedShards: progress.RepairedShards,
+		}
+		progress.Cursor, progress.LastExtent, progress.IsRepeatDue = 0, totals.NextID-1, false
+	}
+	s.checkpoint = progress
 	return nil
 }
 

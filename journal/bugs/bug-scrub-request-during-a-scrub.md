@@ -9,3 +9,6 @@
 **Fix.** Its last checkpoint starts another scrub instead. Restarting at once would let a daily request keep a scrub of weeks from ever reaching its end.
 
 **Test.** `TestScrubRequestDuringAScrubChecksEveryVersionAgain`.
+
+**The scrub of the drives** had the same fault, which a model found by reading: during a requested scrub, `scrub start` said "Started" and checked nothing behind the cursor.
+From format version 6 its checkpoint has `IsRepeatDue`, and its end starts another scrub, which keeps the counts of corrupt and repaired shards. `TestScrubRequestDuringARequestedScrubChecksEveryExtentAgain`.
