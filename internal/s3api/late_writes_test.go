@@ -343,3 +343,23 @@ func TestKnownIssueSlowPutOfAWaitingClientIsRefusedAfterAFasterOne(t *testing.T)
 		knownissue.ExpectFailure(t, "bug-valid-requests-are-refused.md", violation)
 	})
 }
+
+// The first PUT waits for a buffer, as it would for an election or the disks. A waiting client sends exactly the same.
+func TestKnownIssueAbandonedPutThatWaitsInTheClusterFollowsALaterOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const bodyBytes = 4 << 20
+		gateway, _ := newStorageGateway(t, Config{})
+		buffers := gateway.handler.admission.buffers
+		others := buffers.takeFreeAmount(getSetShare(2), buffers.capacity) // other clients' uploads
+		abandoned := gateway.sendDelayed(signWrite(http.MethodPut, lateKeyPath, strings.Repeat("a", bodyBytes), 0), time.Millisecond, 0)
+		time.Sleep(5 * time.Second) // the client's timeout
+		require.Empty(t, abandoned)
+		gateway.requireWrite(t, http.MethodPut, lateKeyPath, "later")
+		buffers.releaseGrant(&others)
+		var violation error
+		if status := <-abandoned; gateway.readObject(t, lateKeyPath) != "later" {
+			violation = fmt.Errorf("the abandoned PUT got status %d, and has replaced the later one", status)
+		}
+		knownissue.ExpectFailure(t, "bug-abandoned-write-that-waits-in-the-cluster.md", violation)
+	})
+}
