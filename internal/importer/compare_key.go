@@ -36,7 +36,7 @@ func (c *comparer) compareKey(ctx context.Context, job *keyJob, isFromKnownStore
 		if scan := c.options.GetDriveScan(); scan != nil {
 			found.checkScanned(job, &resolved, scan.StartTime)
 		}
-		found.checkPositions(job, copies, isFromKnownStore, c.source.HasInterleavedMarkers())
+		found.checkPositions(job, copies, isFromKnownStore, func() bool { return c.source.MayListMarkersLast(ctx) })
 	}
 	details := make([]Comparison, len(copies))
 	errs := c.requestConcurrently(len(copies), func(index int) error {

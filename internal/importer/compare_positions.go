@@ -20,7 +20,7 @@ func mayBeListedApart(version *source.Version) bool {
 
 // checkPositions records the noncurrent markers and null versions whose position is not proven.
 // copies are in the bucket's order, oldest first. resolveKey has confirmed the last as the current version.
-func (c *Comparison) checkPositions(job *keyJob, copies []versionPair, isFromKnownStore, interleavesMarkers bool) {
+func (c *Comparison) checkPositions(job *keyJob, copies []versionPair, isFromKnownStore bool, mayListMarkersLast func() bool) {
 	if len(copies) < 3 {
 		return
 	}
@@ -64,8 +64,8 @@ func (c *Comparison) checkPositions(job *keyJob, copies []versionPair, isFromKno
 			cause = "the source may list its markers apart from its versions, and refuses pages of one entry"
 		case !isListedByAge && ordinaryTimes[times[position].UnixNano()]:
 			cause = "it is listed apart from a noncurrent version that has the same time"
-		case !isFromKnownStore && !interleavesMarkers && pair.original.IsMarker && indexes[position] > lastOrdinaryIndex && len(ordinaryTimes) > 0:
-			cause = "it is listed last, and the source has listed no marker between two versions, so only its time confirms its position"
+		case !isFromKnownStore && pair.original.IsMarker && indexes[position] > lastOrdinaryIndex && len(ordinaryTimes) > 0 && mayListMarkersLast():
+			cause = "it is listed last, and the source has listed no marker before a version, so only its time confirms its position"
 		}
 		if cause != "" {
 			c.addDifference(job.Key, pair.original.ID, DifferenceUnordered, cause)

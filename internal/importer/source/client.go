@@ -81,7 +81,8 @@ type Client struct {
 	// trailingKinds is nil until a key's times have contradicted its listed order.
 	trailingKinds atomic.Pointer[trailingKinds]
 	// interleavesMarkers is set once one page has shown that the store does not group its markers.
-	interleavesMarkers atomic.Bool
+	interleavesMarkers       atomic.Bool
+	listsMarkerBeforeVersion atomic.Bool
 
 	lastFailure  atomic.Pointer[failure]
 	pendingCount atomic.Int64 // requests and reads that wait for the source

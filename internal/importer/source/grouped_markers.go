@@ -80,8 +80,24 @@ func (p *listingPage) interleavesMarkers() bool {
 	return changeCount == 2
 }
 
-// HasInterleavedMarkers reports whether a page that c has listed proves that the store lists markers by their age.
-func (c *Client) HasInterleavedMarkers() bool { return c.interleavesMarkers.Load() }
+// hasMarkerBeforeVersion reports whether the page has a marker before a version of the same key.
+func (p *listingPage) hasMarkerBeforeVersion() bool {
+	for index := 1; index < len(p.Elements); index++ {
+		if previous, element := &p.Elements[index-1], &p.Elements[index]; previous.Key == element.Key &&
+			previous.XMLName.Local == "DeleteMarker" && element.XMLName.Local != previous.XMLName.Local {
+			return true
+		}
+	}
+	return false
+}
+
+// MayListMarkersLast is false once any page, or else the bucket's first, has had a marker before a version of its key.
+func (c *Client) MayListMarkersLast(ctx context.Context) bool {
+	if !c.listsMarkerBeforeVersion.Load() {
+		_, _ = c.detectTrailingKinds(ctx) // After an error, the doubt remains.
+	}
+	return !c.listsMarkerBeforeVersion.Load()
+}
 
 // mayBeGrouped reports whether a grouping could have changed the order of a key's noncurrent entries.
 func mayBeGrouped(versions []Version) bool {

@@ -146,6 +146,9 @@ func (c *Client) listPage(ctx context.Context, query listingQuery) (page listing
 		if err == nil && (page.interleavesMarkers() || page.isFromMinIO() || query.cursor.IsCached()) {
 			c.interleavesMarkers.Store(true)
 		}
+		if err == nil && page.hasMarkerBeforeVersion() {
+			c.listsMarkerBeforeVersion.Store(true)
+		}
 		if err == nil && page.IsTruncated {
 			page.NextKeyMarker, err = c.decodeMarker(ctx, query, &page)
 		}
