@@ -49,7 +49,7 @@ func parseS3Request(arguments url.Values) (s3Request, error) {
 		parsed.key = arguments.Get("key")
 		parsed.query.Set("response-content-type", "application/octet-stream")
 		parsed.query.Set("response-content-disposition", mime.FormatMediaType("attachment", map[string]string{"filename": path.Base(parsed.key)}))
-		parsed.query.Set("response-content-encoding", "identity") // The browser must save the stored bytes, and not decode them.
+		parsed.query.Set("response-content-encoding", "identity")    // The browser must save the stored bytes, and not decode them.
 		if copyArguments("versionId"); arguments.Get("etag") != "" { // A null version can be replaced after the page has checked it.
 			parsed.query.Set(auth.IfMatchParameter, arguments.Get("etag"))
 		}

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"crypto/md5"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -184,7 +185,8 @@ func TestConsoleIsRefusedAtTheOriginOfABucket(t *testing.T) {
 func TestDownloadFailsIfItsNullVersionIsReplacedAfterTheCheck(t *testing.T) {
 	nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
 		setVersioning(c, "Suspended")
-		etag := c.Servers[0].SendS3Request(http.MethodPut, consoleBucketPath+"/cut", []byte("shown")).Header()["ETag"][0]
+		sendAsRoot(c, http.MethodPut, "/cut", "shown")
+		etag := fmt.Sprintf(`"%x"`, md5.Sum([]byte("shown")))
 		session := startConsoleSession(c, clustermap.AccessKey{ID: "reader", Permission: clustermap.PermissionRead})
 		var presigned struct{ URL string }
 		query := "presign?bucket=archive&operation=GetObject&key=cut&versionId=null&etag=" + url.QueryEscape(etag)
