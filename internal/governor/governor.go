@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/poolstore/poolstore/internal/bufferpool"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
@@ -34,6 +35,10 @@ const (
 	// A collection delays requests, so a busy node collects less often. The memory limit bounds its heap.
 	idleGCPercent = 100
 	busyGCPercent = 200
+
+	// Memory is short from a live heap of shortageMarginBytes below the collector's limit, and until it is half as far again below.
+	// Nearer than that, the collector runs almost continuously.
+	shortageMarginBytes = 128 << 20
 
 	// A node returns its memory after releaseSampleCount samples in a row below maxIdleCores.
 	maxIdleCores       = 0.04
@@ -61,6 +66,7 @@ func Run(ctx context.Context, minProcessors int, releaseCaches func()) {
 			gcPercent = percent
 			debug.SetGCPercent(percent)
 		}
+		bufferpool.SetMemoryShort(isMemoryShort(readHeapMargin(), bufferpool.IsMemoryShort()))
 		if current.isReleaseDue() {
 			releaseCaches()
 			runtime.GC() // a sync.Pool keeps its items for one collection
@@ -68,6 +74,17 @@ func Run(ctx context.Context, minProcessors int, releaseCaches func()) {
 			previousCPU = readCPUTime() // or this work would count as load
 		}
 	}
+}
+
+// readHeapMargin returns by how many bytes the live heap of the last collection is below the collector's limit.
+func readHeapMargin() int64 {
+	samples := []metrics.Sample{{Name: "/gc/gomemlimit:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	return int64(samples[0].Value.Uint64()) - int64(samples[1].Value.Uint64())
+}
+
+func isMemoryShort(marginBytes int64, wasShort bool) bool {
+	return marginBytes < shortageMarginBytes || wasShort && marginBytes < shortageMarginBytes*3/2
 }
 
 func readCPUTime() time.Duration {

@@ -50,3 +50,11 @@ func TestMemoryIsReleasedOnceAfterEachLoad(t *testing.T) {
 		require.Equal(t, 1, countReleases(1000, 0.01))
 	}
 }
+
+func TestMemoryShortageHasHysteresis(t *testing.T) {
+	require.True(t, isMemoryShort(-1<<20, false))
+	require.False(t, isMemoryShort(shortageMarginBytes, false))
+	require.True(t, isMemoryShort(shortageMarginBytes, true))
+	require.False(t, isMemoryShort(2*shortageMarginBytes, true))
+	require.False(t, isMemoryShort(readHeapMargin(), true), "a test has no limit")
+}

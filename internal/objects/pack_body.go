@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/poolstore/poolstore/internal/bufferpool"
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/checksum"
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -54,10 +55,14 @@ func (s *Service) spoolAndStore(
 	// The buffers are not held during the commit, which may wait for a source that is down.
 	appendBody := func(set clustermap.SetID, template extent.Body) (record.Location, error) {
 		bufferBytes := min(size, 2*extent.MaxPackedBytes)
-		if !reserveBuffer(ctx, s.replayBytes, bufferBytes, timeout) {
+		cost := bufferBytes
+		if bufferpool.IsMemoryShort() {
+			cost *= 2
+		}
+		if !reserveBuffer(ctx, s.replayBytes, cost, timeout) {
 			return nil, errNoReplayBuffer
 		}
-		defer s.replayBytes.Release(bufferBytes)
+		defer s.replayBytes.Release(cost)
 		timeout = maxStartWait
 		buffer := rpc.GetBuffer(int(bufferBytes))
 		buffers := slices.Collect(slices.Chunk(buffer, extent.MaxPackedBytes))

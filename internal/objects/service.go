@@ -53,6 +53,7 @@ type Service struct {
 	faults                   *fault.Registry
 	logger                   *slog.Logger
 	bufferBytes, replayBytes *semaphore.Weighted
+	bufferHolders            bufferHolders
 	deleteSlots              chan struct{}
 	divertFullSets           func(clustermap.SetID, int64) error
 	syncSettings             func(context.Context) error

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/poolstore/poolstore/internal/bufferpool"
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/checksum"
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -24,8 +25,8 @@ const (
 	maxMediumBodyBytes = 8<<20 + 8<<10
 	// maxBufferedBytes holds twelve of the largest medium bodies.
 	maxBufferedBytes = 12 * maxMediumBodyBytes
-	// After bufferWaitTimeout a medium body is streamed, so slow clients that hold
-	// all buffers cannot block other writes.
+	// After bufferWaitTimeout a medium body is streamed if slow clients or a set that is down hold
+	// the buffers, so that those cannot block other writes.
 	bufferWaitTimeout = 2 * time.Second
 	copyBufferBytes   = 256 << 10
 	// ownerCheckInterval lets short uploads end where they began; they are copied on afterwards.
@@ -63,18 +64,28 @@ func (s *Service) storeBody(ctx context.Context, target catalog.Target, source i
 	if size < 0 {
 		capacity = maxMediumBodyBytes
 	}
-	isReserved := capacity <= maxMediumBodyBytes && s.bufferBytes.TryAcquire(capacity)
+	isReserved := capacity <= maxMediumBodyBytes && !bufferpool.IsMemoryShort() && s.bufferBytes.TryAcquire(capacity)
 	if !isReserved && size >= 0 && size <= extent.MinOwnedBytes {
 		if file := s.extents.NewSpoolFile(size); file != nil {
 			defer file.Close()
 			return s.spoolAndStore(ctx, target, source, size, file, commit)
 		}
 	}
-	if !isReserved && (capacity > maxMediumBodyBytes || !reserveBuffer(ctx, s.bufferBytes, capacity, bufferWaitTimeout)) {
+	_, owner := s.GetOwner(target.Bucket, target.Key)
+	if !isReserved && capacity <= maxMediumBodyBytes {
+		var err error
+		if isReserved, err = s.waitForBuffer(ctx, owner, capacity, size >= 0); err != nil {
+			return err
+		}
+	}
+	if !isReserved {
 		return s.streamAndCommit(ctx, target, source, size, commit)
 	}
 	defer s.bufferBytes.Release(capacity)
-	return s.bufferAndStore(ctx, target, source, size, capacity, commit)
+	holder := s.bufferHolders.addHolder(source, owner, capacity)
+	err := s.bufferAndStore(ctx, target, holder, size, capacity, commit)
+	s.bufferHolders.removeHolder(holder, err == nil)
+	return err
 }
 
 // reserveBuffer reports whether it has taken byteCount from budget within timeout.

@@ -78,7 +78,7 @@ func (h *Handler) storeBody(r *request, put *objects.PutRequest, body *requestBo
 		r.setChecksumHeaders(result.Checksum, 0)
 		r.setEncryptionHeaders(put.EncryptionKey)
 	} else if errors.Is(err, extent.ErrNoSpace) || errors.Is(err, catalog.ErrUnavailable) || errors.Is(err, catalog.ErrOverloaded) ||
-		errors.Is(err, usage.ErrQuotaExceeded) && r.getHeader("Expect") == "" {
+		(errors.Is(err, usage.ErrQuotaExceeded) || errors.Is(err, errSlowDown)) && r.getHeader("Expect") == "" {
 		// Closing the connection while the client still sends would reset it and hide the error.
 		_, _ = io.CopyN(io.Discard, &body.connection, maxDiscardedBytes)
 	}

@@ -15,6 +15,7 @@ The figures are from single runs on 8 cores of a loaded machine, so only the mem
 | In a move, a delimiter listing took 11 s above 20,000 purged keys, and 107 s above 200,000. | The search under a prefix had no deadline, and read one key after another. | After four deleted keys it searches the versions, which needs no read for each key. A page can end inside a prefix. Listings of versions and uploads have the deadline too. | 1.5 s above 120,000 |
 | Range GETs of a version with 10,000 parts took 1.6 to 2.0 GiB. | Nobody charged the record: neither the leader's replies nor the gateway's copies. | `rpc.ReplyQueue` and `admitRecord`. | 0.8 GiB |
 | 9,000 GETs of 4 KiB of staged versions took 6.1 GiB, even after the third fix. | Each receives a whole piece of 512 KiB, and after a hedge three. Those waited in the members' connections and at the gateways. | `rpc.ReplyQueue` at the drives, and `admitCodedRead`. | 0.8 GiB |
+| 1,350 PUTs of 8 MiB took 1.5 GiB, and only 190 succeeded. 400 lost their connection. | A body without a buffer was streamed after 2 s, so 600 streams shared the set and timed out. Several budgets were full at once. The gateway's own `SlowDown` did not discard the body. | `waitForBuffer`, and budgets that shrink while `bufferpool.IsMemoryShort`. | 0.9 GiB, and 1,100 succeed |
 
 ## Options
 
@@ -25,6 +26,8 @@ The figures are from single runs on 8 cores of a loaded machine, so only the mem
 | Only a bound on the bodies that wait at a member (160 MiB) | 1,082 MiB. Each body in staging takes four times its size, so the bound is 64 MiB. |
 | Sending a refused body again after a delay | Rejected. A thousand gateways would fill the member's link with bodies that it refuses. |
 | Charging a record only after its lookup | 1,308 MiB. Over a thousand replies were being decoded at once. A bucket's last large record now predicts the next, for 5 s. |
+| Halving the budgets of uploads | Rejected. A load that fills only one of them would be slower, with memory to spare. The shortage alone gave 1,067 MiB, and no more successes. |
+| Streaming a waiting body unless another was stored in the last 2 s, or in 8 s while its set answers | 190 and 186 successes. In a burst the first takes longer, and the streams then keep it so. |
 | 503 for a batch that reaches its deadline | Rejected. Its retry would repeat the finished entries, add markers again, and could never finish either. |
 | Returning only the requested span of a staged piece | Not built. Gateways of the last release cannot combine such a piece with others. |
 
@@ -33,7 +36,7 @@ A batch whose entries take over 25 s, such as 1,000 deletes of one key over a sl
 
 **Tests.** `TestReplicaBoundsItsScans`, `TestListingWaitsForABurstAndIsRefusedInAnOverload`, `TestOverloadedSetsAdmitTheSameListings`, `TestBodyThatAFullMemberRefusesWaitsAtItsGateway`, `TestWaitingRequestsStayWithinTheMemoryTarget`,
 `TestWaitingReadsHoldNoPieces`, `TestOnlyReadsOfCodedPiecesWaitForASlot`, `TestLongRepliesWaitForTheNetwork`, `TestLongRecordsWaitForTheirGateway`, `TestLargeRecordIsDroppedWhileItsRequestWaitsForMemory`, `TestLookupsAreBoundedAfterALargeRecordOfTheirBucket`, `TestBatchesAreAdmittedByTheirEntries`,
-`TestBatchDeleteInAnOverloadEndsBeforeItsClientsTimeout`, `TestCostOfIdleBacklogsIsLinearInTheirBuckets` and `TestDelimiterListingInAMoveKeepsItsDeadline`. Half of the listings of `TestAnswersDoNotDependOnMoves` now have a deadline that has passed.
+`TestBatchDeleteInAnOverloadEndsBeforeItsClientsTimeout`, `TestCostOfIdleBacklogsIsLinearInTheirBuckets` and `TestDelimiterListingInAMoveKeepsItsDeadline`. `TestMediumBodyWaitsBehindBusyBuffersAndPassesSlowClients` and `TestBodiesAreStoredAndReadWithoutOptionalBuffersWhileMemoryIsShort` cover the uploads; no test has the shrunken queues. Half of the listings of `TestAnswersDoNotDependOnMoves` now have a deadline that has passed.
 
 Another model read the change. It found that a drive's read held its peer's turn while it waited for the drive, which is fixed.
 
@@ -41,5 +44,6 @@ Another model read the change. It found that a drive's read held its peer's turn
 
 | How it shows | Cause | Intended fix |
 |---|---|---|
+| Without staging, that flood of 8 MiB PUTs stays within its memory, but only a fifth succeeds. | A member that takes over 1 s for a write counts as failed, and the packer starts again elsewhere. | Fail over only from a member that is slower than the others. |
 | While a replica catches up, the p99 of PUTs is 0.4 to 2.2 s. | Bodies of up to 64 KiB of logged changes [pass no gate](../replication-costs.md#the-budget). | Charge old changes to the background budget. |
 | On 1,000 nodes, a partition caused six control leaders in 35 s, and the first traffic 503s. | Bursts of dials. The [partial](../tunnels.md) [fixes](../cold-clusters.md) never ran on a cluster. | Measure again at that size. |

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/poolstore/poolstore/internal/admission"
+	"github.com/poolstore/poolstore/internal/bufferpool"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/drive"
 	"github.com/poolstore/poolstore/internal/extent/format"
@@ -26,6 +27,9 @@ import (
 const (
 	// maxQueuedBytes is under two seconds of a hard disk's writes.
 	maxQueuedBytes = 256 << 20
+	// While memory is short, the clients' requests over maxShortRequestBytes get minClientQueueBytes, which fill a write queue.
+	minClientQueueBytes  = maxDriveWriteQueueBytes + 32<<20
+	maxShortRequestBytes = 64 << 10
 	// maxQueuedBackgroundBytes leaves room for clients.
 	maxQueuedBackgroundBytes = maxQueuedBytes / 2
 	// Only repair may exceed it, by repairReserveBytes: a move repeats a refused write, and a repair fails.
@@ -193,7 +197,8 @@ func (s *store) addQueuedBytes(class admission.Class, byteCount int64) bool {
 	hasSpace := s.queuedBytes.Add(byteCount) <= maxQueuedBytes
 	switch class {
 	case admission.ClassClient:
-		return hasSpace
+		return hasSpace && (byteCount <= maxShortRequestBytes || !bufferpool.IsMemoryShort() ||
+			s.queuedBytes.Load()-s.queuedBackgroundBytes.Load() <= minClientQueueBytes)
 	case admission.ClassCriticalRepair, admission.ClassUrgentRepair, admission.ClassRepair:
 		return s.queuedBackgroundBytes.Add(byteCount) <= maxQueuedBackgroundBytes+repairReserveBytes && hasSpace
 	default:

@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/poolstore/poolstore/internal/bufferpool"
 	"github.com/poolstore/poolstore/internal/extent/protocol"
 )
 
@@ -34,10 +35,15 @@ func (b *StreamBuffers) GetBudget(ctx context.Context) *semaphore.Weighted {
 	return b.foreground
 }
 
+// TryAcquire takes size bytes of GetBudget if they are free. Clients get none while memory is short.
+func (b *StreamBuffers) TryAcquire(ctx context.Context, size int64) bool {
+	return (protocol.IsBackground(ctx) || !bufferpool.IsMemoryShort()) && b.GetBudget(ctx).TryAcquire(size)
+}
+
 // HasSpareBytes reports whether half of the clients' budget would be free after taking size bytes.
 func (b *StreamBuffers) HasSpareBytes(size int64) bool {
 	size += MaxStreamBufferBytes / 2
-	if !b.foreground.TryAcquire(size) {
+	if bufferpool.IsMemoryShort() || !b.foreground.TryAcquire(size) {
 		return false
 	}
 	b.foreground.Release(size)

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/poolstore/poolstore/internal/bufferpool"
 )
 
 const (
@@ -98,6 +100,9 @@ func (w *appendWindow) getRecentBytes() float64 {
 
 func (w *appendWindow) admitWaiters() {
 	limit := min(max(int64(w.getRecentBytes()), minWindowBytes), maxSetPendingBytes)
+	if bufferpool.IsMemoryShort() {
+		limit = minWindowBytes
+	}
 	for !w.isSuspended && len(w.waiters) > 0 && w.usedBytes+w.waiters[0].byteCount <= limit {
 		w.usedBytes += w.waiters[0].byteCount
 		close(w.waiters[0].admitted)

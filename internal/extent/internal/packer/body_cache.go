@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/poolstore/poolstore/internal/bufferpool"
 	"github.com/poolstore/poolstore/internal/extent/staging"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
@@ -34,7 +35,7 @@ type cachedFragment struct {
 // addFragments copies fragments, and reports whether memory sufficed for all of them.
 func (c *bodyCache) addFragments(fragments staging.Fragments) bool {
 	for _, fragment := range fragments {
-		if !c.memory.TryAcquire(int64(len(fragment.Data))) {
+		if bufferpool.IsMemoryShort() || !c.memory.TryAcquire(int64(len(fragment.Data))) {
 			return false
 		}
 		fragment.Data = append(rpc.GetBuffer(len(fragment.Data))[:0], fragment.Data...)

@@ -124,7 +124,7 @@ func (r *Reader) prefetchBlocks() error {
 		dataShards := int64(set.CountDataShards())
 		size := min(r.size-r.requested, dataShards*base.ShardReadBytes, MaxBlockBytes)
 		block := &readerBlock{reservedBytes: size, done: make(chan struct{})}
-		if !r.reads.buffers.GetBudget(r.ctx).TryAcquire(size) {
+		if !r.reads.buffers.TryAcquire(r.ctx, size) {
 			if len(r.blocks) > 0 {
 				return nil
 			}
