@@ -72,14 +72,18 @@ func (s *Service) storeBody(ctx context.Context, target catalog.Target, source i
 		}
 	}
 	_, owner := s.GetOwner(target.Bucket, target.Key)
-	if !isReserved && capacity <= maxMediumBodyBytes {
-		var err error
-		if isReserved, err = s.waitForBuffer(ctx, owner, capacity, size >= 0); err != nil {
-			return err
-		}
-	}
-	if !isReserved {
+	switch {
+	case isReserved:
+	case capacity > maxMediumBodyBytes || size < 0 && !reserveBuffer(ctx, s.bufferBytes, capacity, bufferWaitTimeout):
 		return s.streamAndCommit(ctx, target, source, size, commit)
+	case size >= 0:
+		stream, err := s.waitForBuffer(ctx, source, owner, capacity)
+		if err != nil {
+			return err
+		} else if stream != nil {
+			defer s.bufferHolders.removeHolder(stream, false)
+			return s.streamAndCommit(ctx, target, stream, size, commit)
+		}
 	}
 	defer s.bufferBytes.Release(capacity)
 	holder := s.bufferHolders.addHolder(source, owner, capacity)

@@ -12,6 +12,10 @@ import (
 )
 
 func TestCostOfIdleBacklogsIsLinearInTheirBuckets(t *testing.T) {
+	t.Run("alone", testCostOfIdleBacklogs) // A subtest does not run in parallel with others, whose allocations it would count.
+}
+
+func testCostOfIdleBacklogs(t *testing.T) {
 	const bucketCount = 25
 	runWithSites(t, []int{3}, func(t *testing.T, east, west *site) {
 		west.setInterceptor(func(request siteRequest) error {
@@ -35,7 +39,7 @@ func TestCostOfIdleBacklogsIsLinearInTheirBuckets(t *testing.T) {
 		}
 		idleBytes := measureWithBacklogs(0)
 		fewBytes, manyBytes := measureWithBacklogs(bucketCount)-idleBytes, measureWithBacklogs(4*bucketCount)-idleBytes
-		require.Less(t, manyBytes, 5*fewBytes, "linear work gives a factor of 4, and quadratic work one of 9")
+		require.Less(t, manyBytes, 13*fewBytes/2, "the factor is about 4.8, and was 9 with a copy of all counts for each backlog")
 	})
 }
 

@@ -28,6 +28,7 @@ The figures are from single runs on 8 cores of a loaded machine, so only the mem
 | Charging a record only after its lookup | 1,308 MiB. Over a thousand replies were being decoded at once. A bucket's last large record now predicts the next, for 5 s. |
 | Halving the budgets of uploads | Rejected. A load that fills only one of them would be slower, with memory to spare. The shortage alone gave 1,067 MiB, and no more successes. |
 | Streaming a waiting body unless another was stored in the last 2 s, or in 8 s while its set answers | 190 and 186 successes. In a burst the first takes longer, and the streams then keep it so. |
+| Any number of streams once the buffers wait for slow clients | 114 to 198 successes without staging, and 369 in one run with 12 streams. An overloaded gateway also reads slowly, so the state sustains itself. |
 | 503 for a batch that reaches its deadline | Rejected. Its retry would repeat the finished entries, add markers again, and could never finish either. |
 | Returning only the requested span of a staged piece | Not built. Gateways of the last release cannot combine such a piece with others. |
 
@@ -44,6 +45,5 @@ Another model read the change. It found that a drive's read held its peer's turn
 
 | How it shows | Cause | Intended fix |
 |---|---|---|
-| Without staging, that flood of 8 MiB PUTs stays within its memory, but only a fifth succeeds. | A member that takes over 1 s for a write counts as failed, and the packer starts again elsewhere. | Fail over only from a member that is slower than the others. |
 | While a replica catches up, the p99 of PUTs is 0.4 to 2.2 s. | Bodies of up to 64 KiB of logged changes [pass no gate](../replication-costs.md#the-budget). | Charge old changes to the background budget. |
 | On 1,000 nodes, a partition caused six control leaders in 35 s, and the first traffic 503s. | Bursts of dials. The [partial](../tunnels.md) [fixes](../cold-clusters.md) never ran on a cluster. | Measure again at that size. |
