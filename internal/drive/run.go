@@ -87,7 +87,9 @@ func (r *Run) WriteAt(file File, data []byte, offset int64) (int, error) {
 		startTime := time.Now()
 		count, err := file.WriteAt(request, offset)
 		r.scheduler.writeGate.recordRequest(startTime, len(request))
-		if err == nil && r.lockedGate != nil && len(request) >= TransferBytes && r.scheduler.needsMeasurement() {
+		// Staging syncs each of its runs anyway.
+		if err == nil && r.lockedGate != nil && r.class != admission.ClassStaging &&
+			len(request) >= TransferBytes && r.scheduler.needsMeasurement() {
 			err = r.measureDevice(file)
 		}
 		return count, err
