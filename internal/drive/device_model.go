@@ -19,9 +19,7 @@ const (
 	classifierWeight = 1.0 / 16
 	// initialOperationCount allows for a few fast ones among those.
 	initialOperationCount = 32
-	// Five fast operations after a start lower the share to maxMeasuredSSDSlowShare, and end the syncs of Run.measureDevice.
-	maxMeasuredSSDSlowShare = 0.45
-	maxReadAheadBytes       = 4 << 20
+	maxReadAheadBytes     = 4 << 20
 
 	// seekTime and initialBytesPerSecond describe a common 7,200 rpm disk.
 	seekTime              = 7 * time.Millisecond

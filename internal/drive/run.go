@@ -84,28 +84,9 @@ func (r *Run) WriteAt(file File, data []byte, offset int64) (int, error) {
 		if err := r.beginRequest(r.scheduler.writeGate, len(request)); err != nil {
 			return 0, err
 		}
-		startTime := time.Now()
-		count, err := file.WriteAt(request, offset)
-		r.scheduler.writeGate.recordRequest(startTime, len(request))
-		// Staging syncs each of its runs anyway.
-		if err == nil && r.lockedGate != nil && r.class != admission.ClassStaging &&
-			len(request) >= TransferBytes && r.scheduler.needsMeasurement() {
-			err = r.measureDevice(file)
-		}
-		return count, err
+		defer r.scheduler.writeGate.recordRequest(time.Now(), len(request))
+		return file.WriteAt(request, offset)
 	})
-}
-
-// measureDevice syncs a write only to classify the drive. A disk's cache hides the duration of writes, so a new
-// pool's hard disks would stay at the gate's first rate, a third of theirs, until a move reads its first extents back.
-func (r *Run) measureDevice(file File) error {
-	startTime := time.Now()
-	err := file.Sync()
-	r.scheduler.updateDevice(func(device *deviceModel) {
-		device.hasUnsyncedWrite = true
-		device.recordSync(time.Since(startTime))
-	})
-	return err
 }
 
 // lockIfGated takes gate's lock for the run's class, if gate applies to the run.

@@ -108,14 +108,6 @@ func (s *Scheduler) MayBeHardDisk() bool {
 		!s.hasVolumeLimit && s.device.operationCount < initialOperationCount && s.device.slowShare >= initialSlowShare
 }
 
-// needsMeasurement reports whether the drive has had too few reads and syncs to tell its kind.
-func (s *Scheduler) needsMeasurement() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return !s.hasVolumeLimit && !s.device.isHardDisk &&
-		s.device.operationCount < initialOperationCount && s.device.slowShare > maxMeasuredSSDSlowShare
-}
-
 // IsIdle reports whether no run is using the drive.
 func (s *Scheduler) IsIdle() bool {
 	s.mutex.Lock()
