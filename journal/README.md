@@ -13,6 +13,7 @@ of writing; [docs/](../docs) describes the current product.
 | [extent-packages](extent-packages.md) | The packages of `extent`, and what was not split |
 | [budgets](budgets.md) | Budgets for links and capped volumes |
 | [where-the-time-goes](where-the-time-goes.md) | The main job on 80 machines beside its limits: what machines do and wait for |
+| [moves-at-the-limits](moves-at-the-limits.md) | The same with format version 6, up to 300 million versions on 1,000 nodes |
 | [least-busy-shards](least-busy-shards.md) | Reading any k shards, and a model of 80 machines on one |
 | [link-pieces](link-pieces.md) | Why a move delays clients on virtual machines; pieces, late timers and slow nodes |
 | [write-cache-drift](write-cache-drift.md) | A hard disk that alternated between reads and cached writes |
