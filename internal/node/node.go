@@ -16,6 +16,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/audit"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive"
@@ -62,6 +63,8 @@ type Config struct {
 	Logger             *slog.Logger         // may be nil
 	Registry           *prometheus.Registry // may be nil
 
+	// StartWindow is that of the process. It may be nil.
+	StartWindow *admission.StartWindow
 	// CatalogMountPoint is where the filesystem that holds CatalogFS is mounted. It may be empty.
 	CatalogMountPoint string
 	// CreateCatalogDirectory, if set, creates the root of CatalogFS if that is missing.

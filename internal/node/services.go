@@ -80,7 +80,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 		Transport: transport, Host: s.Replicas, View: view, Client: s.Catalog.PeerClient, Packer: s.Packer, Bodies: s.Extents,
 		Drives: s.Extents, SyncView: view.SyncWithLeaderOrPeers, QuarantineDuration: config.QuarantineDuration,
 		IsSetFenced: view.IsSetFenced, IsSlotUndecided: view.IsSlotUndecided, CacheBytes: config.CacheBytes, DriveCount: len(config.Drives),
-		Now: config.Now, Logger: logger, Registerer: registry,
+		StartWindow: config.StartWindow, Now: config.Now, Logger: logger, Registerer: registry,
 	})
 	s.Tiers = tier.NewRegistry(tier.Config{
 		View: view, Transport: config.TierTransport, Faults: &n.faults, IsProber: view.IsLeader,
@@ -110,8 +110,8 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 		TrustedProxies: config.TrustedProxies, Quotas: quotas, Meter: s.Meter, Replicator: s.Replication,
 		TokenSecret: fmt.Sprint(view.GetMap().ClusterID, view.GetMap().SlotHashKey), // Both are random, and outlast a change of the cluster secret.
 		AuditLog:    n.auditLog, Faults: &n.faults, GetRecentPause: transport.GetRecentPause, MayUsePreviousKey: view.MayUsePreviousKey,
-		MayMissEncryptionStart: view.MayMissEncryptionStart,
-		ObserveLatency:         s.Throttle.ObserveLatency, Now: config.Now, Logger: logger, Registerer: registry,
+		MayMissEncryptionStart: view.MayMissEncryptionStart, StartWindow: config.StartWindow,
+		ObserveLatency: s.Throttle.ObserveLatency, Now: config.Now, Logger: logger, Registerer: registry,
 	})
 	scanner := lifecycle.New(lifecycle.Config{
 		AuditLog: n.auditLog,

@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	cpuadmission "github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/audit"
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -77,6 +78,8 @@ type Config struct {
 	MayUsePreviousKey func(ctx context.Context, arrivalTime time.Time, choice clustermap.EncryptionChoice, id record.KeyID) bool
 	// MayMissEncryptionStart is that of control.Agent.
 	MayMissEncryptionStart func() bool
+	// StartWindow may be nil.
+	StartWindow *cpuadmission.StartWindow
 	// GetRecentPause is that of rpc.Transport.
 	GetRecentPause func() (waitDuration, drainDuration time.Duration)
 }
@@ -85,6 +88,7 @@ type Config struct {
 // http.ServeMux, which redirects paths that are legal object keys.
 type Handler struct {
 	replicator        Replicator
+	startWindow       *cpuadmission.StartWindow
 	faults            *fault.Registry
 	cluster           Cluster
 	objects           *objects.Service
@@ -131,6 +135,7 @@ func NewHandler(config Config) *Handler {
 	}
 	handler := &Handler{
 		faults:            config.Faults,
+		startWindow:       config.StartWindow,
 		cluster:           config.Cluster,
 		objects:           config.Objects,
 		quotas:            config.Quotas,
@@ -258,6 +263,9 @@ func (h *Handler) admitAndAuthorize(r *request) error {
 
 func (h *Handler) admitRequest(r *request) error {
 	err := h.admission.admitRequest(r)
+	if err == nil {
+		err = h.startWindow.WaitForStart(r.Context(), cpuadmission.StartRequest)
+	}
 	if err != nil && r.getHeader("Expect") != "" && r.ContentLength != 0 {
 		// net/http would keep the connection, waiting for a body that is never sent.
 		_ = http.NewResponseController(r.writer).SetReadDeadline(time.Now())

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	cpuadmission "github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
@@ -27,8 +28,12 @@ func (h *Handler) startListing(r *request, list *catalog.ListRequest, rootName, 
 	if list.ResumeKey, err = h.openResumeKey(r, list.ResumeKey); err != nil {
 		return nil, err
 	}
+	// It is called before the first round, and before each larger one.
 	list.ReserveMemory = func(byteCount int64) error {
-		return h.admission.reserveMemory(r, int64(list.MaxEntries)*listEntryBytes+byteCount)
+		if err := h.admission.reserveMemory(r, int64(list.MaxEntries)*listEntryBytes+byteCount); err != nil {
+			return err
+		}
+		return h.startWindow.WaitForStart(r.Context(), cpuadmission.StartListing)
 	}
 	// A node of an earlier release would take the NextKeyMarker of such a page for a key.
 	if list.Mode == catalog.ListLatest || h.objects.GetFormatVersion() >= clustermap.FormatVersion6 {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/statemachine"
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -104,6 +105,8 @@ func (s *Server) handleKeyOperation(from clustermap.NodeID, request []byte, resp
 			q.stageStartTime = time.Time{} // the wait is not that of a stage
 			q.startRequest()
 		}()
+	case !s.config.StartWindow.TryStart(admission.StartKeyOperation):
+		s.config.StartWindow.Enqueue(admission.StartKeyOperation, q.startRequest)
 	default:
 		q.startRequest()
 	}

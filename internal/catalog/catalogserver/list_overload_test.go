@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
@@ -132,6 +133,30 @@ func TestDelimiterListingInAMoveKeepsItsDeadline(t *testing.T) {
 			}
 			require.Equal(t, []string{"purged/"}, prefixes)
 			require.True(t, pageCount > 1 || mode == catalog.ListVersions, "the deadline ends a page inside the prefix")
+		}
+	})
+}
+
+func TestKeyOperationsAndScansPassTheStartWindow(t *testing.T) {
+	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+		const roundTrip = 200 * time.Millisecond
+		for _, call := range []func(){
+			func() { f.putVersion("key", "body") },
+			func() { f.requireBody("key", catalog.Selector{}, "body") },
+			func() {
+				keys, err := f.listKeys(f.client, catalog.ListRequest{MaxEntries: 10})
+				require.NoError(t, checkKeys(keys, err, "key"))
+			},
+		} {
+			f.WaitForLeader(1)
+			for _, node := range f.Nodes {
+				node.RunQueueDelay.Store(int64(roundTrip))
+				for node.StartWindow.TryStart(admission.StartRequest) {
+				}
+			}
+			startTime := time.Now()
+			call()
+			require.GreaterOrEqual(t, time.Since(startTime), roundTrip)
 		}
 	})
 }

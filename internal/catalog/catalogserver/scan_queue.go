@@ -10,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
@@ -108,7 +109,8 @@ func (q *listQuery) runScan(ctx context.Context, scan func() error) error {
 	}
 	if q.set.scans.acquireSlot(ctx, computeScanRank(q.gateway, time.Now())) {
 		defer q.set.scans.releaseSlot()
-		if q.set.server.config.Transport.FindFullReplyQueue(q.gateway) == nil {
+		config := &q.set.server.config
+		if config.StartWindow.WaitForStart(ctx, admission.StartScan) == nil && config.Transport.FindFullReplyQueue(q.gateway) == nil {
 			return scan()
 		}
 	}

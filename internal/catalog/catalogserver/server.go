@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogclient"
 	"github.com/poolstore/poolstore/internal/catalog/statemachine"
@@ -72,6 +73,8 @@ type ServerConfig struct {
 	Now                func() time.Time      // may be nil
 	Logger             *slog.Logger          // may be nil
 	Registerer         prometheus.Registerer // may be nil
+	// StartWindow may be nil.
+	StartWindow *admission.StartWindow
 }
 
 // Server hosts the catalog replicas of one node.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogclient"
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
@@ -45,6 +46,9 @@ type Node struct {
 	ExtentServer *drivestore.Server
 	Packer       *extent.Packer
 	ClockSkew    atomic.Int64 // nanoseconds added to the times that the node stamps
+
+	StartWindow   *admission.StartWindow // nil on the gateway
+	RunQueueDelay atomic.Int64           // the round trip of StartWindow, as a time.Duration
 }
 
 // Cluster has one pool per set, and a gateway node without a drive. Set 1 starts as
@@ -135,6 +139,7 @@ func (c *Cluster) StartNode(id clustermap.NodeID, fs *drivetest.FS) *Node {
 	node.ExtentServer = drivestore.NewServer(drivestore.ServerConfig{Transport: node.Transport})
 	node.Packer = extent.NewPacker(node.Extents)
 	node.Replicas = replica.NewHost(replica.HostConfig{Transport: node.Transport})
+	node.StartWindow = admission.NewStartWindow(func() { time.Sleep(time.Duration(node.RunQueueDelay.Load())) }, func() int { return 1 })
 	node.Server = catalogserver.NewServer(catalogserver.ServerConfig{
 		Now:       func() time.Time { return time.Now().Add(time.Duration(node.ClockSkew.Load())) },
 		Transport: node.Transport,
@@ -145,6 +150,8 @@ func (c *Cluster) StartNode(id clustermap.NodeID, fs *drivetest.FS) *Node {
 		Bodies:    node.Extents,
 		Drives:    node.Extents,
 		Logger:    c.Logger,
+
+		StartWindow: node.StartWindow,
 	})
 	c.Nodes[id] = node
 	if set := c.View.GetMap().GetSet(clustermap.SetID(int(id-1)/c.setSize + 1)); set != nil {
