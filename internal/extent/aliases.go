@@ -1,6 +1,8 @@
 package extent
 
 import (
+	"context"
+
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/extent/internal/base"
 	"github.com/poolstore/poolstore/internal/extent/internal/members"
@@ -128,3 +130,6 @@ const (
 func FindIncompleteMembers(descriptor Descriptor, listings []map[record.ExtentID]int64) MemberSet {
 	return rebuild.FindIncompleteMembers(descriptor, listings)
 }
+
+// WithContinuation marks the reads of a body whose first bytes may have been sent. See [reader.WithContinuation].
+func WithContinuation(ctx context.Context) context.Context { return reader.WithContinuation(ctx) }

@@ -13,6 +13,7 @@ import (
 	"github.com/poolstore/poolstore/internal/checksum"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/encryption"
+	"github.com/poolstore/poolstore/internal/extent"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/tier"
 )
@@ -92,6 +93,7 @@ type bodyReader struct {
 	crc          uint64
 	parts        *partVerifier
 	failureCount int
+	hasBegun     bool // it has returned a byte since its last retry
 	// avoidedBodySet is the set whose body has failed maxReadFailures times, or zero.
 	avoidedBodySet clustermap.SetID
 	// skipsRestoredCopy is set once the restored copy has failed maxReadFailures times.
@@ -176,7 +178,7 @@ func (r *bodyReader) advanceOffset(data []byte) error {
 		return nil
 	}
 	r.offset += int64(len(data))
-	r.failureCount = 0
+	r.failureCount, r.hasBegun = 0, true
 	if r.offset > r.end {
 		return fmt.Errorf("%w: read past offset %d", ErrCorruptBody, r.end)
 	}
@@ -253,6 +255,9 @@ func (r *bodyReader) prepareRetry(cause error) error {
 	defer func() { _ = r.closeStream() }() // A pinnedReader keeps its lease during the lookup, and its Close never fails.
 	if r.ctx.Err() != nil || r.version.Kind == record.KindPart {
 		return cause
+	}
+	if r.hasBegun {
+		r.ctx, r.hasBegun = extent.WithContinuation(r.ctx), false
 	}
 	previous := r.version
 	// After an override and a stop, the owner can have a record whose body survives only in the copy on a source.

@@ -131,11 +131,14 @@ func (r *Reader) prefetchBlocks() error {
 			size, block.reservedBytes = min(size, base.SmallBufferBytes), 0
 		}
 		block.buffer = rpc.GetBuffer(int(size))
-		ranges := r.location.Slice(r.requested, size)
+		ctx, ranges := r.ctx, r.location.Slice(r.requested, size)
+		if r.requested > 0 {
+			ctx = WithContinuation(ctx)
+		}
 		r.requested, r.blocks = r.requested+size, append(r.blocks, block)
 		fetchBlock := func() {
 			defer close(block.done)
-			block.err = base.GetFirstError(r.reads.ReadRanges(r.ctx, r.setID, ranges, block.buffer))
+			block.err = base.GetFirstError(r.reads.ReadRanges(ctx, r.setID, ranges, block.buffer))
 		}
 		if size == r.size {
 			fetchBlock()

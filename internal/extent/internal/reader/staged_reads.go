@@ -109,9 +109,20 @@ func (c *ReadClient) admitCodedRead(ctx context.Context, set clustermap.SetID) (
 	}, nil
 }
 
+type continuationKey struct{}
+
+// WithContinuation marks the reads of a body whose first bytes may have been sent. A refusal would cut it short,
+// so they wait for a slot without a timeout. The queue stays bounded, because first reads time out in it.
+func WithContinuation(ctx context.Context) context.Context {
+	return context.WithValue(ctx, continuationKey{}, true)
+}
+
 func acquireReadSlot(ctx context.Context, slots *semaphore.Weighted) error {
 	if slots.TryAcquire(1) {
 		return nil
+	}
+	if ctx.Value(continuationKey{}) != nil {
+		return slots.Acquire(ctx, 1)
 	}
 	waitContext, cancel := context.WithTimeout(ctx, codedReadTimeout)
 	defer cancel()
