@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -37,6 +38,12 @@ type testStore struct {
 func openTestStore(t testing.TB, fs *drivetest.FS) *testStore {
 	require.NoError(t, fs.MkdirAll("db"))
 	pebbleFS, directory := fs.GetPebbleFS("db")
+	s := openTestDirectory(t, pebbleFS, directory)
+	s.fs = fs
+	return s
+}
+
+func openTestDirectory(t testing.TB, pebbleFS vfs.FS, directory string) *testStore {
 	cache := pebble.NewCache(testCacheBytes)
 	defer cache.Unref()
 	spaceLevel := &atomic.Uint32{}
@@ -48,12 +55,16 @@ func openTestStore(t testing.TB, fs *drivetest.FS) *testStore {
 			require.NoError(t, err)
 		}
 	})
-	return &testStore{opened, t, fs, spaceLevel}
+	return &testStore{Store: opened, t: t, spaceLevel: spaceLevel}
 }
 
 // newOwnerStore returns a store that owns every slot and has the versioned bucket 1.
 func newOwnerStore(t testing.TB, sources ...clustermap.Source) *testStore {
-	s := openTestStore(t, drivetest.NewFS())
+	return openTestStore(t, drivetest.NewFS()).acquireAllSlots(sources...)
+}
+
+func (s *testStore) acquireAllSlots(sources ...clustermap.Source) *testStore {
+	t := s.t
 	buckets := map[clustermap.BucketID]settings.BucketSummary{1: {Versioning: clustermap.VersioningEnabled}}
 	require.NoError(t, s.applyJSON(catalog.OpApplySettings, settings.SetDocument{Revision: 1, Buckets: buckets}).err)
 	require.NoError(t, s.applyJSON(catalog.OpAcquire, catalog.AcquireCommand{
