@@ -18,7 +18,7 @@ import (
 )
 
 // tableAccessTime stands for the CPU time between two reads or writes of a table.
-const tableAccessTime = 100 * time.Microsecond
+const tableAccessTime = 800 * time.Microsecond
 
 type accessLog struct {
 	count     atomic.Int64
@@ -128,7 +128,7 @@ const unusedKeyPrefix = 0xf0
 // writeValues commits byteCount bytes under scattered keys. A flush of a MiB takes about 3 ms.
 func (s *pacedStore) writeValues(byteCount int) {
 	value := make([]byte, 16<<10)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(value[:1<<10])
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value[:7<<10])
 	s.commitChanges(func(a *applyContext) {
 		for range byteCount / len(value) {
 			s.keyCount++
@@ -231,7 +231,7 @@ func TestPacingStallsNoWrite(t *testing.T) {
 	for _, interval := range []time.Duration{30 * time.Millisecond, 5 * time.Millisecond} {
 		t.Run(interval.String(), func(t *testing.T) {
 			runWithPacedStore(t, func(t *testing.T, s *pacedStore) {
-				for range 8 * s.options.MemTableSize >> 20 {
+				for range uint64(s.options.L0CompactionThreshold/2+2) * s.options.MemTableSize >> 20 {
 					startTime := time.Now()
 					s.writeValues(1 << 20)
 					require.Zero(t, time.Since(startTime))
