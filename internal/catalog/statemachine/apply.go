@@ -32,6 +32,8 @@ type applyContext struct {
 	tierChanges      []tierChange
 	usage            usageCounters
 	outbox           outboxChanges
+	walkReport       cachedWalkReport
+	extentTotals     extentTotals // equal to the stored ones
 	spanChanges      []spanChange // by ascending position
 	entryIndex       uint64       // of the present command
 	rangeDeleteCount int          // since the last call of flushRangeDeletes that flushed
@@ -93,6 +95,7 @@ func (s *Store) Apply(commands []replica.Command, lastIndex uint64) (err error) 
 	a.writeRequestJournal()
 	a.writeTierCounts()
 	a.writeUsage()
+	a.writeWalkReport()
 	a.writeOutboxCounts()
 	a.writeExtentIndex()
 	isCheckpoint := a.writeCounters()

@@ -111,14 +111,14 @@ func (a *applyContext) writeExtentIndex() {
 	if len(changes.extents.keys) == 0 {
 		return
 	}
-	totals := a.getExtentTotals()
+	totals := &a.extentTotals
 	for index, id := range changes.extents.keys {
 		if id <= totals.indexedID {
-			a.indexExtent(&totals, id, &changes.previousExtents[index], &changes.extents.values[index])
+			a.indexExtent(totals, id, &changes.previousExtents[index], &changes.extents.values[index])
 		}
 	}
 	if !totals.IsComplete {
-		a.extendExtentIndex(&totals)
+		a.extendExtentIndex(totals)
 	}
 	a.set([]byte{prefixExtentTotals}, totals.encode())
 }
@@ -140,7 +140,7 @@ func (a *applyContext) extendExtentIndex(totals *extentTotals) {
 		a.indexExtent(totals, totals.indexedID, &extent.Descriptor{}, &descriptor)
 	}
 	if len(descriptors) < extentsIndexedPerBatch {
-		totals.indexedID = allIndexed
+		totals.indexedID, totals.IsComplete = allIndexed, true
 	}
 }
 

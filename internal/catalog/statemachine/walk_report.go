@@ -17,14 +17,27 @@ const (
 	walkKeySpanChange = 0x10
 )
 
-func (r *reader) getWalkReport() (report clustermap.WalkReport) {
+// cachedWalkReport is the applier's copy of the stored account. A batch that changes it writes it once.
+type cachedWalkReport struct {
+	clustermap.WalkReport
+	isChanged bool
+}
+
+func loadWalkReport(r *reader) (report clustermap.WalkReport) {
 	r.getJSON([]byte{prefixWalk, walkKeyReport}, &report)
 	return report
 }
 
+func (a *applyContext) writeWalkReport() {
+	if a.walkReport.isChanged {
+		a.walkReport.isChanged = false
+		a.setJSON([]byte{prefixWalk, walkKeyReport}, &a.walkReport.WalkReport)
+	}
+}
+
 // ReadWalkReport returns the stored account of the current or last run.
 func (s *Store) ReadWalkReport() (report clustermap.WalkReport, err error) {
-	err = s.readView(func(view *reader) error { report = view.getWalkReport(); return nil })
+	err = s.readView(func(view *reader) error { report = loadWalkReport(view); return nil })
 	return report, err
 }
 
@@ -34,9 +47,8 @@ func (s LocalReader) GetRun() clustermap.RunID { return s.store.state.Load().Run
 // updateWalkReport changes the account of the active run, if there is one.
 func (a *applyContext) updateWalkReport(update func(*clustermap.WalkReport)) {
 	if a.state.Run != 0 {
-		report := a.getWalkReport()
-		update(&report)
-		a.setJSON([]byte{prefixWalk, walkKeyReport}, report)
+		update(&a.walkReport.WalkReport)
+		a.walkReport.isChanged = true
 	}
 }
 
@@ -99,7 +111,7 @@ func applyBeginWalk(a *applyContext, run clustermap.RunID) (struct{}, error) {
 	if err := a.state.checkRun(run); err != nil {
 		return struct{}{}, err
 	}
-	if a.getWalkReport().Finished {
+	if a.walkReport.Finished {
 		return struct{}{}, fmt.Errorf("%w: set %d has finished run %d", catalog.ErrFenced, a.store.set, run)
 	}
 	a.deleteRange([]byte{prefixWalk, walkKeyFailure}, []byte{prefixWalk, walkKeyFailure + 1})
