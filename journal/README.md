@@ -39,6 +39,7 @@ of writing; [docs/](../docs) describes the current product.
 | [final-comparison](final-comparison.md) | Format 5 against f5cd6ea, the first working version and MinIO, with every run |
 | [cold-clusters](cold-clusters.md) | Connections ahead of requests, and searches that slow dials cause |
 | [small-version-costs](small-version-costs.md) | What a small version costs by stage; deferred compactions, and a flow's start in stages |
+| [table-costs](table-costs.md) | Sublevels, block sizes and buffers of the catalog's tables |
 | [unread-removals](unread-removals.md) | Removing moved records unread |
 | [catalog-archive](catalog-archive.md) | Archiving the catalog, and restoring a set from it |
 | [import-tables](import-tables.md) | Importing tables in place of log entries |

@@ -1,0 +1,50 @@
+# The CPU time of the catalog's tables
+
+## Problem
+
+Profiles of 32 machines, in which one pool of 16 drained into another at about 137,000 small versions a second under 12,000 requests, each 8 s long:
+
+| Of the processes' CPU time | Targets: 158 s | Sources: 66 s |
+|---|---|---|
+| Compactions | 31% | 20% |
+| Flushes | 9% | 0.4% |
+| The applier | 17% | 4% |
+| Of those: `write` calls of 4 KiB and `pread` calls of one block | 10% | 4% |
+| Of those: reading, decoding and encoding the walk's report for each entry | 1.1% | 0.9% |
+
+A target's sets held 2.2 million records each. Clients write all over the key space, so each compaction of level 0 rewrote the whole base level, to add six flushes to it.
+
+## Changes
+
+`BenchmarkTargetVoter` imports 4.5 million records into one store on ext4, with one client write for 16, and waits for each compaction. Each row adds one change to the row above. The memtable was fixed at 32 MiB.
+All builds ran at the same time, three times. The machine was overloaded in the first round, and cores differ by up to a tenth in all of them.
+
+| | CPU ns for each record | Table bytes written for each | Lookup, µs | Page of 64 partitions, ms |
+|---|---|---|---|---|
+| Before | 3,982, 2,805, 2,721 | 308 | 61, 23, 21 | 7.0, 2.9, 2.9 |
+| Tables are written in calls of 128 KiB | 4,007, 2,673, 2,525 | 308 | | |
+| Compactions read 64 KiB at a time | 3,826, 2,509, 2,469 | 308 | | |
+| The applier keeps the report and the extent totals | 3,606, 2,678, 2,467 | 308 | | |
+| No Bloom filter in the last level, where Pebble reads none | 3,622, 2,491, 2,415 | 307 | 47, 20, 20 | 6.5, 2.7, 2.8 |
+| **Ten sublevels instead of six** | 3,099, 2,016, 1,905 | 236 | 64, 24, 21 | 9.0, 3.6, 3.5 |
+| An index of one block in level 0 | 3,361, 2,049, 1,887 | 236 | 65, 25, 21 | 8.3, 3.5, 3.3 |
+
+A voter's cost fell by 27 to 31% in the two calmer rounds. The sublevels gain 20%, and the two buffers 5% and 4%. The applier's change is below the noise of the total: an import takes 5% less, relative to a client's write in the same process.
+The filter's gain was not resolved; it had 2.8% of the compactions' time on the 32 machines.
+
+**Reads pay for the sublevels:** a lookup takes up to a tenth longer, and a page's scan a fifth. That holds at rest too. A filesystem below 4 GiB keeps six sublevels, because its base level is smaller.
+
+## Tried, and not kept
+
+The first four rows are from an earlier form of the benchmark, with 3 million records and no client writes, three runs each. The others are one run each.
+
+| Change | Result |
+|---|---|
+| Blocks of 16 KiB | 1,534 to 1,570 ns against 1,562 to 1,573. A uniform lookup takes 22 µs instead of 13 to 17, and a page 2.0 ms instead of 1.6. A collection takes 7 to 15 ms instead of 18 to 27, but collections had under 1% of the sources' CPU time. |
+| Blocks of 8 KiB | A lookup takes 17 to 18 µs, and a page 1.8 ms. Its CPU time is not comparable: the run ended one compaction earlier. |
+| Columnar blocks, which MinLZ requires | 2,125 to 2,183 ns. |
+| No compression in level 0 | 5% less CPU time, and 40% more bytes written. |
+| A base level of 64 or 16 MiB | 3,403 and 3,435 ns against 3,046. We had expected the imports to sink through the levels without a rewrite. |
+| 14 sublevels | 2,234 ns against 2,353 with ten, for a lookup that takes 14% longer and a page 22%. |
+| More sublevels only during imports | Not built: Pebble does not tell its scheduler which level a compaction is for. |
+| A memo of the last slot's counters | No measurable gain. |
