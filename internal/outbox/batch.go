@@ -11,16 +11,17 @@ type Batch struct {
 	Target  string
 	Records []catalog.OutboxRecord
 
-	runner        *runner
-	isSettled     []atomic.Bool // acknowledged or postponed
-	hasProgress   atomic.Bool
-	detachedCount int // zero while the batch holds its request slot
+	runner            *runner
+	isSettled         []atomic.Bool // acknowledged or postponed
+	pacer             *pacer
+	acknowledgedCount atomic.Int64
+	detachedCount     int // zero while the batch holds its request slot
 }
 
 // Acknowledge finishes one of Records, whatever Send returns.
 func (b *Batch) Acknowledge(index int) {
 	if b.settleRecord(index) {
-		b.hasProgress.Store(true)
+		b.acknowledgedCount.Add(1)
 		b.runner.finishAcknowledged(b.Records[index : index+1])
 	}
 }
@@ -42,7 +43,7 @@ func (b *Batch) FreeSlot() bool {
 	defer r.mutex.Unlock()
 	if b.detachedCount == 0 && r.detachedCount < maxDetachedRecords {
 		b.detachedCount, r.detachedCount = len(b.Records), r.detachedCount+len(b.Records)
-		r.requestCount--
+		b.pacer.requestCount--
 		sendSignal(r.dispatchSignal)
 	}
 	return b.detachedCount > 0
@@ -63,7 +64,7 @@ func (b *Batch) endBatch() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.detachedCount -= b.detachedCount; b.detachedCount == 0 {
-		r.requestCount--
+		b.pacer.requestCount--
 	}
 	sendSignal(r.dispatchSignal)
 }

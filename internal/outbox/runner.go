@@ -1,9 +1,7 @@
 package outbox
 
 import (
-	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -18,12 +16,12 @@ import (
 // runner delivers one set's records for one target.
 //
 // A stored record is either claimed or unclaimed. The runner claims a new record when it is applied, and an older one when
-// a scan reads it. A claim ends when the record is finished, or is released after any failure. Only claimed records are sent,
+// a scan reads it. A claim ends when the record is finished, or is released for lack of memory or of an owner's answer. Only claimed records are sent,
 // so the runner never has two deliveries of one record in progress.
 //
-//	applied -> buffer --+
-//	                    +-> batch -> filter -> Send -> delivered -> finished at the owner
-//	stored  -> scan ----+
+//	applied -> buffer ---+
+//	stored  -> scan -----+-> batch -> filter -> Send -> delivered -> finished at the owner
+//	failed  -> retries --+
 type runner struct {
 	*setOutbox
 	destination
@@ -50,29 +48,18 @@ type runner struct {
 	delivered       []catalog.OutboxRecord
 	unfinishedCount int
 	scan            scanState
+	retries         retryQueue
 
-	requestCount int
+	firstPacer, retryPacer pacer
+	lastSource             batchSource
 	// detachedCount is the number of records in the batches that have called FreeSlot.
 	detachedCount int
-	// window limits both the batch size and the concurrency. It is 1 after a failure and doubles with each success,
-	// so a target that is down gets one request at a time, and a record that it refuses holds up no other.
-	window       int
-	failureCount int // identifies the current retry delay
-	backoff      wait.Backoff
-	retryTime    time.Time
-	lastError    error
+	lastError     error
 }
 
 type claim struct {
 	bucket     clustermap.BucketID
 	commitTime int64
-}
-
-// plannedBatch is the work of one request.
-type plannedBatch struct {
-	records      []catalog.OutboxRecord // nil if a scan has to read them
-	size         int
-	failureCount int
 }
 
 func newRunner(o *setOutbox, id destination) *runner {
@@ -82,7 +69,7 @@ func newRunner(o *setOutbox, id destination) *runner {
 		claims:          map[uint64]claim{},
 		oldestUnclaimed: map[clustermap.BucketID]int64{}, oldestReleased: map[clustermap.BucketID]int64{},
 		warningLimiter: rate.NewLimiter(rate.Every(time.Minute), 1),
-		window:         maxWindow, backoff: wait.Backoff{Min: minRetryDelay, Max: maxRetryDelay},
+		firstPacer:     newPacer(), retryPacer: newPacer(),
 		scan: scanState{backoff: wait.Backoff{Min: minRetryDelay, Max: maxRetryDelay}},
 	}
 }
@@ -119,6 +106,10 @@ func (r *runner) endClaims(records []catalog.OutboxRecord) {
 func (r *runner) releaseClaims(records []catalog.OutboxRecord) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.releaseClaimsLocked(records)
+}
+
+func (r *runner) releaseClaimsLocked(records []catalog.OutboxRecord) {
 	for index := range records {
 		delete(r.claims, xxh3.Hash(records[index].Key))
 		r.recordUnclaimed(&records[index])
@@ -153,117 +144,4 @@ func (r *runner) bufferRecords(records []catalog.OutboxRecord) {
 		}
 	}
 	sendSignal(r.dispatchSignal)
-}
-
-// dispatchBatches starts each batch when the target's budget allows it.
-func (r *runner) dispatchBatches() {
-	timer := time.NewTimer(time.Hour)
-	defer timer.Stop()
-	for r.ctx.Err() == nil {
-		next, dueTime := r.takeBatch(r.sender.GetLimits(r.target))
-		if next != nil {
-			r.workers.Go(func() { r.deliverBatch(next) })
-			continue
-		}
-		if timer.Stop(); !dueTime.IsZero() {
-			timer.Reset(time.Until(dueTime))
-		}
-		select {
-		case <-r.dispatchSignal:
-		case <-timer.C:
-		case <-r.ctx.Done():
-		}
-	}
-}
-
-// takeBatch returns a batch, or else the time at which one is due, or else zero values. New and old records take turns.
-func (r *runner) takeBatch(limits Limits) (_ *plannedBatch, dueTime time.Time) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	now := time.Now()
-	if r.requestCount >= min(limits.Concurrency, r.window) || r.unfinishedCount >= maxUnfinishedRecords {
-		return nil, time.Time{}
-	}
-	if now.Before(r.retryTime) {
-		return nil, r.retryTime
-	}
-	next := &plannedBatch{size: min(limits.BatchSize, r.window), failureCount: r.failureCount}
-	if len(r.buffer) > 0 {
-		dueTime = r.bufferTime.Add(batchDelay)
-	}
-	isBufferDue := len(r.buffer) >= next.size || len(r.buffer) > 0 && !now.Before(dueTime)
-	scanTime := r.scan.getDueTime(now)
-	switch isScanDue := !scanTime.IsZero() && !now.Before(scanTime); {
-	case isScanDue && (!isBufferDue || !r.scan.hadLastTurn):
-		r.scan.isReading, r.scan.hadLastTurn = true, true
-	case isBufferDue:
-		count := min(next.size, len(r.buffer))
-		next.records, r.scan.hadLastTurn = slices.Clone(r.buffer[:count]), false
-		clear(r.buffer[:count])
-		r.buffer = r.buffer[count:]
-	case !scanTime.IsZero() && (dueTime.IsZero() || scanTime.Before(dueTime)):
-		return nil, scanTime
-	default:
-		return nil, dueTime
-	}
-	r.requestCount++
-	return next, time.Time{}
-}
-
-func (r *runner) deliverBatch(b *plannedBatch) {
-	isScanned := b.records == nil
-	if isScanned {
-		b.records = r.readScanBatch(b.size)
-	}
-	sorted := r.sortRecords(b.records)
-	r.releaseClaims(sorted.unknown)
-	if len(sorted.elsewhere) > 0 {
-		r.endClaims(sorted.elsewhere)
-	}
-	r.queueFinish(sorted.dropped)
-	r.metrics.dropped.Add(float64(len(sorted.dropped)))
-	sent := &Batch{Target: r.target, Records: sorted.pending, runner: r, isSettled: make([]atomic.Bool, len(sorted.pending))}
-	defer sent.endBatch()
-	if len(sent.Records) == 0 {
-		return
-	}
-	err := r.sender.Send(r.ctx, sent)
-	remaining := sent.listRemaining()
-	if hasProgress := sent.hasProgress.Load(); hasProgress || len(remaining) > 0 { // A postponed batch says nothing about the target.
-		r.recordResult(b, isScanned, hasProgress, err)
-	}
-	if err == nil {
-		r.finishAcknowledged(remaining)
-	} else {
-		r.releaseClaims(remaining)
-	}
-}
-
-func (r *runner) finishAcknowledged(records []catalog.OutboxRecord) {
-	r.metrics.recordDelivery(records, r.config.Now())
-	r.queueFinish(records)
-}
-
-// recordResult starts no retry delay if the target has acknowledged a part of the batch.
-func (r *runner) recordResult(b *plannedBatch, isScanned, hasProgress bool, err error) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	switch {
-	case r.ctx.Err() != nil:
-		return
-	case err == nil || hasProgress:
-		r.window = min(2*r.window, maxWindow)
-		if r.backoff.Reset(); isScanned {
-			r.scan.backoff.Reset()
-		}
-	case b.failureCount == r.failureCount: // requests that fail together count once
-		r.failureCount++
-		r.window, r.retryTime = 1, time.Now().Add(r.backoff.NextDelay())
-	}
-	if err != nil && r.lastError == nil && r.warningLimiter.Allow() {
-		r.config.Logger.Warn("delivery failed, and will be retried", "set", r.set.ID(), "target", r.getLabel(), "error", err)
-	}
-	if r.lastError = err; err != nil {
-		r.metrics.failedRequests.Inc()
-	}
 }

@@ -20,13 +20,14 @@ type cursor struct {
 	after  record.Key            // within the first
 }
 
-// scanState is the traversal that feeds unclaimed records to the batches. It continues after a failed batch,
-// so the order rotates by itself.
+// scanState is the traversal that feeds unclaimed records to the batches. It continues after a failed batch.
 type scanState struct {
 	cursor
 	isRequested bool // an unclaimed record may be behind the cursor
 	isReading   bool
-	hadLastTurn bool
+	// hasEvicted means that more records have failed since the last traversal than the retries can hold.
+	hasEvicted bool
+	beginTime  time.Time // of the present traversal
 	// backoff spaces the traversals that deliver nothing.
 	backoff   wait.Backoff
 	startTime time.Time // the earliest of the next traversal
@@ -88,7 +89,7 @@ func (r *runner) readUnclaimed(c *cursor, limit int, shouldClaim bool) (records 
 func (r *runner) readScanBatch(size int) []catalog.OutboxRecord {
 	r.mutex.Lock()
 	if len(r.scan.queues) == 0 {
-		r.scan.cursor, r.scan.isRequested = r.newCursor(), false
+		r.scan.cursor, r.scan.isRequested, r.scan.beginTime = r.newCursor(), false, time.Now()
 	}
 	position := r.scan.cursor
 	r.mutex.Unlock()
@@ -100,7 +101,11 @@ func (r *runner) readScanBatch(size int) []catalog.OutboxRecord {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.scan.cursor, r.scan.isReading = position, false; len(position.queues) == 0 {
-		r.scan.startTime = time.Now().Add(r.scan.backoff.NextDelay())
+		delay := r.scan.backoff.NextDelay()
+		if r.scan.hasEvicted { // The next traversal would mostly repeat the failures of this one.
+			delay = max(delay, min(failedScanIdleRatio*time.Since(r.scan.beginTime), maxFailedScanDelay))
+		}
+		r.scan.startTime, r.scan.hasEvicted = time.Now().Add(delay), false
 	}
 	sendSignal(r.dispatchSignal)
 	return records
@@ -123,17 +128,19 @@ func (r *runner) surveyPeriodically() {
 }
 
 // beginSurvey reports whether the set stores an unclaimed record. It first releases the dropped records
-// in the buffer, which no batch takes while the target is down.
+// in the buffer and among the retries, which no batch takes while the target is down.
 func (r *runner) beginSurvey() (hasUnclaimed bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.buffer = slices.DeleteFunc(r.buffer, func(stored catalog.OutboxRecord) bool {
+	releaseDropped := func(stored catalog.OutboxRecord) bool {
 		isDropped := r.sender.IsDropped(&stored)
 		if isDropped {
 			delete(r.claims, xxh3.Hash(stored.Key))
 		}
 		return isDropped
-	})
+	}
+	r.buffer = slices.DeleteFunc(r.buffer, releaseDropped)
+	r.retries.removeRecords(releaseDropped)
 	clear(r.oldestReleased)
 	claimedCounts := r.countClaimed()
 	for queue, storedCount := range r.countStored() {

@@ -38,7 +38,15 @@ import (
 type Limits struct {
 	BatchSize   int // records in one call of Send
 	Concurrency int // calls in progress
+	// IsAtomic means that one record can fail a whole batch.
+	IsAtomic bool
 }
+
+// RecordError marks an error of Sender.Send whose cause is a record of the batch, so that the target may accept others.
+type RecordError struct{ Err error }
+
+func (e RecordError) Error() string { return e.Err.Error() }
+func (e RecordError) Unwrap() error { return e.Err }
 
 // Sender delivers one kind of record.
 type Sender interface {
@@ -46,7 +54,7 @@ type Sender interface {
 	GetLimits(target string) Limits
 	// IsDropped reports whether an operator has discarded the record.
 	IsDropped(stored *catalog.OutboxRecord) bool
-	// Send returns nil only if the target has acknowledged all records of the batch.
+	// Send returns nil only if the target has acknowledged all records of the batch. Any error but a RecordError delays the next batch.
 	Send(ctx context.Context, batch *Batch) error
 }
 

@@ -21,6 +21,18 @@ const (
 	// maxWindow exceeds every limit of a target.
 	maxWindow = 1 << 10
 
+	// maxRetriedRecords take about 2 MB. Further ones are left to a scan.
+	maxRetriedRecords = 8192
+	// splitCount parts of a failed atomic batch isolate one record among 100 with 18 requests.
+	splitCount = 8
+	// Retries may fail once in each failureInterval, once for each acknowledged record, and failureBurst times
+	// at once, which isolates about 500 records. That bounds the load on a target that refuses everything.
+	failureInterval = 100 * time.Millisecond
+	failureBurst    = 2048
+	// failedScanIdleRatio keeps the traversals of a backlog that keeps failing to a tenth of the time.
+	failedScanIdleRatio = 9
+	maxFailedScanDelay  = 5 * time.Minute
+
 	// checkTimeout is short, because a check holds one of the target's request slots.
 	checkTimeout = 2 * time.Second
 	// ownerRetryDelay is how long the sealed records of an owner that has failed a check are skipped.
@@ -36,3 +48,6 @@ const (
 	// reportedAge is above the longest retry delay plus the default timeout, so one failed request is no problem in `status`.
 	reportedAge = 30 * time.Second
 )
+
+// retryDelays precede the successive retries of one record. The last is repeated.
+var retryDelays = [...]time.Duration{minRetryDelay, 500 * time.Millisecond, 2 * time.Second, maxRetryDelay}

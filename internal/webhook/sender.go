@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 
@@ -30,6 +31,11 @@ const (
 	// idleConnectionCount covers the default concurrency of every set that a node can lead.
 	idleConnectionCount = 256
 )
+
+// eventStatuses are the refusals that one event of a request can cause. Most frameworks answer an exception with 500.
+var eventStatuses = []int{
+	http.StatusBadRequest, http.StatusConflict, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity, http.StatusInternalServerError,
+}
 
 // Config configures a Sender.
 type Config struct {
@@ -74,9 +80,9 @@ func (s *Sender) Close() {
 // GetLimits implements outbox.Sender.
 func (s *Sender) GetLimits(name string) outbox.Limits {
 	if target := settings.Targets.Get(s.config.View.GetSettings(), name); target != nil {
-		return outbox.Limits{BatchSize: target.BatchSize, Concurrency: target.Concurrency}
+		return outbox.Limits{BatchSize: target.BatchSize, Concurrency: target.Concurrency, IsAtomic: true}
 	}
-	return outbox.Limits{BatchSize: 1, Concurrency: 1}
+	return outbox.Limits{BatchSize: 1, Concurrency: 1, IsAtomic: true}
 }
 
 // IsDropped implements outbox.Sender.
@@ -116,10 +122,14 @@ func (s *Sender) Send(ctx context.Context, batch *outbox.Batch) error {
 	}
 	_, _ = io.CopyN(io.Discard, response.Body, maxResponseBytes) // the status is the whole result
 	_ = response.Body.Close()
-	if response.StatusCode/100 != 2 {
-		return fmt.Errorf("%s answered with HTTP status %d", target.GetRedactedURL(), response.StatusCode)
+	if response.StatusCode/100 == 2 {
+		return nil
 	}
-	return nil
+	err = fmt.Errorf("%s answered with HTTP status %d", target.GetRedactedURL(), response.StatusCode)
+	if slices.Contains(eventStatuses, response.StatusCode) {
+		return outbox.RecordError{Err: err}
+	}
+	return err
 }
 
 // formatAuthorization sends a token that names its scheme, such as "Basic dXNlcjpwYXNz", as it is.
