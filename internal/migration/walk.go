@@ -187,6 +187,9 @@ func (w *walk) updateDemand() throttle.Demand {
 	for _, t := range w.targets {
 		if remaining := w.measureRemainingWork(t); remaining.Records > 0 {
 			demand[t.id] = remaining.GetCost() / freeFraction
+			if w.tasks.isTargetStalled(t.id) { // It would not use its share. Its retries keep a part of the even one.
+				demand[t.id] = 0
+			}
 		}
 	}
 	for _, t := range w.targets {
