@@ -130,6 +130,21 @@ func (m *Map) ChangePreferredLeader(id SetID, candidates []Member, delays map[No
 	return true
 }
 
+// RestrictPreferredLeader gives a set's leadership to the voter in candidates that leads the fewest sets, unless
+// the preferred leader is among them. It reports whether it has done so.
+func (m *Map) RestrictPreferredLeader(id SetID, candidates []Member) bool {
+	set, voters := m.GetSet(id), m.GetVoters(id)
+	candidates = slices.DeleteFunc(slices.Clone(candidates), func(member Member) bool { return !slices.Contains(voters, member) })
+	if len(candidates) == 0 || slices.Contains(candidates, voters[0]) {
+		return false
+	}
+	_, leaderships := m.countCatalogRoles(set.Pool)
+	leader := slices.Index(voters, slices.MinFunc(candidates, func(a, b Member) int { return leaderships[a.Node] - leaderships[b.Node] }))
+	voters[0], voters[leader] = voters[leader], voters[0]
+	set.setVoters(voters)
+	return true
+}
+
 // weighRoles counts a leader as three voters, because it also serves every request. voteCount includes its vote.
 func weighRoles(voteCount, leaderCount int) int { return voteCount + 2*leaderCount }
 

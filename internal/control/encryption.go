@@ -136,12 +136,8 @@ func (c *settingsChanger) hasUnlockedVoter(s *controlstate.State) bool {
 	return slices.ContainsFunc(clusterhealth.ListVoterNodes(s.Map), func(node clustermap.NodeID) bool {
 		observation := c.monitor.getNodeObservation(node)
 		return observation.Err == nil && !observation.Report.IsVoterStopped &&
-			observation.Report.StateVersion.SettingsRevision == s.Settings.Revision && !lacksRootKey(&observation.Report)
+			observation.Report.StateVersion.SettingsRevision == s.Settings.Revision && !observation.Report.LacksRootKey()
 	})
-}
-
-func lacksRootKey(report *clusterhealth.NodeReport) bool {
-	return slices.ContainsFunc(report.Faults, func(found fault.Report) bool { return found.Kind == fault.RootKeyMissing })
 }
 
 // checkSameRootKey returns the reason to refuse a rotation. A node that is down refuses its clients after its return, unless it has the new key by then.
@@ -164,7 +160,7 @@ func (c *settingsChanger) checkSameRootKey(ctx context.Context) error {
 // checkRootKeyLost returns the reason to refuse an abandonment. It must follow a poll of the nodes.
 func (c *settingsChanger) checkRootKeyLost() error {
 	for _, node := range c.getState().Map.ListMemberNodes() {
-		if observation := c.monitor.getNodeObservation(node.ID); observation.Err == nil && !lacksRootKey(&observation.Report) {
+		if observation := c.monitor.getNodeObservation(node.ID); observation.Err == nil && !observation.Report.LacksRootKey() {
 			return fmt.Errorf("%s lacks no root key; copy its key files to the other nodes", node.Name)
 		}
 	}

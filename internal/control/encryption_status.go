@@ -88,7 +88,7 @@ func (c *coordinator) handleGetEncryptionStatus(ctx context.Context, _ struct{})
 	status := describeEncryption(s.Settings)
 	c.monitor.pollNodesWithin(ctx, getStatusPollAge(s.Map))
 	for _, node := range s.Map.ListMemberNodes() {
-		if report := c.monitor.getNodeObservation(node.ID).Report; lacksRootKey(&report) {
+		if report := c.monitor.getNodeObservation(node.ID).Report; report.LacksRootKey() {
 			status.LockedNodes = append(status.LockedNodes, node.Name)
 		} else if report.RootKeyID != "" && report.RootKeyID != status.RootKeyID {
 			status.NodesWithUnusedKey = append(status.NodesWithUnusedKey, node.Name)

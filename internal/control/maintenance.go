@@ -11,6 +11,7 @@ import (
 // runMaintenanceLoop makes the map changes that need no operator.
 func (c *coordinator) runMaintenanceLoop() {
 	witnessTime, decisions := time.Now(), append(policy.ListMembershipDecisions(),
+		policy.MembershipDecision{Kind: controlstate.KindCatalogVoterChange, Decide: policy.ReplaceLockedLeaders},
 		policy.MembershipDecision{Kind: controlstate.KindCatalogVoterChange, Decide: policy.ReplaceSlowLeader},
 		policy.MembershipDecision{Kind: controlstate.KindCatalogVoterChange, Decide: policy.SelectIdleLeaders})
 	for {

@@ -1,6 +1,7 @@
 package clusterhealth
 
 import (
+	"slices"
 	"time"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -68,4 +69,9 @@ type Build struct {
 // IsReplicaEmpty reports whether a running replica holds none of its group's state.
 func IsReplicaEmpty(status replica.Status) bool {
 	return len(status.Voters) == 0 && status.AppliedIndex == 0
+}
+
+// LacksRootKey reports whether the node cannot unwrap the secrets of the settings.
+func (r *NodeReport) LacksRootKey() bool {
+	return slices.ContainsFunc(r.Faults, func(found fault.Report) bool { return found.Kind == fault.RootKeyMissing })
 }

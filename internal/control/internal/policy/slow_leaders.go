@@ -154,7 +154,8 @@ func listSuccessors(s *clusterhealth.Snapshot, set *clusterhealth.SetHealth, max
 	var candidates []clustermap.Member
 	delays, leaderDelay := map[clustermap.NodeID]time.Duration{}, s.Nodes[s.Map.GetPreferredLeader(set.ID).Node].Report.LinkDelay
 	for _, member := range set.Members {
-		if !member.IsVoting() || member.State != clusterhealth.HealthUp || isRecent(s, s.Map.GetNode(member.Node).SlowLeaderTime, slowNodePenalty) {
+		if report := s.Nodes[member.Node].Report; !member.IsVoting() || member.State != clusterhealth.HealthUp || report.LacksRootKey() ||
+			isRecent(s, s.Map.GetNode(member.Node).SlowLeaderTime, slowNodePenalty) {
 			continue
 		}
 		if delay := s.Nodes[member.Node].Report.LinkDelay; leaderDelay == 0 || cmp.Or(delay, leaderDelay) < leaderDelay+maxExcess {

@@ -10,13 +10,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/replica"
 	"github.com/poolstore/poolstore/internal/settings"
 )
 
-func TestKnownIssueLeaderWithoutTheRootKeyStallsItsSetsEvents(t *testing.T) {
+func TestLeaderWithoutTheRootKeyHandsItsSetOver(t *testing.T) {
 	nodetest.RunWithEncryption(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
 		f := encryptionFixture{c}
 		c.RequireApplied(c.NewSettingsRequest(settings.AddTarget{Target: settings.NewTarget("first", "http://receiver.invalid/first")}))
@@ -29,14 +28,7 @@ func TestKnownIssueLeaderWithoutTheRootKeyStallsItsSetsEvents(t *testing.T) {
 		c.RestartWithRootKeys(nil, leader)
 		time.Sleep(time.Minute)
 		f.putObject("new", []byte("body"))
-		time.Sleep(time.Minute)
-		var violation error
-		if len(c.Webhooks.ListMessages("/first")) == 0 {
-			violation = fmt.Errorf("no event was delivered in a minute, while only %s lacked the root key", leader.Name)
-		}
-		c.CrashServers(leader)
-		time.Sleep(time.Minute)
-		require.NotEmpty(t, c.Webhooks.ListMessages("/first"))
-		knownissue.ExpectFailure(t, "bug-bad-items-hold-up-other-work.md", violation)
+		time.Sleep(5 * time.Second)
+		require.Len(t, c.Webhooks.ListMessages("/first"), 1)
 	})
 }
