@@ -1,5 +1,5 @@
 // Package peer tracks the peers on which a job has failed, so that its next attempts go to others.
-// A peer is a node, a set, or a URL of another site.
+// A peer is a node or a set or, for a URLSelector, a URL of another site or of an import's source.
 //
 // A failure says little about other jobs: a relay may lack its link to one leader, and an importing node its link to
 // the source. So each job has its own Tracker. Whether a member of a set answers at all is known to package extent.

@@ -3,7 +3,6 @@ package replication
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -97,8 +96,9 @@ func (s *Service) coordinateBucket(ctx context.Context, set clustermap.SetID, bu
 	defer scans.Wait()
 	if state := bucket.Replication; state.ScanID != 0 && !state.IsDetached && state.Role.IsSending() {
 		scans.Go(func() {
+			running := &scan{Service: s, set: set, bucket: bucket}
 			s.repeatUntilDone(ctx, "the scan of bucket "+bucket.Name, bucket, probeInterval, func() (bool, error) {
-				err := s.scanBucket(ctx, set, bucket)
+				err := running.continueScan(ctx)
 				return err == nil, err
 			})
 		})
@@ -224,98 +224,6 @@ func explainStates(bucket *clustermap.Bucket, remote *clustermap.Replication) er
 	return errors.New("the sites belong to different generations; put the bucket's replication configuration again at the primary")
 }
 
-// ScanProgress is the state of a scan. The coordinator's set stores it, and a scan that moves to another set starts again.
-type ScanProgress struct {
-	ScanID           uint64 `json:"scan_id"`
-	After            string `json:"after"`
-	KeyCount         int64  `json:"keys"`
-	QueuedKeyCount   int64  `json:"queued_keys"`
-	QuarantinedCount int64  `json:"quarantined_versions"`
-	LastError        string `json:"last_error,omitempty"`
-}
-
-func formatScanProperty(bucket clustermap.BucketID) string {
-	return fmt.Sprintf("replication-scan-1/%d/", bucket)
-}
-
-func (s *Service) loadScanProgress(ctx context.Context, set clustermap.SetID, bucket *clustermap.Bucket) (ScanProgress, error) {
-	var progress ScanProgress
-	properties, err := s.config.Reports.ListProperties(ctx, set, formatScanProperty(bucket.ID))
-	if len(properties) == 0 || json.Unmarshal(properties[0].Value, &progress) != nil || progress.ScanID != bucket.Replication.ScanID {
-		progress = ScanProgress{ScanID: bucket.Replication.ScanID}
-	}
-	return progress, err
-}
-
-// scanBucket compares every key. It quarantines the versions that only the replica has, and queues each key that differs.
-// Each of its reads makes a set reach this node's settings first, so that set logs every change that the read lacks.
-func (s *Service) scanBucket(ctx context.Context, set clustermap.SetID, bucket *clustermap.Bucket) error {
-	progress, err := s.loadScanProgress(ctx, set, bucket)
-	storeProgress := func() error {
-		value, _ := json.Marshal(progress) // every field has an encoding
-		return s.config.Reports.SetProperty(ctx, set, catalog.Property{Name: formatScanProperty(bucket.ID), Value: value})
-	}
-	for checkpointTime := time.Now(); err == nil; {
-		if err = s.scanKeyRange(ctx, bucket, &progress); err != nil {
-			progress.LastError = fmt.Sprintf("%.1000s", err)
-			return errors.Join(err, storeProgress())
-		}
-		if progress.LastError = ""; progress.After == "" {
-			break
-		}
-		if time.Since(checkpointTime) >= checkpointInterval {
-			checkpointTime, err = time.Now(), storeProgress()
-		}
-	}
-	if err == nil {
-		err = s.config.Reports.SetProperty(ctx, set, catalog.Property{Name: formatScanProperty(bucket.ID)})
-	}
-	if err != nil {
-		return err
-	}
-	s.config.Logger.Info("replication scan has ended", "bucket", bucket.Name, "keys", progress.KeyCount,
-		"queued_keys", progress.QueuedKeyCount, "quarantined_versions", progress.QuarantinedCount)
-	return s.updateReplication(ctx, bucket, func(state *clustermap.Replication) {
-		if state.ScanID == progress.ScanID {
-			state.ScanID, state.IsDiverged = 0, false
-		}
-	})
-}
-
-func (s *Service) scanKeyRange(ctx context.Context, bucket *clustermap.Bucket, progress *ScanProgress) error {
-	pair, err := s.newBucketPair(bucket)
-	if err == nil && progress.After == "" {
-		err = s.replaceDamagedBodies(ctx, bucket, pair)
-	}
-	if err != nil {
-		return err
-	}
-	compared, err := pair.compareKeyRange(ctx, progress.After)
-	if err != nil {
-		return err
-	}
-	keys, link := slices.Concat(compared.differingKeys, compared.missingKeys), bucket.Replication.Link
-	quarantinedCounts := make([]int64, len(keys))
-	err = forEachKey(ctx, keys, func(ctx context.Context, index int, key string) (err error) {
-		if index < len(compared.differingKeys) {
-			quarantinedCounts[index], err = pair.preserveReplicaState(ctx, bucket, key)
-		}
-		for backoff := (wait.Backoff{Min: 100 * time.Millisecond, Max: time.Second}); err == nil; err = backoff.Sleep(ctx) {
-			if err = s.config.Catalog.QueueResync(ctx, catalog.Target{Bucket: bucket.ID, Key: key}, link, record.Sequence{}); !matchesAny(err, catalog.ErrBacklogFull, catalog.ErrOverloaded) {
-				break
-			}
-		}
-		return err
-	})
-	if err == nil {
-		progress.After, progress.KeyCount, progress.QueuedKeyCount = compared.next, progress.KeyCount+compared.keyCount, progress.QueuedKeyCount+int64(len(keys))
-		for _, count := range quarantinedCounts {
-			progress.QuarantinedCount += count
-		}
-	}
-	return err
-}
-
 // preserveReplicaState keeps what only the replica has of a key, and returns the number of versions that it has quarantined.
 // It reads the replica first. A version that the primary lacks afterwards is then not a new one on its way.
 func (p *bucketPair) preserveReplicaState(ctx context.Context, bucket *clustermap.Bucket, key string) (count int64, _ error) {
@@ -346,10 +254,8 @@ func (p *bucketPair) preserveReplicaState(ctx context.Context, bucket *clusterma
 			}
 		}
 		request := quarantineRequest{Bucket: p.replica.bucket, Link: state.Link, Key: key, VersionID: entry.ID, ModTime: entry.ModTime, KeepsVersion: isAtPrimary}
-		for isDone := false; !isDone; {
-			if isDone, err = callSite[bool](ctx, p.replica.site, routeQuarantine, request); err != nil {
-				return count, err
-			}
+		if err := p.replica.site.waitForJob(ctx, routeQuarantine, request); err != nil {
+			return count, err
 		}
 		count++
 	}
@@ -365,6 +271,9 @@ func (s *Service) adoptComplianceRetentions(ctx context.Context, bucket *cluster
 		if until <= version.ComplianceUntil {
 			continue
 		}
+		if err := s.enableObjectLock(ctx, bucket); err != nil {
+			return fmt.Errorf("cannot enable Object Lock for the replica's compliance retention of version %s of key %q: %w", version.ID, key, err)
+		}
 		selector, _ := catalog.ParseBucketSelector(bucket, version.ID) // this site has listed the ID
 		selector.IsNotNull = !selector.Sequence.IsZero()
 		_, err := s.config.Objects.UpdateVersion(ctx, &catalog.UpdateRequest{
@@ -378,6 +287,18 @@ func (s *Service) adoptComplianceRetentions(ctx context.Context, bucket *cluster
 		}
 	}
 	return nil
+}
+
+// enableObjectLock is for a primary whose former primary has enabled it after the pairing. It sets no default retention.
+func (s *Service) enableObjectLock(ctx context.Context, bucket *clustermap.Bucket) error {
+	if current := s.config.Agent.GetSettings().GetBucket(bucket.Name); current == nil || current.ObjectLock.Enabled {
+		return nil
+	}
+	s.config.Logger.Warn("enabling Object Lock, because the replica has a compliance retention", "bucket", bucket.Name)
+	return s.updateBucket(ctx, s.nameBucket(bucket), func(bucket *clustermap.Bucket) error {
+		bucket.ObjectLock.Enabled = true
+		return nil
+	})
 }
 
 // sweepFences removes the fences of a set whose messages have all expired.

@@ -139,7 +139,8 @@ func (s *Service) storeVersions(ctx context.Context, target catalog.Target, requ
 	var readers []io.Reader
 	var storedSize int64
 	keys := &keyAuthorizer{s, time.Now(), map[selectedKey]bool{}}
-	target.Authorizer = keys
+	renewing := &renewingReader{Reader: body, Service: s, ctx: ctx, target: target, request: request, readTime: request.ReadTime}
+	target.Authorizer, body = keys, renewing
 	for index := range request.Versions {
 		version := &request.Versions[index]
 		if size := version.Value.StoredSize(); version.Value.IsTransformed() {
@@ -164,6 +165,7 @@ func (s *Service) storeVersions(ctx context.Context, target catalog.Target, requ
 				}
 			}
 		}
+		local.ReadTime = renewing.readTime
 		count, err = s.config.Catalog.MirrorVersions(ctx, target, local.Encode(), stored)
 		return err
 	})

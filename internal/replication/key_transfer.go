@@ -23,7 +23,6 @@ var (
 	errLinkUnknown = errors.New("this node's settings do not have the bucket as the primary of the change's generation")
 	// errVersionMissing means that the replica lacks a version of which only the tags or the lock were to be sent.
 	errVersionMissing = errors.New("the replica lacks the version")
-	errUnreadableBody = errors.New("cannot read the body")
 )
 
 // keyTransfer brings one key of the replica up to date.
@@ -43,6 +42,10 @@ type keyTransfer struct {
 	hasSentOlder bool
 	bucket       *clustermap.Bucket
 	isResync     bool // a scan or an earlier transfer has called preserveReplica
+	resyncOldest record.Sequence
+	// omitted has the versions whose bodies are damaged. omissionErr is the error of one that the present resync has to send.
+	omitted     map[record.Sequence]bool
+	omissionErr error
 }
 
 // sendChanges returns the error of each of changes.
@@ -57,7 +60,7 @@ func (s *Service) sendChanges(id keyWorkerID, bucketName string, w *keyWorker, c
 	for index, change := range changes {
 		switch {
 		case err != nil:
-			errs[index] = err
+			errs[index] = sharedError{err}
 		case change.Link != t.link && change.Link != 0:
 			errs[index] = errLinkUnknown
 		default:
@@ -200,7 +203,7 @@ func (t *keyTransfer) sendCreated(versions []record.Sequence) (unsent record.Seq
 			return unsent, nil
 		}
 		newest := page{from: versions[0], limit: min(len(versions), catalog.MaxMirroredVersions), selected: versions}
-		if err = t.sendPages(newest); errors.Is(err, errUnreadableBody) && len(t.created) > 0 { // the replica may have it, from before this site lost it
+		if err = t.sendPages(newest); errors.As(err, new(*readError)) && len(t.created) > 0 { // the replica may have it, from before this site lost it
 			clear(t.created)
 		} else if err != nil {
 			return versions[0], err
@@ -211,10 +214,13 @@ func (t *keyTransfer) sendCreated(versions []record.Sequence) (unsent record.Seq
 // sendResync sends the versions from oldest on. A long one replaces itself by a resync of the remaining versions, which survives a failure.
 func (t *keyTransfer) sendResync(oldest record.Sequence) error {
 	defer func(ctx context.Context) { t.ctx, t.isResync = ctx, false }(t.ctx)
-	t.ctx, t.isResync = admission.WithClass(t.ctx, admission.ClassReplication), true
+	t.ctx, t.isResync, t.resyncOldest = admission.WithClass(t.ctx, admission.ClassReplication), true, oldest
 	startTime := time.Now()
 	var deadline time.Time
 	queueRemainder := func() error {
+		if t.omissionErr != nil { // This record has to stay.
+			return t.omissionErr
+		}
 		return t.config.Catalog.QueueResync(t.ctx, t.source, t.link, getSuccessor(t.sent.newest))
 	}
 	for stack := []page{{oldest: oldest, limit: 1, isResync: true}}; len(stack) > 0; {
@@ -233,7 +239,7 @@ func (t *keyTransfer) sendResync(oldest record.Sequence) error {
 		}
 	}
 	t.hasSentOlder = t.hasSentOlder || !oldest.IsZero()
-	return nil
+	return t.omissionErr
 }
 
 // sendUpdates sends the tags and locks of versions in one round trip, and returns the errors. Its messages may overtake
@@ -331,9 +337,13 @@ func (t *keyTransfer) sendPage(read *pageRead, isUpdate, areMissing bool) error 
 		request.Anchor = read.anchor.VersionID()
 	}
 	for versions := read.versions; len(versions) > 0; {
+		t.removeOmittedBodies(versions)
 		request.Versions = t.selectVersions(versions, areMissing)
 		count, err := t.sendVersions(&request, versions)
 		switch {
+		case err != nil && areMissing && t.omitDamagedBody(err):
+			areMissing = false // An earlier attempt may have delivered the newer versions.
+			continue
 		case err != nil:
 			return err
 		case count > len(request.Versions) || count == 0 && areMissing:
@@ -344,7 +354,7 @@ func (t *keyTransfer) sendPage(read *pageRead, isUpdate, areMissing bool) error 
 			request.Anchor = versions[count-1].VersionID()
 		}
 		// Each version after a missing one has to be stored, because the replica either lacks it or has it too early.
-		versions, areMissing = versions[count:], true
+		versions, areMissing = versions[count:], areMissing || count < len(request.Versions)
 	}
 	return nil
 }
@@ -354,7 +364,12 @@ func (t *keyTransfer) selectVersions(versions []catalog.Version, areMissing bool
 	var bodyBytes int64
 	for index := range versions {
 		version := &versions[index]
-		if isBodyLost(version) {
+		if isBodyLost(version) && version.Size > maxBufferedBodyBytes { // See reorderHeldVersion.
+			if index == 0 {
+				selected = append(selected, newMirroredVersion(version, false))
+			}
+			break
+		} else if isBodyLost(version) {
 			selected = append(selected, newMirroredVersion(version, false))
 			continue
 		}
@@ -386,13 +401,22 @@ func (t *keyTransfer) sendVersions(request *catalog.MirrorVersions, versions []c
 	}
 	m, bodyBytes := t.header, request.CountBodyBytes()
 	m.payload = request.Encode()
-	if first := &versions[0]; request.Versions[0].HasBody && first.Size > maxBufferedBodyBytes {
-		return t.streamVersion(&m, first)
+	if first := &versions[0]; first.Size > maxBufferedBodyBytes && (request.Versions[0].HasBody || isBodyLost(first)) {
+		if isInOrder, err := t.reorderHeldVersion(*request, first); err != nil {
+			return 0, err
+		} else if isInOrder {
+			return 1, nil
+		} else if request.Versions[0].HasBody {
+			return t.streamVersion(&m, request, versions)
+		}
 	}
-	if err := t.sentBytes.Acquire(t.ctx, bodyBytes); err != nil {
+	slowTimer := time.AfterFunc(slowReadTime, func() { t.worker.isLongTransfer.Store(true) })
+	defer slowTimer.Stop()
+	release, err := t.acquireBudget(t.sentBytes, bodyBytes, request, versions)
+	if err != nil {
 		return 0, err
 	}
-	defer t.sentBytes.Release(bodyBytes)
+	defer release()
 	var small []*catalog.Version
 	for index := range request.Versions {
 		if version := &versions[index]; request.Versions[index].HasBody && version.Body == nil && version.Size <= catalog.MaxSmallBodyBytes {
@@ -415,42 +439,40 @@ func (t *keyTransfer) sendVersions(request *catalog.MirrorVersions, versions []c
 			}
 		}
 	}
-	err := reads.Wait()
+	err = reads.Wait()
+	slowTimer.Stop()
 	for _, version := range small {
 		version.Body = nil // a page keeps no more bodies than sentBytes has admitted
 	}
 	if err != nil {
 		return 0, err
 	}
-	return t.site.exchangeMessage(t.ctx, &m)
+	count, err := t.site.exchangeMessage(t.ctx, &m)
+	// A short body seldom needs a job, which costs two more round trips.
+	if err != nil && bodyBytes > 0 && !matchesAny(err, catalog.ErrAnchorMissing, catalog.ErrStaleMessage) {
+		if isInOrder, _ := t.reorderHeldVersion(*request, &versions[0]); isInOrder {
+			return 1, nil
+		}
+	}
+	return count, err
 }
 
-func (t *keyTransfer) readBody(version *catalog.Version, buffer []byte) error {
-	ctx := t.ctx
-	if len(buffer) > catalog.MaxSmallBodyBytes { // a shorter read costs less than its admission
-		ctx = admission.WithClass(ctx, admission.ClassReplication)
-	}
-	body, err := t.config.Objects.OpenBody(ctx, version, 0, int64(len(buffer)))
-	if err == nil {
-		_, err = io.ReadFull(body, buffer)
-		err = cmp.Or(err, body.Close())
-	}
-	return describeReadError(version, err)
-}
-
-func describeReadError(version *catalog.Version, err error) error {
-	if err != nil {
-		return fmt.Errorf("%w of version %s: %w", errUnreadableBody, version.VersionID(), err)
-	}
-	return nil
-}
-
-func (t *keyTransfer) streamVersion(m *message, version *catalog.Version) (int, error) {
+// streamVersion sends m, which has request, with the body of the first of versions.
+func (t *keyTransfer) streamVersion(m *message, request *catalog.MirrorVersions, versions []catalog.Version) (int, error) {
 	t.worker.isLongTransfer.Store(true)
-	if err := t.streamSlots.Acquire(t.ctx, 1); err != nil {
+	release, err := t.acquireBudget(t.streamSlots, 1, request, versions)
+	if err != nil {
 		return 0, err
 	}
-	defer t.streamSlots.Release(1)
+	startTime := time.Now()
+	count, err := t.streamBody(m, &versions[0])
+	if release(); errors.Is(err, catalog.ErrStaleMessage) {
+		t.yieldToOtherSender(&versions[0], time.Since(startTime))
+	}
+	return count, err
+}
+
+func (t *keyTransfer) streamBody(m *message, version *catalog.Version) (int, error) {
 	ctx, cancel := context.WithCancel(admission.WithClass(t.ctx, admission.ClassReplication))
 	defer cancel()
 	body, err := t.config.Objects.OpenBody(ctx, version, 0, version.Size)

@@ -1,7 +1,7 @@
 package replication_test
 
 import (
-	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"syscall"
@@ -12,7 +12,6 @@ import (
 
 	"github.com/poolstore/poolstore/internal/admin"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
-	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/replication"
 )
 
@@ -80,22 +79,26 @@ func TestListedBodyThatWasSentAgainIsKeptWhileItsDrivesAreUnavailable(t *testing
 	})
 }
 
-func TestKnownIssueUnreplicatedBodyThatAnAbsentNodeMayHaveStopsTheScan(t *testing.T) {
+func TestUnreplicatedBodyThatAnAbsentNodeMayHaveHoldsUpNoOtherKey(t *testing.T) {
+	const stagedCount = 100
 	runWithReplica(t, []int{4}, func(t *testing.T, east, west *site) {
 		east.waitUntilSynchronized(bucketName)
 		setPartition(true, east, west)
-		east.putVersion("key", "staged")
+		for index := range stagedCount {
+			east.putVersion(fmt.Sprint("key-", index), "staged")
+		}
 		east.restoreOnServers(east.Servers[:3], func() {})
 		west.requirePromotion(true)
+		later := west.putVersion("later", "body")
 		setPartition(false, east, west)
-		time.Sleep(time.Minute)
-		var violation error
-		if status := west.getStatus(bucketName); status.State != replication.StateSynchronized {
-			require.Contains(t, status.Backlog.LastError, "too few drives")
-			violation = errors.New(status.Backlog.LastError)
-		}
+		require.True(t, east.waitForVersion(later, 2*time.Minute))
+		time.Sleep(30 * time.Second)
+		status := west.getStatus(bucketName)
+		require.NotEqual(t, replication.StateSynchronized, status.State)
+		require.Contains(t, status.Backlog.LastError, "too few drives")
+		require.Len(t, east.listVersions(bucketName), stagedCount+1, "no version leaves the replica without its copy")
 		east.StartServers(east.Servers[3])
-		west.requireMirrored(bucketName, 0)
-		knownissue.ExpectFailure(t, "bug-absent-node-blocks-copy-back.md", violation)
+		west.requireMirrored(bucketName, 1)
+		require.Len(t, east.listVersions(east.openQuarantine()), stagedCount)
 	})
 }

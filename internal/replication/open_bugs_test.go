@@ -110,3 +110,19 @@ func TestIDOfAReorderedAndDeletedVersionSkipsNoOlderOneAsAMarker(t *testing.T) {
 		}
 	})
 }
+
+func TestKnownIssueVersionInAnUnavailableTierHoldsUpTheNewerOnesOfItsKey(t *testing.T) {
+	runWithSites(t, []int{3}, func(t *testing.T, east, west *site) {
+		east.putVersion("key", "older")
+		east.transitionVersions(bucketName, 1)
+		east.Tier.ReadDelay.Store(int64(time.Hour))
+		east.startReplication(bucketName)
+		var violation error
+		if !west.waitForVersion(east.putVersion("key", "newer"), stallTimeout) {
+			violation = errors.New("the replica lacks the readable newer version")
+		}
+		east.Tier.ReadDelay.Store(0)
+		east.requireMirrored(bucketName, 2)
+		knownissue.ExpectFailure(t, "bug-bad-items-hold-up-other-work.md", violation)
+	})
+}

@@ -31,6 +31,10 @@ const (
 	routeLostBodies   = "lost-bodies"
 	routeDamage       = "damaged-bodies" // from format version 6
 	routeQuarantine   = "quarantine"
+	routeReorder      = "reorder" // from format version 6
+
+	// unknownRouteText ends the refusal of a route that the receiver's release lacks.
+	unknownRouteText = "is not a route between sites"
 
 	// clusterHeader has the cluster ID that a request expects, unless it is empty, and that of a response's sender.
 	clusterHeader       = "X-Amz-Meta-Poolstore-Cluster"

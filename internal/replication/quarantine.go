@@ -8,9 +8,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
-	"time"
 
-	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/checksum"
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -42,40 +40,9 @@ type quarantineRequest struct {
 	KeepsVersion bool `json:"keeps_version,omitempty"`
 }
 
-type quarantineID = quarantineRequest
-
-// quarantineJob continues after its request, because the copy of a large body takes longer than a request may.
-type quarantineJob struct {
-	done chan struct{}
-	err  error
-}
-
 // quarantineVersion reports whether the request is done.
 func (s *Service) quarantineVersion(ctx context.Context, request quarantineRequest) (isDone bool, _ error) {
-	s.mutex.Lock()
-	job, isRunning := s.quarantines[request]
-	if !isRunning {
-		job = &quarantineJob{done: make(chan struct{})}
-		s.quarantines[request] = job
-	}
-	s.mutex.Unlock()
-	if !isRunning {
-		s.startTask(func() {
-			defer close(job.done)
-			job.err = s.moveToQuarantine(admission.WithClass(s.ctx, admission.ClassReplication), &request)
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			delete(s.quarantines, request)
-		})
-	}
-	select {
-	case <-job.done:
-		return true, job.err
-	case <-time.After(quarantineWait):
-		return false, nil
-	case <-ctx.Done():
-		return false, ctx.Err()
-	}
+	return s.quarantines.runJob(ctx, s, request, func(ctx context.Context) error { return s.moveToQuarantine(ctx, &request) })
 }
 
 // findReplica returns the named bucket if it is the replica with link.

@@ -1,8 +1,8 @@
 package replication
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -51,7 +51,7 @@ type keyWorkerID struct {
 // so a key that changes a thousand times a second needs no more round trips than any other.
 type keyWorker struct {
 	waiting        []keyChange // guarded by Service.mutex
-	isLongTransfer atomic.Bool // it streams a body, or sends several pages
+	isLongTransfer atomic.Bool // it streams a body, waits for one, or sends several pages
 }
 
 // keyChange is one record of a batch.
@@ -92,8 +92,13 @@ func (s sender) Send(ctx context.Context, batch *outbox.Batch) (err error) {
 			} else {
 				delete(remainingCounts, w)
 			}
-			if err = cmp.Or(err, result.err); result.err == nil {
+			switch {
+			case result.err == nil:
 				batch.Acknowledge(result.index)
+			case errors.As(result.err, new(sharedError)):
+				err = result.err
+			case err == nil:
+				err = outbox.RecordError{Err: result.err}
 			}
 		case <-ticker.C:
 			stragglerCount = len(batch.Records)/stragglerRatio + countLongTransfers(remainingCounts)

@@ -66,8 +66,10 @@ type Service struct {
 	cancel context.CancelFunc
 	tasks  *wait.Gate // the goroutines that outlive their callers
 
-	sentBytes, receivedBytes *semaphore.Weighted // of buffered bodies
-	streamSlots              *semaphore.Weighted
+	sentBytes, streamSlots bodyBudget
+	receivedBytes          *semaphore.Weighted
+	quarantines            jobTable[quarantineRequest]
+	reorders               jobTable[reorderID]
 
 	mutex      sync.Mutex
 	clients    map[string]*siteClient // by cluster ID
@@ -75,7 +77,6 @@ type Service struct {
 	delivered  map[deliveredRangeID]versionRange
 	// preservedKeys saves a diverged key's later transfers from comparing it again.
 	preservedKeys map[deliveredRangeID]bool
-	quarantines   map[quarantineID]*quarantineJob
 }
 
 // New returns a Service.
@@ -86,9 +87,9 @@ func New(config Config) *Service {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &Service{
 		config: config, verifier: auth.NewVerifier(auth.Config{GetSettings: config.Agent.GetSettings, Now: config.Now}), tasks: wait.NewGate(),
-		sentBytes: semaphore.NewWeighted(maxBufferedBytes), receivedBytes: semaphore.NewWeighted(maxBufferedBytes),
-		streamSlots: semaphore.NewWeighted(maxStreams), clients: map[string]*siteClient{},
-		keyWorkers: map[keyWorkerID]*keyWorker{}, delivered: map[deliveredRangeID]versionRange{}, quarantines: map[quarantineID]*quarantineJob{},
+		sentBytes: newBodyBudget(maxBufferedBytes), receivedBytes: semaphore.NewWeighted(maxBufferedBytes),
+		streamSlots: newBodyBudget(maxStreams), clients: map[string]*siteClient{},
+		keyWorkers: map[keyWorkerID]*keyWorker{}, delivered: map[deliveredRangeID]versionRange{},
 		preservedKeys: map[deliveredRangeID]bool{},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())

@@ -30,6 +30,11 @@ type otherServerError struct{ error }
 
 func (e otherServerError) Unwrap() error { return e.error }
 
+// sharedError is a failure that any other key would have had too.
+type sharedError struct{ error }
+
+func (e sharedError) Unwrap() error { return e.error }
+
 // isURLFailure reports whether another URL of the site may succeed after err.
 func isURLFailure(err error) bool {
 	return errors.Is(err, ErrSiteUnavailable) || errors.As(err, new(otherServerError))
@@ -43,11 +48,10 @@ type siteClient struct {
 	http    *http.Client
 	// transportErr says why the site must get no encrypted body, or is nil.
 	transportErr error
-	urlFailures  peer.Tracker[int] // by index in site.URLs
+	urls         *peer.URLSelector // of indexes in site.URLs
 
-	mutex     sync.Mutex
-	nextIndex int
-	open      *messageRequest
+	mutex sync.Mutex
+	open  *messageRequest
 }
 
 // messageRequest collects the messages of one request.
@@ -61,10 +65,12 @@ type messageRequest struct {
 }
 
 func (s *Service) newSiteClient(site *settings.Site) *siteClient {
-	return &siteClient{
+	c := &siteClient{
 		service: s, site: site, transportErr: checkConfidential(site), signer: auth.NewSigner(site.AccessKey, site.SecretKey, "us-east-1"),
 		http: tier.NewHTTPClient(s.config.Transport, site.CACertificates, 2*maxStreams),
 	}
+	c.urls = peer.NewURLSelector(s.ctx, len(site.URLs), c.probeURL)
+	return c
 }
 
 // getSiteClient returns the client of the site that is the cluster clusterID.
@@ -87,44 +93,12 @@ func (s *Service) getSiteClient(clusterID string) (*siteClient, error) {
 	return c, nil
 }
 
-// selectURL returns the index of the next URL that has answered since its last failure, or else that of the next.
-func (c *siteClient) selectURL() int {
-	if len(c.site.URLs) == 1 {
-		return 0
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for range len(c.site.URLs) + 1 {
-		index := (c.nextIndex + 1) % len(c.site.URLs)
-		if c.nextIndex = index; !c.urlFailures.IsAvoidedUntilProbed(index, failedURLDelay, func() error { return c.probeURL(index) }) {
-			break
-		}
-	}
-	return c.nextIndex
+func (c *siteClient) probeURL(ctx context.Context, index int) {
+	body := []byte("{}")                                                                                           // describes no bucket
+	_, _ = c.sendToURL(ctx, index, routeDescribe, bytes.NewReader(body), int64(len(body)), auth.HashPayload(body)) // It records the result.
 }
 
-// probeURL succeeds if a node of the site answers at the URL with index, even with a refusal.
-func (c *siteClient) probeURL(index int) error {
-	ctx, cancel := context.WithTimeout(c.service.ctx, failedURLDelay)
-	defer cancel()
-	body := []byte("{}") // describes no bucket
-	if _, err := c.sendToURL(ctx, index, routeDescribe, bytes.NewReader(body), int64(len(body)), auth.HashPayload(body)); isURLFailure(err) {
-		return err
-	}
-	return nil
-}
-
-// sendRequest sends a request to one node. digest is that of the signed part of body: see PathPrefix.
-func (c *siteClient) sendRequest(ctx context.Context, route string, body io.Reader, size int64, digest string) ([]byte, error) {
-	index, startTime := c.selectURL(), time.Now()
-	reply, err := c.sendToURL(ctx, index, route, body, size, digest)
-	// A caller that gives up early says nothing about the URL. One whose timeout is below the transport's still finds a silent node.
-	if isURLFailure(err) && (ctx.Err() == nil || time.Since(startTime) >= failedURLDelay) {
-		c.urlFailures.RecordFailure(index, failedURLDelay)
-	}
-	return reply, err
-}
-
+// sendToURL sends a request to one node. digest is that of the signed part of body: see PathPrefix.
 func (c *siteClient) sendToURL(ctx context.Context, index int, route string, body io.Reader, size int64, digest string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.site.URLs[index]+PathPrefix+route, body)
 	if err != nil {
@@ -137,7 +111,13 @@ func (c *siteClient) sendToURL(ctx context.Context, index int, route string, bod
 		digest = auth.UnsignedPayload
 	}
 	c.signer.Sign(request, digest, c.service.config.Now())
-	return c.readResponse(c.http.Do(request))
+	reply, err := c.readResponse(c.http.Do(request))
+	if !isURLFailure(err) {
+		c.urls.RecordAnswer(index)
+	} else if ctx.Err() == nil { // A caller that gives up says nothing about the URL.
+		c.urls.RecordFailure(index)
+	}
+	return reply, err
 }
 
 func (c *siteClient) readResponse(response *http.Response, err error) ([]byte, error) {
@@ -163,14 +143,27 @@ func (c *siteClient) readResponse(response *http.Response, err error) ([]byte, e
 	return reply, nil
 }
 
-// postBody is sendRequest that tries up to three nodes.
-func (c *siteClient) postBody(ctx context.Context, route string, body []byte) (reply []byte, err error) {
-	digest := auth.HashPayload(body)
+// tryURLs calls send for up to three URLs, until the site answers at one.
+func (c *siteClient) tryURLs(ctx context.Context, send func(index int) error) (err error) {
 	for range min(len(c.site.URLs), 3) {
-		if reply, err = c.sendRequest(ctx, route, bytes.NewReader(body), int64(len(body)), digest); !isURLFailure(err) || ctx.Err() != nil {
+		if err = send(c.urls.SelectURL(ctx)); !isURLFailure(err) || ctx.Err() != nil {
 			break
 		}
 	}
+	return err
+}
+
+func (c *siteClient) postToURL(ctx context.Context, index int, route string, body []byte) ([]byte, error) {
+	ctx, stopWatching := c.urls.WatchRequest(ctx, index)
+	defer stopWatching()
+	return c.sendToURL(ctx, index, route, bytes.NewReader(body), int64(len(body)), auth.HashPayload(body))
+}
+
+func (c *siteClient) postBody(ctx context.Context, route string, body []byte) (reply []byte, _ error) {
+	err := c.tryURLs(ctx, func(index int) (err error) {
+		reply, err = c.postToURL(ctx, index, route, body)
+		return err
+	})
 	return reply, err
 }
 
@@ -206,7 +199,7 @@ func (c *siteClient) exchangeMessage(ctx context.Context, m *message) (int, erro
 		return 0, ctx.Err()
 	}
 	if request.err != nil {
-		return 0, request.err
+		return 0, sharedError{request.err}
 	}
 	return request.results[index].count, request.results[index].err
 }
@@ -230,7 +223,9 @@ func (c *siteClient) sendMessages(request *messageRequest) {
 func (c *siteClient) streamMessage(ctx context.Context, m *message, body io.Reader, size int64) (int, error) {
 	encoded := m.appendTo(nil)
 	head := append(codec.AppendUint32(nil, uint32(len(encoded))), encoded...)
-	reply, err := c.sendRequest(ctx, routeStream, io.MultiReader(bytes.NewReader(head), body), int64(len(head))+size, auth.HashPayload(encoded))
+	body = io.MultiReader(bytes.NewReader(head), body)
+	// A stream is not watched, because it can starve the probes of its own URL. The transport ends one that stalls.
+	reply, err := c.sendToURL(ctx, c.urls.SelectURL(ctx), routeStream, body, int64(len(head))+size, auth.HashPayload(encoded))
 	if err != nil {
 		return 0, err
 	}

@@ -52,6 +52,7 @@ func (s *Service) newSiteRoutes() map[string]siteRoute {
 		routeHistory:      newSiteQuery(s.listHistory),
 		routePending:      newSiteQuery(s.readPending),
 		routeDamage:       newSiteQuery(s.findDamagedBodies),
+		routeReorder:      newSiteQuery(s.reorderVersion),
 		routeAttach:       newSiteCommand(s.attachReplica),
 		routeStop:         newSiteCommand(s.stopWrites),
 		routeResume:       newSiteCommand(s.resumeWrites),
@@ -125,7 +126,7 @@ func (s *Service) authenticateRequest(request *http.Request, route string) (*clu
 func (s *Service) serveRoute(writer http.ResponseWriter, request *http.Request, route, keyID string) ([]byte, error) {
 	switch expected := request.Header.Get(clusterHeader); {
 	case request.Method != http.MethodPost || s.routes[route].serve == nil && route != routeMessages && route != routeStream:
-		return nil, fmt.Errorf("%s %.100q is not a route between sites", request.Method, request.URL.Path)
+		return nil, fmt.Errorf("%s %.100q %s", request.Method, request.URL.Path, unknownRouteText)
 	case expected != "" && expected != s.getClusterID():
 		return nil, fmt.Errorf("its URL leads to cluster %s instead of %.64q", s.getClusterID(), expected)
 	}
@@ -294,11 +295,18 @@ func (s *Service) applyVersions(ctx context.Context, target catalog.Target, requ
 	if err != nil {
 		return 0, err
 	}
+	request.Versions = []catalog.MirroredVersion{moved}
+	return count + 1, s.moveHeldVersion(ctx, target, request, held)
+}
+
+// moveHeldVersion stores held again above the anchor of request, with the tags and the lock of the request's one version.
+func (s *Service) moveHeldVersion(ctx context.Context, target catalog.Target, request catalog.MirrorVersions, held *catalog.Version) error {
+	moved := request.Versions[0]
 	mutable, _ := moved.Value.DecodeMutable() // the decoder has checked it
 	mutable.IsBodyLost = false
 	moved.Value, moved.HasBody = moved.Value.WithMutable(&mutable), true
 	request.Versions = []catalog.MirroredVersion{moved}
-	return count + 1, s.copyHeldVersion(ctx, target, request, held)
+	return s.copyHeldVersion(ctx, target, request, held)
 }
 
 func (s *Service) getVersion(ctx context.Context, target catalog.Target, id string) (*catalog.Version, error) {

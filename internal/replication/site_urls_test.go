@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/settings"
 	"github.com/poolstore/poolstore/internal/wait"
 )
@@ -120,14 +119,28 @@ func TestPairingThatTimesOutOnASilentURLSucceedsWhenRepeated(t *testing.T) {
 	})
 }
 
-func TestKnownIssueSilentURLStallsReplicationUntilItsFirstTimeout(t *testing.T) {
+func TestRequestToAURLThatFallsSilentIsRepeatedElsewhere(t *testing.T) {
 	runWithReplica(t, []int{3}, func(t *testing.T, east, west *site) {
 		east.addThreeURLs()
+		east.measureLongestLag(5 * time.Second)
 		west.setBadServer(serveSilently)
-		var violation error
-		if lag := east.measureLongestLag(20 * time.Second); lag > 30*time.Second {
-			violation = fmt.Errorf("a version took %v to replicate while two of three URLs answered", lag)
-		}
-		knownissue.ExpectFailure(t, "bug-one-bad-url-stops-a-site.md", violation)
+		require.Less(t, east.measureLongestLag(20*time.Second), 15*time.Second)
+	})
+}
+
+func TestSlowRequestToAURLThatAnswersIsNotRepeated(t *testing.T) {
+	runWithReplica(t, []int{3}, func(t *testing.T, east, west *site) {
+		east.addThreeURLs()
+		var requestCount atomic.Int64
+		west.setInterceptor(func(request siteRequest) error {
+			if request.route == "messages" {
+				requestCount.Add(1)
+				time.Sleep(40 * time.Second)
+			}
+			return nil
+		})
+		east.putVersion("key", "body")
+		east.waitUntilSynchronized(bucketName)
+		require.EqualValues(t, 1, requestCount.Load())
 	})
 }

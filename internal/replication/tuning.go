@@ -40,8 +40,6 @@ const (
 	maxRequestBytes = 32 << 20
 	// maxReplyBytes covers the history of a key with several million versions.
 	maxReplyBytes = 512 << 20
-	// failedURLDelay is the interval and the timeout of the probes of a site's URL, which is tried last from a failure until it answers one.
-	failedURLDelay = 10 * time.Second
 	// streamIdleTimeout ends the receipt of a body that makes no progress. It outlasts a sender's failover.
 	streamIdleTimeout = time.Minute
 	// keyConfirmationTimeout covers an election of the control group.
@@ -62,6 +60,12 @@ const (
 	maxWaitingChanges = catalog.MaxMirroredVersions
 	// slowCheckInterval is how soon a batch notices the keys that are in a long transfer.
 	slowCheckInterval = 100 * time.Millisecond
+	// slowReadTime makes a key that waits for its bodies count as a long transfer.
+	slowReadTime = time.Second
+	// renewalInterval is far below catalog.MaxMessageAge, and above the difference of two sites' clocks.
+	renewalInterval = 2 * catalog.MaxClockLead
+	// yieldPollCount is how often a sender that yields asks the replica for the version, in the time of one transfer.
+	yieldPollCount = 10
 
 	// maxConfigurationAttempts cover the end of an earlier pairing and a concurrent retry of the client.
 	maxConfigurationAttempts = 4
@@ -80,10 +84,12 @@ const (
 	listedVersions = 4000
 	// keyConcurrency is the number of keys that such a step reads at once.
 	keyConcurrency = 64
+	// maxDeferredKeys take at most 16 MB. A scan with so many failing keys compares no further ones.
+	maxDeferredKeys = 16384
 	// checkpointInterval bounds the work that a new leader repeats of a scan or of a resync.
 	checkpointInterval = 5 * time.Second
-	// quarantineWait is how long a request waits for the copy of a version, which continues afterwards.
-	quarantineWait = 10 * time.Second
+	// jobWait is how long a request waits for the copy of a version, which continues afterwards.
+	jobWait = 2 * time.Second
 	// salvageStepBytes is the most that the copy of a damaged body's readable ranges skips after a failed read.
 	salvageStepBytes = 1 << 20
 	// backlogTimeout covers an election, and leaves the status usable while a set is down.

@@ -14,11 +14,11 @@ Because this is no proof, the replica now also requires that its own list of los
 **Cost.** The replica lists a page of losses twice in a scan, and reads one property for each unavailable body. A body that the absent node would have brought back is sent again.
 `lost-bodies` carries `query` beside `versions`, which is new in format version 6.
 
-**Still open.** A version that only the restored site has must go to the quarantine, and the absent node may have its only body. The scan waits for that node, and does not reach the later keys.
-Quarantining the version without its body would lose that body. The fix is a scan that defers single keys; it was not tried.
+A version that only the restored site has must go to the quarantine, and the absent node may have its only body. Quarantining it without that body would lose the body,
+so its key waits for the node. The scan [continues with the other keys](bug-bad-items-hold-up-other-work.md).
 
 **Review.** Another model read the change. It asked whether a primary of format version 5, which confirms nothing, can make the replica drop such a body.
 It cannot: that path first copies the readable ranges to the quarantine, which fails on an unavailable range. That scan still waits for the node.
 
 **Tests.** `TestLostBodyIsCopiedBackWhileANodeOfTheRestoredSetIsAbsent` failed first. `TestBodyThatAnAbsentNodeMayHaveIsKeptUnlessThePrimaryHasIt` and
-`TestListedBodyThatWasSentAgainIsKeptWhileItsDrivesAreUnavailable` check the rule's limits. `TestKnownIssueUnreplicatedBodyThatAnAbsentNodeMayHaveStopsTheScan` shows the open case.
+`TestListedBodyThatWasSentAgainIsKeptWhileItsDrivesAreUnavailable` check the rule's limits.

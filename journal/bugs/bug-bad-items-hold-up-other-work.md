@@ -1,18 +1,47 @@
-# Open: a bad or slow item holds up other background work
+# A bad or slow item held up other background work
 
-**Found by** models that tested real processes. The causes come from reading. No fix was tried.
+**Found by** models that tested real processes. **Fixed, except for the three rows at the end.**
+
+**The rule.** A bad or slow item holds up no other, and an error is charged to its real cause.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| With 10% refused events, up to 188 of 1,800 others waited over 90 s. With a tier down, 0 of 20 readable keys replicated in 90 s. | Each failed record delayed its whole runner by up to 10 s. | Failed records wait in a `retryQueue`, with a pacer of their own. A sender marks a `RecordError`, which delays nothing else. | `TestRefusedEventsOfABacklogHoldUpNoOther`, `TestMoreRefusedEventsThanTheRetriesHoldAreKeptAndHoldUpNoOther`, `TestEventsThatFailLikeAnOutageDelayANewOneByOneRetry`, `TestUnreadableVersionsHoldUpNoOtherKey` |
+| By reading: a slow tier took all streams and buffers. | All bodies shared them. | Tiered bodies get half, and a slow read frees its batch's slot. | `TestSilentTierHoldsUpNoLocalBody` |
+| The newer versions of a key never passed a lost one. | A message names the version below it. | A body that is proven damaged is sent as lost, after a resync record for it has been logged. | `TestDamagedVersionHoldsUpNoNewerOneAndStaysPending` |
+| One version that the replica could not quarantine stopped a scan, with 1,000 of 5,000 keys not copied. | A range of keys failed as a whole. | The scan defers the key. Its stored progress stays before that key, so no format changes. | `TestUnreplicatedBodyThatAnAbsentNodeMayHaveHoldsUpNoOtherKey` |
+| The scan never ended if only the old primary had Object Lock and a retention. | A bucket without Object Lock refuses the adoption. | The scan enables it, without a default retention. | `TestScanEnablesObjectLockForTheReplicasRetention` |
+| The local copy that reorders a retained version was cancelled after 60 s, each time. | It ran inside the other site's request. | The route `reorder` runs it as a job, and the body no longer crosses the link in vain. | `TestSlowCopyOfAReorderedVersionOutlastsItsRequest` |
+| A large body was pending at a handoff: 0 of 2 versions arrived after 154 s and 604 MiB. | Source and owner made each other's stream stale. | The stale one waits for the other. | `TestLargeBodyArrivesWhileSourceAndOwnerSendIt` |
+| By reading: a body that took over 24 hours never arrived. | Its message had expired. | The receiver renews the read time while the fence has not passed it. | `TestBodyThatOutlastsTheAgeOfItsMessageArrivesUnlessItIsDeleted` |
+| With one of two targets down, the healthy flow of a throttled run took 55 s instead of 35 s. | The demand counted a stalled target's work. | It is zero. | `TestSourceHasNoDemandForATargetThatIsDown` |
+| A leader without the root key stalled its set's transitions, remote deletes, events and replication. | They need wrapped secrets. | `ReplaceLockedLeaders`. | `TestLeaderWithoutTheRootKeyHandsItsSetOver` |
+
+The expected-failure test of the absent node was replaced. It expected `synchronized`, which would be wrong while a version awaits its quarantine, and now requires the other keys.
+Another model read the changes of replication and that test. It found that the first job covered only bodies above 1 MiB, which is fixed.
+
+## Options
+
+All were rejected on paper.
+
+| Option | Why not |
+|---|---|
+| No delay after any failure | A target that is down would get its whole backlog again and again. |
+| Charge a 503 or a timeout to the record while other requests succeed | An overloaded receiver looks the same, and has asked for the delay. |
+| Skip a version whose tier is only down | When it arrives, the replica shows it as the latest until each newer body has been sent again. |
+| A fresh position after a stream's body | It needs a signed trailer, and a body that fits the socket's buffer gets it too early. |
+| Only the owner sends | A paused run would stop the replication of each sealed record. |
+| `102 Processing` during a slow copy | Some proxies take it for the final response. |
+
+**Cost.** A target that answers everything with 400 or 500 gets each new event at least once, and about 20 retries a second from each set. A stale stream can delay its key by twice its duration.
+A scan that cannot replace the damaged bodies for 30 s compares the keys twice. A set keeps its new leader after the old one has got the root key.
+
+## Open
 
 | How it shows | Cause | Intended fix |
 |---|---|---|
-| With 10% refused events, up to 188 of 1,800 others waited over 90 s. With a tier down, 0 of 20 readable keys replicated in 90 s. Behind 100 versions that did not fit a replica, 0 of 10 deletes arrived in 120 s. | `recordResult` in `outbox/runner.go` delays the whole runner by up to 10 s for each failed record. | A delay for each record. Only an error of the target delays the runner. |
-| The newer versions of a key wait behind one that the primary cannot read. | A message names the version below it, so `replication/key_transfer.go` sends them in order. | Send the record without its body, and the body later. |
-| The scan never ends if only the old primary has Object Lock and a retention. | `adoptComplianceRetentions` is refused by a bucket without Object Lock. | Enable Object Lock at the replica with the first lock. |
-| The local copy that reorders a retained version is cancelled after 60 s, each time. | `applyVersions` runs it inside the other site's request. | Run it as a job, like a quarantine. |
-| A body over 1 MiB is pending at a handoff, and its key gets another version: 0 of 2 arrived after 154 s and 604 MiB. | Source and owner both stream it, and each one's probe makes the other's stream stale at the replica. | Only the owner sends, or the replica keeps the body of a stale message. |
-| With one of two targets down, the healthy flow of a throttled run took 55 s instead of 35 s. | `updateDemand` in `migration/walk.go` counts a stalled target's remaining work. | Leave stalled targets out of the demand. |
-| A leader without the root key stalls its set's transitions, remote deletes, events and replication. | They need wrapped secrets, and only the control leader resigns for lack of the key. | Hand the set to a voter that has the key. |
+| A key's newer versions wait for the tier of an older one. | The replica can only append. | Let it add a body to a record in place. |
+| Events behind many that get 503 or a timeout wait 10 s for each. | Each of those looks like an outage. | Probe with records from random positions of the backlog. |
 | A lifecycle action on a moving key waits for the run's end. | Source and owner each select keys by their own records, in which nothing is due. | The owner scans the merged history. |
 
-**The rule to build.** A bad or slow item holds up no other, and an error is charged to its real cause. Test every background loop with 100 bad items first.
-
-**Tests.** [Known issues](../../docs/known-issues.md#stalled-background-work) names them.
+[Known issues](../../docs/known-issues.md#stalled-background-work) names their tests.

@@ -106,7 +106,7 @@ func (f *fixture) listSiteRows() (rows []otherRow) {
 	putUntilSent("streamed", 2<<20, "stream")
 	f.inbound.dropRoute("messages")
 	putUntilSent("pending", 1, "messages")
-	for route := range strings.FieldsSeq("messages stream describe attach stop resume abort-uploads keys digests history pending settings damaged-bodies lost-bodies quarantine") {
+	for route := range strings.FieldsSeq("messages stream describe attach stop resume abort-uploads keys digests history pending settings damaged-bodies lost-bodies quarantine reorder") {
 		sent, wasSent := f.inbound.getRequest(route)
 		if route == "settings" {
 			sent, wasSent = newRequest("POST "+sitePath+route, withBody(`{"keys": [{"ID": "planted", "Secret": "planted-secret", "Permission": 3}]}`)), true

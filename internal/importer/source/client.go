@@ -22,6 +22,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/peer"
 	"github.com/poolstore/poolstore/internal/tier"
 	"github.com/poolstore/poolstore/internal/wait"
 )
@@ -70,12 +71,11 @@ type Config struct {
 // Client reads one bucket. It is safe for concurrent use.
 type Client struct {
 	config       Config
-	endpoints    []*endpoint
+	addresses    []*url.URL
+	urls         *peer.URLSelector // of indexes in addresses
 	signer       *auth.Signer
 	httpClient   *http.Client
 	connections  chan struct{} // has an element for each open response
-	requestCount atomic.Uint64 // selects the next endpoint
-	probeContext context.Context
 	cancelProbes context.CancelFunc
 
 	// trailingKinds is nil until a key's times have contradicted its listed order.
@@ -111,9 +111,10 @@ func NewClient(config Config) (*Client, error) {
 			address.Scheme != "http" && address.Scheme != "https" {
 			return nil, errors.New("a source URL is invalid: use http://HOST:PORT or https://HOST:PORT, without a path")
 		}
-		c.endpoints = append(c.endpoints, &endpoint{address: address})
+		c.addresses = append(c.addresses, address)
 	}
-	c.probeContext, c.cancelProbes = context.WithCancel(context.Background())
+	probeContext, cancelProbes := context.WithCancel(context.Background())
+	c.urls, c.cancelProbes = peer.NewURLSelector(probeContext, len(c.addresses), c.probeURL), cancelProbes
 	return c, nil
 }
 
@@ -250,8 +251,8 @@ func (c *Client) send(ctx context.Context, r *request) (*http.Response, error) {
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	selected := c.selectEndpoint(ctx)
-	address := selected.address
+	selected := c.urls.SelectURL(ctx)
+	address := c.addresses[selected]
 	c.beginWait()
 	response, err := c.sendTo(ctx, selected, r)
 	c.endWait()
@@ -282,9 +283,16 @@ func (c *Client) send(ctx context.Context, r *request) (*http.Response, error) {
 	return nil, answer
 }
 
-// sendTo signs and sends r, and records whether e has answered.
-func (c *Client) sendTo(ctx context.Context, e *endpoint, r *request) (*http.Response, error) {
-	address := *e.address
+// probeURL sends HeadBucket.
+func (c *Client) probeURL(ctx context.Context, index int) {
+	if response, err := c.sendTo(ctx, index, &request{method: http.MethodHead}); err == nil {
+		_ = response.Body.Close() // it is empty
+	}
+}
+
+// sendTo signs and sends r, and records whether the URL at index has answered. Any status below 500 counts as an answer.
+func (c *Client) sendTo(ctx context.Context, index int, r *request) (*http.Response, error) {
+	address := *c.addresses[index]
 	if address.Path = cmp.Or(r.path, "/"+c.config.Bucket); r.key != "" {
 		address.Path += "/" + r.key
 	}
@@ -306,9 +314,9 @@ func (c *Client) sendTo(ctx context.Context, e *endpoint, r *request) (*http.Res
 	}
 	response, err := c.httpClient.Transport.RoundTrip(outgoing.WithContext(ctx))
 	if err == nil && response.StatusCode < http.StatusInternalServerError {
-		e.setAnswerTime(time.Now())
+		c.urls.RecordAnswer(index)
 	} else if err != nil && ctx.Err() == nil {
-		e.setAnswerTime(time.Time{})
+		c.urls.RecordFailure(index)
 	}
 	return response, err
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/peer"
 	"github.com/poolstore/poolstore/internal/wait"
 )
 
@@ -75,8 +76,13 @@ func TestCommandPrefersASlowURLToAProxyWithoutABackend(t *testing.T) {
 		})
 		defer client.Close()
 		client.config.MaxAttempts = 3
-		client.endpoints = append(client.endpoints, &endpoint{address: &url.URL{Scheme: "http", Host: "faulty.invalid"}})
+		addURL(t, client, "faulty.invalid")
 		_, err := client.FindVersion(t.Context(), "k", "1")
 		require.NoError(t, err)
 	})
+}
+
+func addURL(t *testing.T, client *Client, host string) {
+	client.addresses = append(client.addresses, &url.URL{Scheme: "http", Host: host})
+	client.urls = peer.NewURLSelector(t.Context(), len(client.addresses), client.probeURL)
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -124,8 +123,8 @@ func TestImportingBucketAmongTheSourceURLsAnswersNothing(t *testing.T) {
 			writer.WriteHeader(http.StatusMethodNotAllowed) // the version is a marker
 		})
 		client.config.TargetImportID = "id"
-		client.endpoints = append(client.endpoints, &endpoint{address: &url.URL{Scheme: "http", Host: "target.invalid"}})
-		for range client.endpoints {
+		addURL(t, client, "target.invalid")
+		for range client.addresses {
 			version, err := client.FindVersion(t.Context(), "k", "1")
 			require.NoError(t, err)
 			require.NotNil(t, version)
