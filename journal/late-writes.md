@@ -24,7 +24,7 @@ an Acquire, and after a term of another leader, even if the same node leads agai
 
 - **The 250 ms start when a confirmed write is blocked,** not when the ticket is sent. With a fixed timeout, a leader whose requests
   wait over 250 ms in its sockets would drop every write of a busy key. A gateway that is 250 ms slower than the other writers of a key
-  still loses to them, and answers 503 after 10 s. The alternative is that one slow gateway sets everybody's latency.
+  lost to them, and answered 503 after 10 s. It now [gets more time](bugs/bug-slow-gateway-cannot-write-a-busy-key.md).
 - **An unknown ticket is an unknown outcome.** The network may deliver a confirmation twice, and the second must not make the gateway send the write again.
 - **A gateway whose client has left sends nothing.** That costs the key's next write 250 ms, once.
 - **The relays' pause detection and the cancellation of abandoned relayed calls stay for format version 4,** at which a gateway cannot confirm. Deleting them would

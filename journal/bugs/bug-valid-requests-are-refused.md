@@ -5,7 +5,6 @@
 | How it shows | Cause | Intended fix |
 |---|---|---|
 | A source with many stored retries fails just after a handoff, and SDKs' writes get 503 for up to 40 minutes. | The handoff names [at most 1,024 recent retries](bug-stored-retries-refuse-unrelated-writes.md). Beyond that, the owner must ask the source about every attempt. | Hand over a filter of all calls, or copy the retries before the seal. |
-| A gateway that is 250 ms slower than a busy key's other writers keeps getting 503. | A confirmed write [drops the unconfirmed ones](../late-writes.md) ahead of it after 250 ms. | Wait longer for a write that was dropped before. |
 | A copy of a busy key onto itself gets 503. | After a conflict, it [copies the whole body again](bug-self-copy.md). | Share the body, so that a retry is one commit. |
 | A streamed PUT gets 503 if its set fills. | The gateway [has consumed the body](bug-set-fills-during-upload.md). | Keep the bytes that are not synced. One cheaper attempt failed. |
 | `mc put --if-not-exists` fails for a file in parts. | CreateMultipartUpload refuses `If-None-Match`. | Store the condition with the upload, and test it at completion. |

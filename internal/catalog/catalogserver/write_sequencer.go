@@ -34,6 +34,10 @@ const (
 	writeMarkCount = 1 << 16
 	// maxBlockedDuration is how long a confirmed write waits for the confirmations of earlier ones. They are then dropped.
 	maxBlockedDuration = 250 * time.Millisecond
+	// For slowGatewayLifetime after that, their gateway has twice as long for a confirmation as it has had, up to
+	// maxConfirmationDelay. A slow gateway could otherwise never write a busy key. The lifetime covers a request's retries.
+	maxConfirmationDelay = 2 * time.Second
+	slowGatewayLifetime  = 10 * time.Second
 	// confirmationTimeout frees the memory of an unconfirmed write that blocks no other.
 	confirmationTimeout = 10 * time.Second
 )
@@ -55,6 +59,14 @@ type termWrites struct {
 	unconfirmed map[uint64]*queuedWrite   // by ticket
 	history     *sdkattempt.History
 	clock       sdkattempt.ClientClock
+
+	slowGateways map[clustermap.NodeID]slowGateway // by keyRequest.from
+}
+
+// slowGateway is a gateway, or its relay, whose write was dropped at dropTime for lack of a confirmation.
+type slowGateway struct {
+	dropTime          time.Time
+	confirmationDelay time.Duration
 }
 
 // writeMark summarizes the proposed writes of some keys.
@@ -70,6 +82,8 @@ type queuedWrite struct {
 	keyHash, ticket uint64
 	isConfirmed     bool
 	timer           *time.Timer
+	// An unconfirmed write is not dropped before confirmationDeadline, which is zero unless its gateway is slow.
+	queueTime, confirmationDeadline time.Time
 }
 
 func (m *writeMark) isCoveredBy(position uint64) bool {
@@ -91,7 +105,7 @@ func (s *writeSequencer) enterTerm() *termWrites {
 		s.current = &termWrites{
 			term: term, seed: maphash.MakeSeed(), allKeys: writeMark{position: s.set.store.GetPosition()},
 			queues: map[uint64][]*queuedWrite{}, unconfirmed: map[uint64]*queuedWrite{},
-			history: sdkattempt.NewHistory(s.set.server.config.Now()),
+			history: sdkattempt.NewHistory(s.set.server.config.Now()), slowGateways: map[clustermap.NodeID]slowGateway{},
 		}
 	}
 	return s.current
@@ -162,6 +176,10 @@ func (s *writeSequencer) proposeEntry(mark *writeMark, entry []byte, done func(r
 func (s *writeSequencer) queueWrite(w *queuedWrite) {
 	t := s.current
 	t.queues[w.keyHash], t.unconfirmed[w.ticket] = append(t.queues[w.keyHash], w), w
+	w.queueTime = time.Now()
+	if gateway := t.slowGateways[w.request.from]; w.queueTime.Sub(gateway.dropTime) < slowGatewayLifetime {
+		w.confirmationDeadline = w.queueTime.Add(gateway.confirmationDelay)
+	}
 	w.timer = time.AfterFunc(confirmationTimeout, func() { s.handleTimeout(w) })
 	w.request.requestConfirmation(w.ticket)
 }
@@ -184,13 +202,35 @@ func (s *writeSequencer) confirmWrite(ticket uint64, respond func([]byte, error)
 	return true
 }
 
-// handleTimeout ends the wait of w and of the writes before it.
+// handleTimeout ends the wait of w and of the writes before it, up to one whose slow gateway still has time.
 func (s *writeSequencer) handleTimeout(w *queuedWrite) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if t := s.enterTerm(); t != nil {
-		s.advanceQueue(w.keyHash, slices.Index(t.queues[w.keyHash], w)+1)
+	t, now := s.enterTerm(), time.Now()
+	if t == nil {
+		return
 	}
+	overdue := t.queues[w.keyHash][:slices.Index(t.queues[w.keyHash], w)+1]
+	for index, earlier := range overdue {
+		if earlier.isConfirmed {
+			continue
+		}
+		if now.Before(earlier.confirmationDeadline) {
+			w.timer.Reset(earlier.confirmationDeadline.Sub(now))
+			overdue = overdue[:index]
+			break
+		}
+		t.recordSlowGateway(earlier, now)
+	}
+	s.advanceQueue(w.keyHash, len(overdue))
+}
+
+func (t *termWrites) recordSlowGateway(dropped *queuedWrite, now time.Time) {
+	delay := min(2*now.Sub(dropped.queueTime), maxConfirmationDelay)
+	if previous := t.slowGateways[dropped.request.from]; now.Sub(previous.dropTime) < slowGatewayLifetime {
+		delay = max(delay, previous.confirmationDelay)
+	}
+	t.slowGateways[dropped.request.from] = slowGateway{now, delay}
 }
 
 // advanceQueue proposes the confirmed writes at the head of a key's queue. It drops the unconfirmed ones among the first overdueCount.

@@ -331,3 +331,49 @@ func TestHotKeyKeepsHalfOfItsRate(t *testing.T) {
 		require.LessOrEqual(t, confirmed, 2*unconfirmed, "simulated time")
 	}
 }
+
+func TestSlowGatewayWritesABusyKey(t *testing.T) {
+	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
+		f.putVersion("key", "")
+		f.openConnections()
+		slow := f.WaitForLeader(2)
+		for id := range f.Nodes {
+			f.Network.SetLinkConditions(rpctest.GetAddress(slow.ID), rpctest.GetAddress(id), rpctest.Conditions{Delay: 400 * time.Millisecond})
+		}
+		_, err := slow.Client.PutVersion(t.Context(), newPutRequest("key", ""))
+		require.NoError(t, err, "the link suffices for an idle key")
+
+		result := make(chan error, 1)
+		var writers sync.WaitGroup
+		for index := 0; len(result) == 0; index++ {
+			writers.Go(func() {
+				assert.NoError(t, discardResult(f.client.PutVersion(t.Context(), newPutRequest("key", ""))))
+			})
+			if time.Sleep(50 * time.Millisecond); index == 0 {
+				go func() { result <- discardResult(slow.Client.PutVersion(t.Context(), newPutRequest("key", ""))) }()
+			}
+		}
+		writers.Wait()
+		require.NoError(t, <-result)
+	})
+}
+
+func TestGatewayThatConfirmsNothingBlocksAKeyForABoundedTime(t *testing.T) {
+	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+		f.putVersion("key", "first")
+		measureBlockedPut := func() time.Duration {
+			request := f.abandonPut("abandoned")
+			f.putVersion("key", "concurrent")
+			f.queueRequest(request)
+			startTime := time.Now()
+			f.putVersion("key", "later")
+			return time.Since(startTime)
+		}
+		for _, expected := range []time.Duration{250, 500, 1000, 2000, 2000} {
+			require.InEpsilon(t, expected*time.Millisecond, measureBlockedPut(), 0.2, "simulated time")
+		}
+		time.Sleep(10 * time.Second)
+		require.Less(t, measureBlockedPut(), 300*time.Millisecond, "simulated time")
+		f.requireBody("key", catalog.Selector{}, "later")
+	})
+}
