@@ -12,7 +12,7 @@ import (
 
 var startQueue = queuewait.NewQueue("start_window")
 
-// StartKind is a kind of work that clients cause. While work waits, each kind gets the same part of a StartWindow.
+// StartKind is a kind of work that can arrive in any amount. While work waits, each kind gets the same part of a StartWindow.
 type StartKind uint8
 
 // The kinds of work that a StartWindow admits.
@@ -21,12 +21,15 @@ const (
 	StartListing                       // a listing's page at its gateway, in addition
 	StartKeyOperation                  // at a set's leader
 	StartScan                          // of a listing's page, at a replica
+	StartHandshake                     // of a connection between nodes, at either end
 	startKindCount
 )
 
 const (
 	// A unit of cost is a small request's CPU time on one node, 50 to 100 µs. A page takes pageStartCost units.
 	pageStartCost = 16
+	// handshakeStartCost is about half of its true cost, so that 1,000 nodes connect to an overloaded one within their timeout.
+	handshakeStartCost = 4
 	// startCostPerProcessor is 6 to 13 ms of work, about the interval in which a busy runtime polls the network.
 	startCostPerProcessor = 128
 	// startsPerGoroutine spreads the waiting work over the processors.
@@ -34,10 +37,14 @@ const (
 )
 
 func (k StartKind) getCost() int64 {
-	if k == StartListing || k == StartScan {
+	switch k {
+	case StartListing, StartScan:
 		return pageStartCost
+	case StartHandshake:
+		return handshakeStartCost
+	default:
+		return 1
 	}
-	return 1
 }
 
 // StartWindow keeps the process's run queue short, so that an overload delays no heartbeat and no probe.

@@ -128,7 +128,7 @@ func (n *Node) startAgent() (err error) {
 	}
 	n.transport, err = rpc.NewTransport(rpc.Config{
 		Network: config.Network, ListenAddress: config.ListenAddress, Address: config.Address, Link: config.Link,
-		DriveCount: len(config.Drives), Faults: &n.faults, Logger: config.Logger, Registerer: config.Registry,
+		StartWindow: config.StartWindow, DriveCount: len(config.Drives), Faults: &n.faults, Logger: config.Logger, Registerer: config.Registry,
 	})
 	if err != nil {
 		return err

@@ -91,7 +91,7 @@ func (c *clientConn) runConnection() {
 func (c *clientConn) dialPeer() error {
 	t := c.transport
 	startSequence := t.processes.sequence.Load()
-	if err := c.checkProcesses(); err != nil {
+	if err := cmp.Or(t.startWindow.WaitForStart(c.ctx, admission.StartHandshake), c.checkProcesses()); err != nil {
 		return err
 	}
 	incarnation, err := c.exchangeHellos(t.incarnation, handshakeTimeout)

@@ -90,6 +90,9 @@ func (t *Transport) serveConn(conn net.Conn, endHandshake func()) {
 // acceptHello reads no hello if the connection is a tunnel through this node.
 func (c *serverConn) acceptHello(endHandshake func()) (tunnel tunnelRequest, err error) {
 	defer time.AfterFunc(handshakeTimeout, func() { _ = c.closeWithCause(errPeerUnresponsive) }).Stop()
+	if err := c.transport.startWindow.WaitForStart(c.ctx, admission.StartHandshake); err != nil {
+		return tunnel, err
+	}
 	startSequence := c.transport.processes.sequence.Load() // The TLS handshake proves that the peer runs after this.
 	header, payload, err := c.readFrame()
 	if err == nil && header.Kind == frame.Tunnel {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/fault"
 )
@@ -45,26 +46,29 @@ type Config struct {
 	Network       Network
 	ListenAddress string
 	// Address is the host:port at which peers reach this node. It defaults to the listener's.
-	Address    string
-	Faults     *fault.Registry // gets the failed links; may be nil
-	Link       LinkConfig
-	DriveCount int // raises the memory of the requests in progress
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	Address string
+	Faults  *fault.Registry // gets the failed links; may be nil
+	Link    LinkConfig
+	// StartWindow paces the handshakes, of which a new control leader has three with every node. It may be nil.
+	StartWindow *admission.StartWindow
+	DriveCount  int // raises the memory of the requests in progress
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer
 }
 
 // Transport is one node's endpoint. All methods are safe for concurrent use.
 type Transport struct {
-	network  Network
-	listener net.Listener
-	address  string
-	logger   *slog.Logger
-	metrics  *metrics
-	link     Link
-	fanIn    fanIn
-	stalls   stallDetector
-	losses   lossDetector
-	faults   *fault.Registry
+	network     Network
+	listener    net.Listener
+	address     string
+	logger      *slog.Logger
+	metrics     *metrics
+	link        Link
+	fanIn       fanIn
+	stalls      stallDetector
+	losses      lossDetector
+	faults      *fault.Registry
+	startWindow *admission.StartWindow
 
 	isolation isolationDetector
 	loadHint  atomic.Uint32 // the bits that updateLoadHint has chosen for all replies
@@ -122,13 +126,14 @@ func NewTransport(config Config) (*Transport, error) {
 		return nil, fmt.Errorf("listen for node-to-node traffic: %w", err)
 	}
 	t := &Transport{
-		network:  config.Network,
-		listener: listener,
-		address:  cmp.Or(config.Address, listener.Addr().String()),
-		logger:   cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		metrics:  newMetrics(config.Registerer),
-		faults:   config.Faults,
-		tasks:    make(chan func()),
+		startWindow: config.StartWindow,
+		network:     config.Network,
+		listener:    listener,
+		address:     cmp.Or(config.Address, listener.Addr().String()),
+		logger:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		metrics:     newMetrics(config.Registerer),
+		faults:      config.Faults,
+		tasks:       make(chan func()),
 	}
 	t.firstSearchSlots, t.repeatedSearchSlots = make(chan struct{}, firstSearchSlotCount), make(chan struct{}, repeatedSearchSlotCount)
 	t.activeLimit = min(baseActiveBytes+int64(max(config.DriveCount, 1))*driveActiveBytes, maxActiveBytes)

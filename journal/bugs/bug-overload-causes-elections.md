@@ -31,9 +31,12 @@ A decommission began after 10 s. These are single runs.
 
 With listings alone, a client with 1,000 other requests a second had a PUT p99 of 11.4 s before, and 0.13 s after.
 
-**Cost.** Listings no longer take the others' CPU time, so more of them get `SlowDown`: that run answered 960 a second instead of 1,480. A request costs one atomic addition on each of two nodes, and every 64th or rarer one a byte through a pipe.
+A new control leader of 1,000 nodes makes up to 3,000 TLS handshakes at once, so both ends of a handshake pass the window too. With 3,000 dials to a node with one processor, the longest pass through its run queue was
+191, 294 and 418 ms before, and 28, 71 and 160 after. That test caused no election either way, and did not cover the dialling end.
+
+**Cost.** Listings no longer take the others' CPU time, so more of them get `SlowDown`: that run answered 960 a second instead of 1,480. Peak PUTs and GETs were the same, 8,600 to 9,700 PUTs a second without the window and 8,600 to 9,800 with it in four alternations. A request costs one atomic addition on each of two nodes, and every 64th or rarer one a byte through a pipe.
 
 **Not covered.** With `GOMAXPROCS=4`, the 48 threads on those four cores also waited 0.5 s for the kernel. Leaders then handed over as starved, as they should.
 A write that an overload delays behind its client's later write of the key is still [refused as overtaken](bug-abandoned-write-with-a-hidden-close.md), with `ServiceUnavailable`.
 
-**Tests.** `TestHeartbeatDoesNotWaitForABacklogOfRequests` uses the real scheduler. `TestRequestsAndPagesPassTheStartWindow`, `TestKeyOperationsAndScansPassTheStartWindow` and those in `admission/start_window_test.go` cover the callers and the window.
+**Tests.** `TestHeartbeatDoesNotWaitForABacklogOfRequests` uses the real scheduler. `TestRequestsAndPagesPassTheStartWindow`, `TestKeyOperationsAndScansPassTheStartWindow`, `TestBothEndsOfAHandshakePassTheStartWindow` and those in `admission/start_window_test.go` cover the callers and the window.
