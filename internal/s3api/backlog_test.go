@@ -33,3 +33,22 @@ func TestOnlyPlainRequestsForObjectsCountAsBacklog(t *testing.T) {
 		require.False(t, isCounted("admin", http.MethodGet, "/videos"))
 	})
 }
+
+func TestRequestThatWaitsForAStalledSetIsNoBacklog(t *testing.T) {
+	for name, waitForSet := range map[string]func(*reservations){
+		"before an attempt": func(held *reservations) { held.AdmitToSet(1) },
+		"during an attempt": func(held *reservations) { held.ChargeSet(1) },
+	} {
+		conn, limits := &backlogConn{isCounted: true}, newAdmission(Limits{})
+		r := &request{Request: newTestRequest(http.MethodGet, "/videos/key", "").WithContext(socket.WithClientConn(t.Context(), conn))}
+		require.NoError(t, limits.enterShare(r, shareKey{}))
+		limits.attachWaiter(r)
+		waitForSet(&r.held)
+		require.False(t, conn.isCounted, name)
+
+		limits.releaseRequest(r)
+		conn.isCounted = true // by the connection's next request
+		waitForSet(&r.held)
+		require.True(t, conn.isCounted, name)
+	}
+}

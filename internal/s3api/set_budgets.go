@@ -7,6 +7,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/socket"
 )
 
 // waiterContext is the context of a request, with its holdings as the catalog.SetWaiter.
@@ -49,6 +50,7 @@ func (h *reservations) ChargeSet(set clustermap.SetID) {
 	if h.slot.share == nil {
 		return
 	}
+	h.leaveBacklog()
 	waitSlot := h.admission.waitSlots.takeFreeAmount(getSetShare(set), 1)
 	if waitSlot.share == nil {
 		return
@@ -60,12 +62,19 @@ func (h *reservations) ChargeSet(set clustermap.SetID) {
 	}
 }
 
+// leaveBacklog keeps a set that is down from counting as an overload. The caller holds the mutex
+// and has found a slot, so the connection does not serve a later request yet.
+func (h *reservations) leaveBacklog() { socket.SetCountsAsBacklog(h.ctx, false) }
+
 // AdmitToSet implements catalog.SetWaiter. It refuses no request that holds memory: the
 // buffers bound their number, and refusing the commit of a stored body would discard finished work.
 func (h *reservations) AdmitToSet(set clustermap.SetID) bool {
 	h.admission.releaseLookup(h)
 	h.mutex.Lock()
 	holdsSlot, holdsMemory, isRefused := h.slot.share != nil, h.memory.share != nil || h.record.share != nil, h.isRefused
+	if holdsSlot {
+		h.leaveBacklog()
+	}
 	if !holdsMemory {
 		h.admission.slots.releaseGrant(&h.slot)
 	}
