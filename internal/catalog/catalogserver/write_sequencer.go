@@ -34,7 +34,7 @@ const (
 	writeMarkCount = 1 << 16
 	// maxBlockedDuration is how long a confirmed write waits for the confirmations of earlier ones. They are then dropped.
 	maxBlockedDuration = 250 * time.Millisecond
-	// For slowGatewayLifetime after that, their gateway has twice as long for a confirmation as it has had, up to
+	// If a confirmation arrives after that, its gateway has twice as long as it has needed for slowGatewayLifetime, up to
 	// maxConfirmationDelay. A slow gateway could otherwise never write a busy key. The lifetime covers a request's retries.
 	maxConfirmationDelay = 2 * time.Second
 	slowGatewayLifetime  = 10 * time.Second
@@ -60,13 +60,20 @@ type termWrites struct {
 	history     *sdkattempt.History
 	clock       sdkattempt.ClientClock
 
-	slowGateways map[clustermap.NodeID]slowGateway // by keyRequest.from
+	slowGateways   map[clustermap.NodeID]slowGateway // by keyRequest.from
+	droppedTickets map[uint64]droppedTicket          // for confirmationTimeout
 }
 
-// slowGateway is a gateway, or its relay, whose write was dropped at dropTime for lack of a confirmation.
+// slowGateway is a gateway, or its relay, that has confirmed a dropped write.
 type slowGateway struct {
-	dropTime          time.Time
+	expiry            time.Time
 	confirmationDelay time.Duration
+}
+
+// droppedTicket remains of a write that was dropped for lack of a confirmation.
+type droppedTicket struct {
+	gateway   clustermap.NodeID
+	queueTime time.Time
 }
 
 // writeMark summarizes the proposed writes of some keys.
@@ -105,7 +112,8 @@ func (s *writeSequencer) enterTerm() *termWrites {
 		s.current = &termWrites{
 			term: term, seed: maphash.MakeSeed(), allKeys: writeMark{position: s.set.store.GetPosition()},
 			queues: map[uint64][]*queuedWrite{}, unconfirmed: map[uint64]*queuedWrite{},
-			history: sdkattempt.NewHistory(s.set.server.config.Now()), slowGateways: map[clustermap.NodeID]slowGateway{},
+			history:      sdkattempt.NewHistory(s.set.server.config.Now()),
+			slowGateways: map[clustermap.NodeID]slowGateway{}, droppedTickets: map[uint64]droppedTicket{},
 		}
 	}
 	return s.current
@@ -177,7 +185,7 @@ func (s *writeSequencer) queueWrite(w *queuedWrite) {
 	t := s.current
 	t.queues[w.keyHash], t.unconfirmed[w.ticket] = append(t.queues[w.keyHash], w), w
 	w.queueTime = time.Now()
-	if gateway := t.slowGateways[w.request.from]; w.queueTime.Sub(gateway.dropTime) < slowGatewayLifetime {
+	if gateway := t.slowGateways[w.request.from]; w.queueTime.Before(gateway.expiry) {
 		w.confirmationDeadline = w.queueTime.Add(gateway.confirmationDelay)
 	}
 	w.timer = time.AfterFunc(confirmationTimeout, func() { s.handleTimeout(w) })
@@ -189,10 +197,14 @@ func (s *writeSequencer) confirmWrite(ticket uint64, respond func([]byte, error)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	t := s.enterTerm()
-	if t == nil || t.unconfirmed[ticket] == nil {
+	if t == nil {
 		return false
 	}
 	w := t.unconfirmed[ticket]
+	if w == nil {
+		t.recordLateConfirmation(ticket)
+		return false
+	}
 	delete(t.unconfirmed, ticket)
 	w.request.respond, w.isConfirmed = respond, true
 	if t.queues[w.keyHash][0] != w {
@@ -220,17 +232,28 @@ func (s *writeSequencer) handleTimeout(w *queuedWrite) {
 			overdue = overdue[:index]
 			break
 		}
-		t.recordSlowGateway(earlier, now)
+		s.keepDroppedTicket(earlier)
 	}
 	s.advanceQueue(w.keyHash, len(overdue))
 }
 
-func (t *termWrites) recordSlowGateway(dropped *queuedWrite, now time.Time) {
-	delay := min(2*now.Sub(dropped.queueTime), maxConfirmationDelay)
-	if previous := t.slowGateways[dropped.request.from]; now.Sub(previous.dropTime) < slowGatewayLifetime {
-		delay = max(delay, previous.confirmationDelay)
+// keepDroppedTicket lets a late confirmation tell a slow gateway from one that has failed, or whose client has left. The caller holds the mutex.
+func (s *writeSequencer) keepDroppedTicket(w *queuedWrite) {
+	tickets, ticket := s.current.droppedTickets, w.ticket
+	tickets[ticket] = droppedTicket{w.request.from, w.queueTime}
+	time.AfterFunc(confirmationTimeout, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(tickets, ticket)
+	})
+}
+
+func (t *termWrites) recordLateConfirmation(ticket uint64) {
+	if dropped, isFound := t.droppedTickets[ticket]; isFound {
+		t.slowGateways[dropped.gateway] = slowGateway{
+			time.Now().Add(slowGatewayLifetime), min(2*time.Since(dropped.queueTime), maxConfirmationDelay),
+		}
 	}
-	t.slowGateways[dropped.request.from] = slowGateway{now, delay}
 }
 
 // advanceQueue proposes the confirmed writes at the head of a key's queue. It drops the unconfirmed ones among the first overdueCount.

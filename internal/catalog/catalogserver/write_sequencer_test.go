@@ -358,22 +358,26 @@ func TestSlowGatewayWritesABusyKey(t *testing.T) {
 	})
 }
 
-func TestGatewayThatConfirmsNothingBlocksAKeyForABoundedTime(t *testing.T) {
+func TestOnlyALateConfirmationLetsAGatewayBlockAKeyLonger(t *testing.T) {
 	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
 		f.putVersion("key", "first")
-		measureBlockedPut := func() time.Duration {
+		requireBlockedPut := func(expected time.Duration) (confirmation []byte) {
 			request := f.abandonPut("abandoned")
 			f.putVersion("key", "concurrent")
-			f.queueRequest(request)
+			confirmation = f.queueRequest(request)
 			startTime := time.Now()
 			f.putVersion("key", "later")
-			return time.Since(startTime)
+			require.InEpsilon(t, expected, time.Since(startTime), 0.2, "simulated time")
+			return confirmation
 		}
-		for _, expected := range []time.Duration{250, 500, 1000, 2000, 2000} {
-			require.InEpsilon(t, expected*time.Millisecond, measureBlockedPut(), 0.2, "simulated time")
+		requireBlockedPut(250 * time.Millisecond)
+		confirmation := requireBlockedPut(250 * time.Millisecond)
+		for _, expected := range []time.Duration{500, 1000, 2000, 2000} {
+			require.ErrorIs(t, discardResult(f.deliverRequest(confirmation)), replica.ErrOutcomeUnknown)
+			confirmation = requireBlockedPut(expected * time.Millisecond)
 		}
 		time.Sleep(10 * time.Second)
-		require.Less(t, measureBlockedPut(), 300*time.Millisecond, "simulated time")
+		requireBlockedPut(250 * time.Millisecond)
 		f.requireBody("key", catalog.Selector{}, "later")
 	})
 }
