@@ -31,7 +31,7 @@ Nine nodes on five cores, 2+1, in memory, with no move running. The client had 1
 Another model read the change. It found that requests which are slow by nature counted as stalled, so that `aws s3 sync` between two buckets would have slowed a move on an idle cluster. Only plain requests for objects now count.
 It also found that a rewrite could start on slots that were sealed while it yielded, which is now checked again.
 
-A tester then found that 40 HEADs a second for a set without a quorum stopped the flows to the working targets: 219 versions moved in 60 s, not 1,195. A request now stops counting when it moves to a stalled set's budget
+A tester then found that 40 HEADs a second for a set without a quorum stopped the flows to the working targets: 219 versions moved in 60 s, not 1,195. A request now stops counting when it moves to a stalled set's budget, and 1,182 moved
 (`TestRequestThatWaitsForAStalledSetIsNoBacklog`).
 
 **Cost.** Under clients that saturate the cluster for good, a move takes up to 6.7 times as long, and compaction twice. Each source's leader makes five more calls a second, and a worker asks for a permit every 200 ms instead of 500.

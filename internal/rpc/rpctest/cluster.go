@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
@@ -19,10 +20,11 @@ const ClusterID = "test"
 type Cluster struct {
 	*Network
 	// Transports holds the transport of node ID at index ID-1.
-	Transports []*rpc.Transport
-	test       testing.TB
-	nodes      *clustermap.Map
-	Link       rpc.LinkConfig // of each node that starts from now on
+	Transports  []*rpc.Transport
+	test        testing.TB
+	nodes       *clustermap.Map
+	Link        rpc.LinkConfig         // of each node that starts from now on
+	StartWindow *admission.StartWindow // likewise
 }
 
 // GetAddress returns the address of a Cluster's node, which names it in faults.
@@ -43,7 +45,7 @@ func NewCluster(test testing.TB, nodeCount int) *Cluster {
 }
 
 func (c *Cluster) startTransport(node clustermap.NodeID) *rpc.Transport {
-	transport, err := rpc.NewTransport(rpc.Config{Network: c.NewHost(GetAddress(node)), Link: c.Link})
+	transport, err := rpc.NewTransport(rpc.Config{Network: c.NewHost(GetAddress(node)), Link: c.Link, StartWindow: c.StartWindow})
 	require.NoError(c.test, err)
 	c.test.Cleanup(func() { require.NoError(c.test, transport.Close()) })
 	transport.SetIdentity(ClusterID, node, staticDirectory{c.nodes})
