@@ -67,23 +67,35 @@ func (w *walk) dispatchDense(r *slotRange, isNext <-chan struct{}, onCopiesDispa
 		}
 		stages.remainingCount -= recordCount
 	}
-	stageEnds := make(chan record.Key)
+	startedStages := make(chan *stage)
 	go func(after record.Key) {
-		defer close(stageEnds)
+		defer close(startedStages)
 		for isLast := false; !isLast && w.ctx.Err() == nil; {
-			after = w.copyStage(r, after, &stages, onCopiesDispatched)
-			isLast = after == nil
-			stageEnds <- after
+			next := w.startStage(r, after, &stages)
+			if after, isLast = next.through, next.through == nil; isLast {
+				onCopiesDispatched()
+			}
+			if !w.pacesCopies() {
+				next.copies.Wait()
+			}
+			startedStages <- next
 		}
 	}(after)
 	<-isNext
-	for through := range stageEnds {
-		if err := w.dispatchInKeyOrder(r, after, through, r.copies); err != nil {
+	for next := range startedStages {
+		next.copies.Wait()
+		if err := w.dispatchInKeyOrder(r, after, next.through, r.copies); err != nil {
 			w.cancel(err)
 		}
-		after = through
+		after = next.through
 	}
 	return nil
+}
+
+// stage is consecutive keys of a dense range, whose records wait until all of their bodies are copied.
+type stage struct {
+	through record.Key // its last key, or nil for the last stage of its range
+	copies  sync.WaitGroup
 }
 
 // stagePlan divides the records of a dense range into stages.
@@ -116,17 +128,14 @@ func (w *walk) loadSavedCopies(r *slotRange) (hasCopies bool, err error) {
 	return hasCopies, err
 }
 
-// copyStage adds the bodies of the next stage, which follows the key after, to r.copies. It returns the stage's last key,
-// or nil for the last stage, during which it calls onLastDispatched. An error ends the walk.
-func (w *walk) copyStage(r *slotRange, after record.Key, stages *stagePlan, onLastDispatched func()) (through record.Key) {
-	if err := r.target.pacer.waitToStart(w.ctx, copyOfStage); err != nil {
-		w.cancel(err)
-	}
-	leadCount, isFirstStage := w.countRecordsThrough(r)-stages.remainingCount, stages.precedingCount == 0
+// startStage returns when the copies of the next stage, which follows the key after, are in flight.
+// They add its bodies to r.copies. An error ends the walk.
+func (w *walk) startStage(r *slotRange, after record.Key, stages *stagePlan) *stage {
+	leadCount := w.countRecordsThrough(r) - stages.remainingCount
 	recordCount, isLast := stages.takeStage()
 	meanBytes := w.set.CountBytes(r.Slots) / max(w.set.CountRecords(r.Slots), 1)
-	c := &copyCutter{walk: w, slotRange: r, isFirstStage: isFirstStage, uncutBytes: recordCount * meanBytes}
-	c.schedule = r.target.pacer.addSchedule(copyOfStage, recordCount, c.uncutBytes, leadCount)
+	c := &copyCutter{walk: w, slotRange: r, stage: &stage{}, stageBytes: recordCount * meanBytes, uncutBytes: recordCount * meanBytes}
+	c.schedule = r.target.pacer.addSchedule(recordCount, c.uncutBytes, leadCount)
 	finder := &referenceFinder{
 		walk: w, slotRange: r, after: after, limitBytes: w.getScanBytes(rangesPerTarget), appendReferences: appendSmallBodyReference,
 	}
@@ -144,11 +153,8 @@ func (w *walk) copyStage(r *slotRange, after record.Key, stages *stagePlan, onLa
 	if err != nil {
 		w.cancel(err)
 	}
-	if finder.through == nil {
-		onLastDispatched()
-	}
-	c.copies.Wait()
-	return finder.through
+	c.stage.through = finder.through
+	return c.stage
 }
 
 // countRecordsThrough returns the number of records that are still to be moved in r and in the ranges before it.
@@ -172,11 +178,11 @@ func appendSmallBodyReference(dst []reference, value record.Value, location reco
 // copyCutter divides the small bodies of a range into read ranges.
 type copyCutter struct {
 	*walk
-	slotRange    *slotRange
-	uncutBytes   int64
-	copies       sync.WaitGroup
-	schedule     *copySchedule
-	isFirstStage bool // of its flow
+	slotRange  *slotRange
+	stageBytes int64
+	uncutBytes int64
+	stage      *stage
+	schedule   *copySchedule
 
 	// The next read range has the encoded references from first to last.
 	encoded     []byte
@@ -213,12 +219,11 @@ func (c *copyCutter) addReferences(references []reference) error {
 	return nil
 }
 
-// chooseReadRangeLimit divides the first stage of a paced flow among several workers, because the log waits for
-// it, and the link of one would take seconds. Later read ranges are longer, since each costs the target's drives a sync.
+// chooseReadRangeLimit divides a paced stage among several workers, because the log waits for it, and the link of one would take seconds.
 func (c *copyCutter) chooseReadRangeLimit() batchLimit {
 	limit := c.chooseBatchLimit(c.slotRange.target, true)
-	if c.isFirstStage && c.pacesCopies() {
-		limit.bytes = min(limit.bytes, minBatchBytes)
+	if c.pacesCopies() {
+		limit.bytes = min(limit.bytes, max(c.stageBytes/copiesPerStage, minPacedReadRangeBytes))
 	}
 	return limit.spreadEvenly(c.uncutBytes)
 }
@@ -230,9 +235,9 @@ func (c *copyCutter) startCopy() error {
 	}
 	r, encoded, count := c.slotRange, c.encoded, c.size.work.Records
 	slot := c.config.View.GetMap().HashSlot(c.first.key.Bucket(), c.first.key.ObjectKey())
-	t := &task{slotRange: r, isStream: true, schedule: c.schedule, size: batchSize{throttle.Work{Bytes: c.size.work.Bytes}, c.size.encodedBytes}}
+	t := &task{slotRange: r, isStream: true, schedule: c.schedule, stage: c.stage, size: batchSize{throttle.Work{Bytes: c.size.work.Bytes}, c.size.encodedBytes}}
 	c.encoded, c.size = make([]byte, 0, len(encoded)), batchSize{}
-	return c.startTask(&c.copies, t, func() error {
+	return c.startTask(&c.stage.copies, t, func() error {
 		return c.runTask(t, func(a *attempt) error {
 			header := r.AppendTo(codec.AppendUint64([]byte{copyAheadVersion}, a.id))
 			header = codec.AppendUvarint(codec.AppendUvarint(codec.AppendUint16(header, uint16(slot)), c.groupSlots), count)

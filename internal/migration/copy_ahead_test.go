@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/catalog"
@@ -67,6 +68,14 @@ func (f *fixture) copyAheadOnly() {
 	stopWalk()
 	time.Sleep(time.Second)
 	release()
+}
+
+// isOfFirstStage reports whether the request of methodCopyAhead from leader is part of the first stage of its flow.
+func (f *fixture) isOfFirstStage(leader clustermap.NodeID, encoded []byte) bool {
+	request, err := decodeCopyAhead(encoded)
+	assert.NoError(f.t, err)
+	found, isRunning := f.services[leader].attempts.Load(request.attempt)
+	return isRunning && found.(*attempt).task.schedule.recordCount == f.services[leader].limits.StageRecords
 }
 
 func TestDenseRangeCopiesEachLiveBodyOnceAndAheadOfItsRecord(t *testing.T) {
@@ -129,11 +138,10 @@ func TestRecordsOfAStageMoveWhileTheNextIsCopied(t *testing.T) {
 		f.HandOff(record.GetPartition(0).Slots(), 2)
 		defer f.startClients()()
 		var mayCopyLaterStages atomic.Bool
-		var copyCount atomic.Int64
 		for id, service := range f.services {
 			service.limits.StageRecords, service.limits.ScanBytes = stageRecords, maxScanBytes
 			f.Nodes[id].Transport.Handle(methodCopyAhead, func(ctx context.Context, from clustermap.NodeID, request []byte) ([]byte, error) {
-				for isLater := copyCount.Add(1) > 1; isLater && !mayCopyLaterStages.Load(); {
+				for isLater := !f.isOfFirstStage(from, request); isLater && !mayCopyLaterStages.Load(); {
 					time.Sleep(time.Second)
 				}
 				return service.handleCopyAhead(ctx, from, request)
@@ -150,6 +158,44 @@ func TestRecordsOfAStageMoveWhileTheNextIsCopied(t *testing.T) {
 		require.EqualValues(t, denseTotalBytes, f.sumCopiedBytes())
 		f.requireStoredIn(2, versions...)
 		f.requireReferencedBytes(2, denseTotalBytes)
+	})
+}
+
+func TestLaterStagesAreCopiedBesideTheFirstOnlyWithFewCopies(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		versions := f.putDenseRange()
+		f.HandOff(record.GetPartition(0).Slots(), 2)
+		defer f.startClients()()
+		var firstCount, laterCount atomic.Int64
+		isFirstReleased, areLaterReleased := make(chan struct{}), make(chan struct{})
+		for id, service := range f.services {
+			// The first stage has three read ranges of five bodies, and the second has six.
+			service.limits.StageRecords, service.limits.ScanBytes, service.limits.BatchShardBytes = 15, maxScanBytes, 5*denseBodyBytes/2
+			f.Nodes[id].Transport.Handle(methodCopyAhead, func(ctx context.Context, from clustermap.NodeID, request []byte) ([]byte, error) {
+				if f.isOfFirstStage(from, request) {
+					firstCount.Add(1)
+					<-isFirstReleased
+				} else {
+					laterCount.Add(1)
+					<-areLaterReleased
+				}
+				return service.handleCopyAhead(ctx, from, request)
+			})
+		}
+		f.startRun()
+		defer f.startWalk(1)()
+		time.Sleep(10 * time.Second)
+		countsBeside := []int64{firstCount.Load(), laterCount.Load()}
+		close(isFirstReleased)
+		time.Sleep(10 * time.Second)
+		countAfterwards := laterCount.Load()
+		close(areLaterReleased)
+		require.Equal(t, []int64{3, copiesPerStage - 3}, countsBeside)
+		require.EqualValues(t, 6, countAfterwards, "the earliest stage has no such limit")
+		time.Sleep(20 * time.Second)
+		require.True(t, f.getSummary(1).Walk.Finished)
+		require.EqualValues(t, denseTotalBytes, f.sumCopiedBytes())
+		f.requireStoredIn(2, versions...)
 	})
 }
 

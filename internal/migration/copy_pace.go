@@ -52,17 +52,8 @@ type copyPacer struct {
 	// copies would lower the estimate, and the estimate would slow the copies.
 	importingCount int
 	meter          importMeter
-	// lastSchedules has that of the latest batch, and that of the latest stage. Neither kind waits behind the other.
-	lastSchedules [copyKindCount]*copySchedule
+	lastBatch      *copySchedule
 }
-
-type copyKind int
-
-const (
-	copyOfBatch copyKind = iota
-	copyOfStage
-	copyKindCount
-)
 
 // importMeter has exponentially decaying sums over the time in which a flow has imported.
 type importMeter struct {
@@ -110,14 +101,22 @@ func (w *walk) pacesCopies() bool {
 func (w *walk) isPaced(t *task) bool { return (t.isInKeyOrder || t.schedule != nil) && w.pacesCopies() }
 
 // addSchedule starts the copy of recordCount records with byteCount bytes of bodies, which leadCount unimported records precede.
-func (p *copyPacer) addSchedule(kind copyKind, recordCount, byteCount, leadCount int64) *copySchedule {
+func (p *copyPacer) addSchedule(recordCount, byteCount, leadCount int64) *copySchedule {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.lastSchedules[kind] = &copySchedule{
+	return &copySchedule{
 		recordCount: max(recordCount, 1), byteCount: max(byteCount, 1), unreadBytes: byteCount,
 		dueCount: p.importedCount + int64(copyLeadShare*float64(leadCount)), startTime: time.Now(), updateTime: time.Now(),
 	}
-	return p.lastSchedules[kind]
+}
+
+// addBatchSchedule is addSchedule for the batch that the next call of waitToStartBatch waits for.
+func (p *copyPacer) addBatchSchedule(recordCount, byteCount, leadCount int64) *copySchedule {
+	schedule := p.addSchedule(recordCount, byteCount, leadCount)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.lastBatch = schedule
+	return schedule
 }
 
 // addBatch counts the records of a batch as pending, and returns the number of pending records that precede them.
@@ -190,11 +189,11 @@ func (p *copyPacer) estimateRateLocked(initialRate float64) float64 {
 	return max(rate, minImportRate)
 }
 
-// waitToStart returns when the next copy of kind may start: when the previous one could have been read at the highest rate.
+// waitToStartBatch returns when the next batch may start: when the previous one could have been read at the highest rate.
 // The first batches of a flow or a stage so start one by one, and a slow worker does not hold up the next.
-func (p *copyPacer) waitToStart(ctx context.Context, kind copyKind) error {
+func (p *copyPacer) waitToStartBatch(ctx context.Context) error {
 	return p.waitUntilDue(ctx, func(importRate float64) (delaySeconds float64) {
-		previous := p.lastSchedules[kind]
+		previous := p.lastBatch
 		if previous == nil {
 			return 0
 		}

@@ -49,13 +49,13 @@ func startPacedFlow(t *testing.T, importRate int64) *pacedFlow {
 	t.Cleanup(batches.Wait)
 	ctx := t.Context()
 	batches.Go(func() {
-		for startedCount := int64(0); f.waitToStart(ctx, copyOfBatch) == nil && wait.Sleep(ctx, time.Millisecond) == nil; {
+		for startedCount := int64(0); f.waitToStartBatch(ctx) == nil && wait.Sleep(ctx, time.Millisecond) == nil; {
 			if startedCount-f.loggedCount.Load() >= pacedWindowRecords {
 				continue
 			}
 			startedCount += pacedBatchCount
 			progress := &importProgress{}
-			schedule := f.addSchedule(copyOfBatch, pacedBatchCount, pacedBatchCount*pacedBodyBytes, f.addBatch(progress, pacedBatchCount))
+			schedule := f.addBatchSchedule(pacedBatchCount, pacedBatchCount*pacedBodyBytes, f.addBatch(progress, pacedBatchCount))
 			batches.Go(func() {
 				defer f.removeBatch(progress)
 				f.moveBatch(ctx, schedule, progress)
@@ -121,7 +121,7 @@ func TestFirstCopiesOfAFlowStartOneByOne(t *testing.T) {
 
 // measureCopy returns the time in which p lets a batch with leadCount records before it read its bodies.
 func measureCopy(t *testing.T, p *copyPacer, leadCount int64) time.Duration {
-	schedule, startTime := p.addSchedule(copyOfBatch, pacedBatchCount, pacedBatchCount*pacedBodyBytes, leadCount), time.Now()
+	schedule, startTime := p.addBatchSchedule(pacedBatchCount, pacedBatchCount*pacedBodyBytes, leadCount), time.Now()
 	for range pacedBatchCount * pacedBodyBytes / pacedBufferBytes {
 		require.NoError(t, p.waitToRead(t.Context(), schedule, pacedBufferBytes))
 	}
@@ -137,10 +137,9 @@ func TestStalledLogSlowsCopiesOnlyWhileItHasRecords(t *testing.T) {
 
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		require.NoError(t, p.waitToStart(ctx, copyOfBatch), "the previous copy has had its time")
-		p.addSchedule(copyOfStage, 1e9, 1e9, 0)
-		require.NoError(t, p.waitToStart(ctx, copyOfBatch), "a batch does not wait behind a stage")
-		require.ErrorIs(t, p.waitToStart(ctx, copyOfStage), context.DeadlineExceeded)
+		require.NoError(t, p.waitToStartBatch(ctx), "the previous copy has had its time")
+		p.addSchedule(1e9, 1e9, 0)
+		require.NoError(t, p.waitToStartBatch(ctx), "a batch does not wait behind a stage")
 
 		p.interruptImports(progress)
 		require.InEpsilon(t, 1.0*pacedBatchCount/(maxCopyRateFactor*initialTargetImportRate), measureCopy(t, p, 1e9).Seconds(), 0.05)
@@ -154,7 +153,7 @@ func TestStageWithAMeanBodyOfZeroBytesIsCopied(t *testing.T) {
 		p := newTestPacer()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		schedule := p.addSchedule(copyOfStage, 40_000_000, 0, 0)
+		schedule := p.addSchedule(40_000_000, 0, 0)
 		for range 40 {
 			require.NoError(t, p.waitToRead(ctx, schedule, pacedBufferBytes))
 		}

@@ -29,7 +29,8 @@ type target struct {
 	inFlight        throttle.Work
 	undispatched    throttle.Work // counts only the bytes of bodies
 	dispatchedBytes int64
-	sourceShare     float64 // of the walk's remaining work
+	sourceShare     float64        // of the walk's remaining work
+	stageCopyCounts map[*stage]int // of the stages that have copies in flight
 }
 
 // taskQueue admits the tasks of one kind.
@@ -44,7 +45,7 @@ func newTarget(id clustermap.SetID) *target {
 	newQueue := func() taskQueue {
 		return taskQueue{admission: make(chan struct{}, 1), released: make(chan struct{}, 1)}
 	}
-	return &target{id: id, streams: newQueue(), batches: newQueue()}
+	return &target{id: id, streams: newQueue(), batches: newQueue(), stageCopyCounts: map[*stage]int{}}
 }
 
 func (t *task) getQueue() *taskQueue {
@@ -123,7 +124,7 @@ func (w *walk) startTask(group *sync.WaitGroup, next *task, run func() error) er
 	queue.admission <- struct{}{}
 	defer func() { <-queue.admission }()
 	if next.isInKeyOrder {
-		if err := t.pacer.waitToStart(w.ctx, copyOfBatch); err != nil {
+		if err := t.pacer.waitToStartBatch(w.ctx); err != nil {
 			return err
 		}
 	}
@@ -137,7 +138,7 @@ func (w *walk) startTask(group *sync.WaitGroup, next *task, run func() error) er
 	}
 	if next.isInKeyOrder {
 		leadCount := t.pacer.addBatch(&next.imports, next.size.work.Records)
-		schedule := t.pacer.addSchedule(copyOfBatch, next.size.work.Records, next.size.getBodyBytes(), leadCount)
+		schedule := t.pacer.addBatchSchedule(next.size.work.Records, next.size.getBodyBytes(), leadCount)
 		if next.size.getBodyBytes() > 0 { // Otherwise it copies only the few bodies that were not copied ahead.
 			next.schedule = schedule
 		}
@@ -158,6 +159,8 @@ func (w *walk) tryAdmit(next *task) bool {
 	taskLimit := w.getTaskLimit(t, next.isStream)
 	if next.isStream && w.hasClients() && !w.isPaced(next) {
 		taskLimit = w.sourceQueue.limitFirstStreams(taskLimit, time.Since(w.startTime))
+	} else if next.stage != nil && w.isPaced(next) && t.isCopyingOtherStage(next.stage) {
+		taskLimit = min(taskLimit, copiesPerStage)
 	}
 	stepDuration := minBatchDuration // longer batches in key order wait only for the throttle, and need no overlap
 	if next.isStream {
@@ -176,11 +179,21 @@ func (w *walk) tryAdmit(next *task) bool {
 	}
 	queue.taskCount++
 	queue.unfinishedCount++
+	if next.stage != nil {
+		t.stageCopyCounts[next.stage]++
+	}
 	t.encodedBytes += next.size.encodedBytes
 	t.inFlight.Add(next.size.work)
 	t.dispatchedBytes += next.size.getBodyBytes()
 	t.undispatched.Subtract(throttle.Work{Bytes: next.size.getBodyBytes(), Records: next.size.work.Records})
 	return true
+}
+
+// isCopyingOtherStage reports whether a stage other than s has copies in flight. A flow starts its stages in order.
+func (t *target) isCopyingOtherStage(s *stage) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.stageCopyCounts) > min(t.stageCopyCounts[s], 1)
 }
 
 // excludeFailedTask lets other tasks start beside failed. Under a slow throttle, its work alone would fill the limit.
@@ -214,6 +227,9 @@ func (t *target) releaseTask(finished *task) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	finished.getQueue().unfinishedCount--
+	if t.stageCopyCounts[finished.stage]--; t.stageCopyCounts[finished.stage] <= 0 {
+		delete(t.stageCopyCounts, finished.stage)
+	}
 	t.encodedBytes -= finished.size.encodedBytes
 	if !finished.hasFailed {
 		t.inFlight.Subtract(finished.size.work)

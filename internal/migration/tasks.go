@@ -29,6 +29,7 @@ type task struct {
 	isInKeyOrder bool
 	imports      importProgress
 	schedule     *copySchedule
+	stage        *stage // nil unless it copies bodies ahead of their records
 	// readsDataOnly is set after a body did not match its CRC, which wrong parity may have caused.
 	readsDataOnly atomic.Bool
 	// hasFailed takes size.work out of target.inFlight. It is guarded by target.mutex.

@@ -51,6 +51,11 @@ const (
 	minStageRecords = 3 * maxBatchRecords
 	// A stage has stageGrowthFactor times the records that precede it in its flow. The links copy at least that much faster than a log imports.
 	stageGrowthFactor = 2
+	// A paced stage has at least copiesPerStage read ranges, unless they would be shorter than minPacedReadRangeBytes:
+	// each costs the target's drives a sync. The next stage starts one only while the flow has fewer in flight. The links
+	// are shared evenly, so further ones would delay the stage that the log needs first.
+	copiesPerStage         = 4
+	minPacedReadRangeBytes = 24 << 20
 	// A first batch reads its whole range too. With more targets, the source's drives limit the start, and it would delay the first stages.
 	maxTargetsWithFirstBatch = 2
 	// A range of up to maxStagedBytes has at most four stages, each of which reads the source's disks for a few seconds.

@@ -54,7 +54,7 @@ func (w *walk) callWorker(a *attempt, call func(clustermap.NodeID) error) error 
 	if set == nil || clusterMap.GetSet(a.task.Target) == nil { // It is abandoned, so watchState ends the walk.
 		return errOwnershipChanged
 	}
-	if w.workers.chooseTargetSide(clusterMap, a.task) {
+	if !w.workers.chooseSourceSide(computeSourceShare(clusterMap, set.ID, a.task.Target)) {
 		set = clusterMap.GetSet(a.task.Target)
 	}
 	// Leaders are the busiest nodes that clients wait for.
@@ -66,7 +66,8 @@ func (w *walk) callWorker(a *attempt, call func(clustermap.NodeID) error) error 
 	// The walks of sets on the same nodes would otherwise all choose the same workers.
 	members = slices.Clone(members)
 	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
-	node, startTime := w.workers.acquireWorker(members, isAvoided, w.config.Transport.ComputeWorkCosts(members)), time.Now()
+	walkCount := len(clusterMap.ListPoolSets(clusterMap.GetSetPool(set.ID).ID))
+	node, startTime := w.workers.acquireWorker(members, isAvoided, w.config.Transport.ComputeWorkCosts(members), walkCount), time.Now()
 	pauseCount, yieldTime := w.pauseCount.Load(), w.config.Throttle.GetMoveYieldTime()
 	err := call(node)
 	var secondsPerByte float64
@@ -98,10 +99,11 @@ func (s *Service) selectAvoidedNodes(clusterMap *clustermap.Map, set *clustermap
 	return func(node clustermap.NodeID) bool { return s.leaders.IsLeaderNode(clusterMap, node) }
 }
 
-// computeSourceShare returns the share of the large bodies whose workers should be nodes of source.
+// computeSourceShare returns the share of the tasks whose workers should be nodes of source.
 //
 // For each byte, the sources send 1, and the targets receive it with its parity. A worker adds the opposite:
 // it receives 1 and sends the parity too. The share balances what a source sends with what a target receives.
+// The worker of a batch in key order sends about as much for a small version, because every voter gets its record.
 func computeSourceShare(clusterMap *clustermap.Map, source, target clustermap.SetID) float64 {
 	sourcePool, targetPool := clusterMap.GetSetPool(source), clusterMap.GetSetPool(target)
 	if sourcePool.State != clustermap.PoolDraining {
@@ -120,13 +122,6 @@ func computeSourceShare(clusterMap *clustermap.Map, source, target clustermap.Se
 	return min(max(((coded+1)*sourceLinks-targetLinks)/(coded*targetLinks+sourceLinks), 0), 1)
 }
 
-// chooseTargetSide reports whether a node of the target should run t. Small bodies stay with the
-// source's nodes, unless they lie among large ones: the source's links then limit their range.
-func (p *workerPool) chooseTargetSide(clusterMap *clustermap.Map, t *task) bool {
-	return (t.isInPositionOrder || t.size.work.Bytes >= largeBodyBytes*t.size.work.Records) &&
-		!p.chooseSourceSide(computeSourceShare(clusterMap, t.Source.Set, t.Target))
-}
-
 // chooseSourceSide returns true for sourceShare of its calls, evenly spaced.
 func (p *workerPool) chooseSourceSide(sourceShare float64) bool {
 	p.mutex.Lock()
@@ -139,9 +134,10 @@ func (p *workerPool) chooseSourceSide(sourceShare float64) bool {
 }
 
 // acquireWorker picks, among the members that have not failed recently, the one that would finish first.
-// costs, from Transport.ComputeWorkCosts, multiply their loads.
+// costs, from Transport.ComputeWorkCosts, multiply their loads. walkCount walks share the members and see the same
+// costs, so each active task of this one stands for walkCount.
 func (p *workerPool) acquireWorker(
-	members []clustermap.Member, isAvoided func(clustermap.NodeID) bool, costs map[clustermap.NodeID]float64,
+	members []clustermap.Member, isAvoided func(clustermap.NodeID) bool, costs map[clustermap.NodeID]float64, walkCount int,
 ) clustermap.NodeID {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -158,7 +154,7 @@ func (p *workerPool) acquireWorker(
 	slices.Sort(samples)
 	getLoad := func(node clustermap.NodeID) float64 {
 		state := p.workers[node]
-		load := float64(state.activeCount+1) * max(costs[node], 1)
+		load := float64(walkCount*state.activeCount+1) * max(costs[node], 1)
 		if isAvoided(node) {
 			return math.Inf(1)
 		}

@@ -1,12 +1,16 @@
 package migration
 
 import (
+	"context"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
 	"github.com/poolstore/poolstore/internal/clustermap"
+	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
 )
 
@@ -38,7 +42,7 @@ func TestWorkersAvoidTheLeadersOfAllSets(t *testing.T) {
 		clusterMap, pool := buildPools(t, 2, driveCount), newWorkerPool()
 		set, workers := clusterMap.GetSet(1), map[clustermap.NodeID]bool{}
 		for range 100 {
-			workers[pool.acquireWorker(set.Members, (&Service{}).selectAvoidedNodes(clusterMap, set), nil)] = true
+			workers[pool.acquireWorker(set.Members, (&Service{}).selectAvoidedNodes(clusterMap, set), nil, 1)] = true
 		}
 		require.Len(t, workers, expectedWorkerCount)
 		for _, other := range clusterMap.Sets {
@@ -49,7 +53,7 @@ func TestWorkersAvoidTheLeadersOfAllSets(t *testing.T) {
 	}
 }
 
-func TestWorkersOfLargeBodiesUseTheSideWithFreeLinks(t *testing.T) {
+func TestWorkersUseTheSideWithFreeLinks(t *testing.T) {
 	for poolCount, expectedSourceCount := range map[int]int{2: 57, 3: 9, 5: 0} {
 		clusterMap, pool, sourceCount := buildPools(t, poolCount, 1), newWorkerPool(), 0
 		require.InDelta(t, 1, computeSourceShare(clusterMap, 1, 2), 0, "rebalance")
@@ -63,19 +67,53 @@ func TestWorkersOfLargeBodiesUseTheSideWithFreeLinks(t *testing.T) {
 	}
 }
 
-func TestSmallBodiesAmongLargeOnesLeaveADrainingSourcesLinks(t *testing.T) {
-	clusterMap := buildPools(t, 5, 1)
-	clusterMap.Pools[0].State = clustermap.PoolDraining
-	small := newTestTask()
-	small.Source.Set, small.size.work.Records, small.size.work.Bytes = 1, 1000, 5_000_000
-	for _, small.isInPositionOrder = range []bool{false, true} {
-		require.Equal(t, small.isInPositionOrder, newWorkerPool().chooseTargetSide(clusterMap, small))
+func TestBatchesInKeyOrderLeaveADrainingSourcesLinks(t *testing.T) {
+	for state, expectedSet := range map[clustermap.PoolState]clustermap.SetID{clustermap.PoolActive: 1, clustermap.PoolDraining: 2} {
+		startCluster := func(t *testing.T) *catalogtest.Cluster { return catalogtest.NewCluster(t, 5) }
+		runWithCluster(t, startCluster, func(t *testing.T, f *fixture) {
+			versions := f.putDenseRange()
+			f.HandOff(record.GetPartition(0).Slots(), 2)
+			clusterMap := *f.View.GetMap()
+			clusterMap.Pools = slices.Clone(clusterMap.Pools)
+			for index := range clusterMap.Pools {
+				clusterMap.Pools[index].State = clustermap.PoolActive
+			}
+			clusterMap.Pools[0].State = state
+			f.View.Publish(&clusterMap, f.View.GetSettings())
+			for id, service := range f.services {
+				if !slices.ContainsFunc(clusterMap.GetSet(expectedSet).Members, func(member clustermap.Member) bool { return member.Node == id }) {
+					f.Nodes[id].Transport.Handle(methodMoveBatch, func(ctx context.Context, from clustermap.NodeID, request []byte) ([]byte, error) {
+						t.Errorf("with pool state %v, node %d got a batch, expected a member of set %d", state, id, expectedSet)
+						return service.handleMoveBatch(ctx, from, request)
+					})
+				}
+			}
+			f.startRun()
+			f.finishWalk(1)
+			f.requireStoredIn(2, versions...)
+		})
 	}
+}
+
+func TestWalksOfAPoolDoNotAllUseItsOnlyCheapNode(t *testing.T) {
+	const walkCount, tasksPerWalk = 4, 3
+	members, costs := buildPools(t, 1, walkCount).GetSet(1).Members, map[clustermap.NodeID]float64{}
+	for _, relay := range members[1:] {
+		costs[relay.Node] = rpc.SlowWorkCost
+	}
+	taskCounts := map[clustermap.NodeID]int{}
+	for range walkCount {
+		pool := newWorkerPool()
+		for range tasksPerWalk {
+			taskCounts[pool.acquireWorker(members, matchNode(0), costs, walkCount)]++
+		}
+	}
+	require.Equal(t, walkCount, taskCounts[members[0].Node])
 }
 
 func TestSlowNodeGetsABatchWhenTheOthersHaveTwo(t *testing.T) {
 	pool, members := newWorkerPool(), []clustermap.Member{{Node: 1}, {Node: 2}}
 	for _, expected := range []clustermap.NodeID{2, 2, 1} {
-		require.Equal(t, expected, pool.acquireWorker(members, matchNode(0), map[clustermap.NodeID]float64{1: rpc.SlowWorkCost}))
+		require.Equal(t, expected, pool.acquireWorker(members, matchNode(0), map[clustermap.NodeID]float64{1: rpc.SlowWorkCost}, 1))
 	}
 }
