@@ -44,6 +44,7 @@ type Config struct {
 	CatalogFS          drive.FS         // if not nil, an SSD that holds the catalogs and the staged bodies
 	CacheBytes         int64            // as in catalogserver.ServerConfig
 	ProcessorCount     int              // as in replica.HostConfig
+	SharesMachine      bool             // as in replica.HostConfig
 	LogBytes           int64            // of each catalog's Raft log; zero selects the default
 	MigrationLimits    migration.Limits // only tests set it
 	DisablesReclaimer  bool             // as in migration.Config

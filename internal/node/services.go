@@ -62,7 +62,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	s := &Services{}
 	s.Replicas = replica.NewHost(replica.HostConfig{
 		Transport: transport, Logger: logger, Registerer: registry, IsDriveLost: n.isReplicaDriveLost,
-		ProcessorCount: config.ProcessorCount, GetStealShares: config.Link.GetStealShares,
+		ProcessorCount: config.ProcessorCount, SharesMachine: config.SharesMachine, GetStealShares: config.Link.GetStealShares,
 	})
 	s.Catalog = catalogclient.NewClient(catalogclient.ClientConfig{
 		Transport: transport, View: view, Logger: logger, Registerer: registry,

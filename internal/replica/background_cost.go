@@ -11,13 +11,14 @@ import (
 // A set's gate admits the time of its leader's applier, which the leader measures. That time stands for the work of the
 // whole set: each voter spends about three times as long with transfers, flushes and compactions. See journal/log-admission.md.
 const (
-	// queuedApplyTime admits 5% of the applier's time on four processors, when a commit and its apply queue for 2 ms together.
-	// On four-core machines, 4% raised the p99 of the set's clients by 13%, and 8% by 65%.
-	queuedApplyTime = 500 * time.Microsecond
+	// queuedApplyTime admits 10% of the applier's time on up to eight processors, when a commit and its apply queue for 2 ms together.
+	queuedApplyTime = time.Millisecond
+	// sharedMachineFactor scales it where all voters and the clients use the cores of one machine.
+	sharedMachineFactor = 0.75
 	// unseenProcessorTime, divided by the node's processors, stands for the CPU time and packets that the records take
 	// from clients on other machines. The measured delay keeps its weight, because a set has one applier on any machine.
-	unseenProcessorTime = 32 * time.Millisecond
-	minProcessorCount   = 4
+	unseenProcessorTime = 64 * time.Millisecond
+	minProcessorCount   = 8
 	// minApplierShare empties a set of 500 million records in 18 hours, at 1.5 µs each.
 	minApplierShare = 0.012
 	// initialUnitTime applies until the first measurement. It is twice the time of an imported record on four-core machines.
@@ -64,9 +65,13 @@ func (m *costMeter) estimateCost(duration time.Duration) int {
 }
 
 // newLogResource has a second of the applier as its unit.
-func newLogResource(processorCount int) admission.Resource {
-	return admission.Resource{
+func newLogResource(processorCount int, sharesMachine bool) admission.Resource {
+	resource := admission.Resource{
 		Name: admission.ResourceLog, QueuedCost: queuedApplyTime.Seconds(), MinRate: minApplierShare,
 		UnseenDelay: unseenProcessorTime / time.Duration(max(processorCount, minProcessorCount)),
 	}
+	if sharesMachine {
+		resource.QueuedCost *= sharedMachineFactor
+	}
+	return resource
 }

@@ -109,8 +109,15 @@ func TestBackgroundCommandsYieldToClients(t *testing.T) {
 		require.InDelta(t, clientEntryCount, backgroundCount, 20, "one follows each entry of the clients")
 
 		_, admittedCount := runMixedLoad(c, admission.ClassMove, 2)
-		require.InEpsilon(t, 20_800, admittedCount*MaxBackgroundCost, 0.25, "the gate needs no slow start")
+		require.InEpsilon(t, 41_600, admittedCount*MaxBackgroundCost, 0.25, "the gate needs no slow start")
 	})
+}
+
+func TestLogOfASharedMachineAdmitsLess(t *testing.T) {
+	getRate := func(sharesMachine bool) float64 {
+		return admission.NewGate(newLogResource(minProcessorCount, sharesMachine)).GetStatistics().Rate
+	}
+	require.InEpsilon(t, 0.75*getRate(false), getRate(true), 1e-9)
 }
 
 func TestAdmissionFollowsTheMeasuredCostAndTheProcessors(t *testing.T) {
@@ -136,10 +143,10 @@ func TestAdmissionFollowsTheMeasuredCostAndTheProcessors(t *testing.T) {
 		return admittedCount - proposerCount // each has finished one command after the second
 	}
 	referenceCount := countAdmitted(initialUnitTime, minProcessorCount)
-	assert.InEpsilon(t, 20_800, referenceCount*MaxBackgroundCost, 0.25)
+	assert.InEpsilon(t, 41_600, referenceCount*MaxBackgroundCost, 0.25)
 	assert.InEpsilon(t, 3*referenceCount, countAdmitted(initialUnitTime/3, minProcessorCount), 0.25)
 	assert.InEpsilon(t, referenceCount/2, countAdmitted(2*initialUnitTime, minProcessorCount), 0.3)
-	assert.InEpsilon(t, 4*referenceCount, countAdmitted(initialUnitTime, 4*minProcessorCount), 0.25)
-	require.Greater(t, countAdmitted(initialUnitTime/3, 8*minProcessorCount)*MaxBackgroundCost, int64(200_000),
+	assert.InEpsilon(t, 2*referenceCount, countAdmitted(initialUnitTime, 2*minProcessorCount), 0.25)
+	require.Greater(t, countAdmitted(initialUnitTime/3, 4*minProcessorCount)*MaxBackgroundCost, int64(200_000),
 		"a round takes several cheap entries")
 }

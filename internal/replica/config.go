@@ -50,6 +50,8 @@ type HostConfig struct {
 	IsDriveLost func(GroupID) bool
 	// ProcessorCount is the number of processors that the node may use, or zero. It scales the rate of background commands.
 	ProcessorCount int
+	// SharesMachine means that all nodes of the cluster run on this machine. It lowers that rate.
+	SharesMachine bool
 	// GetStealShares, if set, is governor.StealMeter.GetShares.
 	GetStealShares func() (recent, peak float64)
 }

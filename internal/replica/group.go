@@ -81,7 +81,7 @@ func newGroup(host *Host, config GroupConfig) (*Group, error) {
 	}
 	g := &Group{host: host, config: config, logger: host.logger.With("group", config.ID), events: newQueue[func()]()}
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
-	g.loopDone, g.gate = make(chan struct{}), host.transport.GetLink().NewSibling(newLogResource(host.processorCount)).ReportUsage(uint32(config.ID))
+	g.loopDone, g.gate = make(chan struct{}), host.transport.GetLink().NewSibling(host.logResource).ReportUsage(uint32(config.ID))
 	g.published.Store(&publishedStatus{changed: make(chan struct{})})
 	g.segmentStarted = make(chan struct{}, 1)
 	g.loop = newRaftLoop(g, storage)

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/codec"
 	"github.com/poolstore/poolstore/internal/replica/recovery"
@@ -38,7 +39,7 @@ type Host struct {
 	metrics    metrics
 	starvation starvationMonitor
 
-	processorCount int
+	logResource    admission.Resource
 	getStealShares func() (recent, peak float64) // may be nil
 	ledSetCount    atomic.Int32
 
@@ -82,7 +83,8 @@ func NewHost(config HostConfig) *Host {
 		metrics:        newMetrics(config.Registerer),
 		groups:         make(map[GroupID]*Group),
 		forks:          make(map[GroupID]recovery.Fork),
-		processorCount: config.ProcessorCount, getStealShares: config.GetStealShares, isDriveLost: config.IsDriveLost,
+		logResource:    newLogResource(config.ProcessorCount, config.SharesMachine),
+		getStealShares: config.GetStealShares, isDriveLost: config.IsDriveLost,
 	}
 	if h.logger == nil {
 		h.logger = slog.New(slog.DiscardHandler)
