@@ -20,6 +20,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/auth"
 	"github.com/poolstore/poolstore/internal/catalog/catalogtest"
+	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/knownissue"
 )
 
@@ -273,6 +274,25 @@ func TestLargePutsWhoseBodiesKeepArrivingAreNotRefused(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLargePutThatWaitsForSlowDisksIsNotRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateway, cluster := newStorageGateway(t, Config{})
+		status, startTime := gateway.sendDelayed(signWrite(http.MethodPut, lateKeyPath, strings.Repeat("x", 96<<20), 0), time.Second, 0), time.Now()
+		for _, node := range cluster.Nodes {
+			node.FS.SetFaultHook(func(operation drivetest.Operation, name string) error {
+				if operation == drivetest.OperationWrite && strings.Contains(name, "extents") {
+					time.Sleep(time.Second)
+				}
+				return nil
+			})
+		}
+		time.Sleep(5 * time.Second)
+		gateway.requireWrite(t, http.MethodDelete, lateKeyPath, "")
+		require.Equal(t, http.StatusOK, <-status)
+		require.Greater(t, time.Since(startTime), 30*time.Second, "the disks must hold the upload for longer than any single wait may take")
+	})
 }
 
 func TestSlowWriteThatUndoesNothingIsNotRefused(t *testing.T) {

@@ -73,7 +73,7 @@ func (c *connectionReader) Read(buffer []byte) (int, error) {
 	}
 	startTime := time.Now()
 	count, err := c.ReadCloser.Read(buffer)
-	c.meter.RecordRead(&c.request.write, time.Since(startTime), count)
+	c.meter.RecordRead(&c.request.write, startTime, time.Since(startTime), count)
 	c.request.receivedBytes += int64(count)
 	switch {
 	case err == nil:

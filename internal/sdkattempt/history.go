@@ -32,6 +32,8 @@ const (
 	minBodyStall = 2500 * time.Millisecond
 	// minBodyRate, in bytes a second, makes a trickle count as a stall. Such a body can come from a buffer long after its client has left.
 	minBodyRate = 16 << 10
+	// minReceiveWindow is what a sender can deliver to a gateway that does not read, and maxBufferedMebibytes exceeds Linux's 6 MiB for that.
+	minReceiveWindow, maxBufferedMebibytes = 32 << 10, 7
 	// maxClusterWait is how long an upload can wait for admission and the disks. The shortest default timeout of an SDK is 30 s.
 	maxClusterWait = 24 * time.Second
 	// generationLength makes the latest writes take at most 16 MiB.

@@ -1,6 +1,7 @@
 package sdkattempt
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -94,8 +95,38 @@ func TestOnlyABodyThatStallsOrTricklesMakesAWriteLate(t *testing.T) {
 		now := time.Unix(1_800_000_000, 0)
 		history, write, meter := NewHistory(now.Add(-time.Hour)), &Write{Client: 1, ArrivalTime: now}, BodyMeter{}
 		for range test.readCount {
+			meter.RecordRead(write, now, test.gap, test.readBytes)
 			now = now.Add(test.gap)
-			meter.RecordRead(write, test.gap, test.readBytes)
+		}
+		require.NoError(t, history.Admit(0, &Write{Client: 1, RequestID: 2, ArrivalTime: now}, StoredChange{}, now))
+		require.ErrorIs(t, history.Admit(0, write, StoredChange{}, now), test.expected, name)
+	}
+}
+
+func TestGatewayThatStopsReadingMakesAWriteLateOnlyIfItsClientMayHaveLeft(t *testing.T) {
+	const second = time.Second
+	type read struct {
+		stop, wait time.Duration // before and in the read
+		byteCount  int
+	}
+	for name, test := range map[string]struct {
+		reads    []read
+		expected error
+	}{
+		"an hour on slow disks":       {slices.Repeat([]read{{2 * second, 0, 1 << 20}}, 1800), nil},
+		"long stops before more data": {slices.Repeat([]read{{20 * second, 0, 16 << 20}}, 3), nil},
+		"backoff after a stop":        {[]read{{4 * second, 0, 1 << 20}, {0, 5 * second, 1 << 20}}, nil},
+		"stops before buffered data":  {[]read{{0, 0, 30 << 20}, {15 * second, 0, 3 << 20}, {15 * second, 0, 3 << 20}}, ErrOvertaken},
+		"stop and backoff of 30 s":    {[]read{{15 * second, 0, 1 << 20}, {0, 15 * second, 1 << 20}}, ErrOvertaken},
+		"stall beyond a backoff":      {[]read{{4 * second, 0, 1 << 20}, {0, 7 * second, 1 << 20}}, ErrOvertaken},
+		"stall with an open window":   {[]read{{4 * second, 0, 1 << 10}, {0, 3 * second, 1 << 20}}, ErrOvertaken},
+		"second stall":                {[]read{{4 * second, 0, 1 << 20}, {0, 4 * second, 1 << 20}, {0, 3 * second, 1 << 20}}, ErrOvertaken},
+	} {
+		now := time.Unix(1_800_000_000, 0)
+		history, write, meter := NewHistory(now.Add(-time.Hour)), &Write{Client: 1, ArrivalTime: now}, BodyMeter{}
+		for _, next := range test.reads {
+			meter.RecordRead(write, now.Add(next.stop), next.wait, next.byteCount)
+			now = now.Add(next.stop + next.wait)
 		}
 		require.NoError(t, history.Admit(0, &Write{Client: 1, RequestID: 2, ArrivalTime: now}, StoredChange{}, now))
 		require.ErrorIs(t, history.Admit(0, write, StoredChange{}, now), test.expected, name)

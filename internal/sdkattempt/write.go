@@ -28,7 +28,7 @@ type Write struct {
 	BodyWait time.Duration
 	// The gateway has tried in vain to reach a leader from SearchStart until SearchEnd. Both count from ArrivalTime.
 	SearchStart, SearchEnd time.Duration
-	// ReadWait is how long the gateway has waited for the bytes of the body in all.
+	// ReadWait is the part of the write's age in which its client was sending the body, by BodyMeter.
 	ReadWait time.Duration
 }
 
@@ -36,17 +36,39 @@ type Write struct {
 func (w *Write) IsZero() bool { return w.Client == 0 }
 
 // BodyMeter tells a body that keeps arriving, and so has a client that is still sending it, from one that has stalled.
+// A time in which the gateway does not read is a wait in the cluster, unless more bytes follow it than a socket can have buffered.
 type BodyMeter struct {
-	lag time.Duration // behind minBodyRate, without credit for earlier bytes
+	lag        time.Duration // behind minBodyRate, without credit for earlier bytes
+	byteCount  int64
+	clientWait time.Duration
+	lastEnd    time.Duration // of the last read, from ArrivalTime
+	// maxBackoff is how long the sender's TCP may stay silent because the gateway has not read. Its timers double meanwhile.
+	maxBackoff time.Duration
+	// clusterWaits has the total wait in the cluster before each of the last mebibytes, and excusedWait that before the one preceding them.
+	clusterWaits [maxBufferedMebibytes]time.Duration
+	excusedWait  time.Duration
 }
 
-// RecordRead adds to w a read of its body that has waited for duration, and returned byteCount bytes.
-func (m *BodyMeter) RecordRead(w *Write, duration time.Duration, byteCount int) {
-	if m.lag += duration; m.lag >= minBodyStall {
+// RecordRead adds to w a read of its body that has begun at startTime, waited for duration, and returned byteCount bytes.
+func (m *BodyMeter) RecordRead(w *Write, startTime time.Time, duration time.Duration, byteCount int) {
+	start, backoff := startTime.Sub(w.ArrivalTime), time.Duration(0)
+	if m.maxBackoff = max(m.maxBackoff, start-m.lastEnd); duration >= minBodyStall && m.byteCount >= minReceiveWindow {
+		backoff = min(duration, m.maxBackoff)
+	}
+	m.lastEnd, m.maxBackoff = start+duration, max(0, m.maxBackoff-duration)
+	m.clientWait += duration - backoff
+
+	if m.lag += duration - backoff; m.lag >= minBodyStall {
 		w.BodyWait = max(w.BodyWait, m.lag)
 	}
 	m.lag = max(0, m.lag-time.Duration(byteCount)*(time.Second/minBodyRate))
-	w.ReadWait += duration
+
+	mebibyte := m.byteCount >> 20
+	for m.byteCount += int64(byteCount); mebibyte < m.byteCount>>20; mebibyte++ {
+		oldest := &m.clusterWaits[mebibyte%maxBufferedMebibytes]
+		m.excusedWait, *oldest = *oldest, m.lastEnd-m.clientWait
+	}
+	w.ReadWait = m.clientWait + m.excusedWait
 }
 
 // AddOutage records that the gateway was paused or cut off after ArrivalTime, which may have been a part of its wait for the body.

@@ -36,7 +36,7 @@ func (w timedWrite) getCommitTime() time.Duration { return w.sendTime + w.headDe
 // describe returns all that a leader can know about w.
 func (w timedWrite) describe() sdkattempt.Write {
 	write := sdkattempt.Write{Client: 1, Content: w.content, ArrivalTime: startTime.Add(w.sendTime + w.headDelay)}
-	new(sdkattempt.BodyMeter).RecordRead(&write, w.bodyDelay, 1)
+	new(sdkattempt.BodyMeter).RecordRead(&write, write.ArrivalTime, w.bodyDelay, 1)
 	if write.RequestID = uint64(write.ArrivalTime.UnixNano()) + w.content; !w.isUnsigned {
 		write.SigningTime = startTime.Add(w.sendTime + w.clockOffset).Unix()
 		write.Delay = new(sdkattempt.ClockOffsets).EstimateDelay(write.Client, time.Unix(write.SigningTime, 0), write.ArrivalTime)
