@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 	"github.com/poolstore/poolstore/internal/archive"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
-	"github.com/poolstore/poolstore/internal/knownissue"
+	"github.com/poolstore/poolstore/internal/fault"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/tier/tiertest"
 )
@@ -43,11 +44,15 @@ func TestVersionsOfADeletedBucketArePurgedAfterARestore(t *testing.T) {
 		sendRequest(c, http.StatusOK, http.MethodPut, "/masters/staged", []byte("staged"))
 		time.Sleep(archiveDelay)
 		members := listMembers(c, 1)
-		blockArchive(members)
-		for _, path := range []string{tiered, "/masters/staged", "/masters"} {
+		failArchiveWrites(members, syscall.ENOSPC) // DeleteBucket waits for any other archive.
+		c.Tier.IsDown.Store(true)
+		for _, path := range []string{tiered, "/masters/staged"} {
 			sendRequest(c, http.StatusNoContent, http.MethodDelete, path, nil)
 		}
+		c.WaitForProblem(fault.ArchiveSuspended)
+		sendRequest(c, http.StatusNoContent, http.MethodDelete, "/masters", nil)
 		loseSSDs(c, members, 0)
+		c.Tier.IsDown.Store(false)
 		restoreSet(c, 1)
 		time.Sleep(time.Minute)
 		require.EqualValues(t, len(c.Objects)+2, getSummary(c, 1).Stored.Versions, "the hold keeps them")
@@ -203,21 +208,19 @@ func TestUncommittedTailDoesNotOutrankTheArchive(t *testing.T) {
 	})
 }
 
-func TestKnownIssueRestoreBringsBackTheVersionsOfADeletedBucket(t *testing.T) {
+func TestRestoreBringsBackNoVersionOfADeletedBucket(t *testing.T) {
 	nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
 		sendRequest(c, http.StatusOK, http.MethodPut, "/masters", nil)
 		sendRequest(c, http.StatusOK, http.MethodPut, "/masters/key", []byte("body"))
 		time.Sleep(archiveDelay)
 		members := listMembers(c, 1)
-		blockArchive(members)
+		unblock := blockArchive(members)
 		sendRequest(c, http.StatusNoContent, http.MethodDelete, "/masters/key", nil)
-		isDeleted := c.GetGateway().SendS3Request(http.MethodDelete, "/masters", nil).Code == http.StatusNoContent
+		sendRequest(c, http.StatusServiceUnavailable, http.MethodDelete, "/masters", nil)
+		unblock()
+		sendRequest(c, http.StatusNoContent, http.MethodDelete, "/masters", nil)
 		loseSSDs(c, members, 0)
 		restoreSet(c, 1)
-		var violation error
-		if count := getSummary(c, 1).Stored.Versions - int64(len(c.Objects)); isDeleted && count > 0 {
-			violation = fmt.Errorf("the restored set has %d versions of a bucket whose deletion was acknowledged", count)
-		}
-		knownissue.ExpectFailure(t, "bug-aftermath-of-a-loss.md", violation)
+		require.EqualValues(t, len(c.Objects), getSummary(c, 1).Stored.Versions)
 	})
 }

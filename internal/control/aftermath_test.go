@@ -16,7 +16,6 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
-	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/record"
 )
@@ -92,16 +91,29 @@ func TestDeleteRemovesANullVersionBehindManyOthers(t *testing.T) {
 	})
 }
 
-func TestKnownIssueWriteKeepsANullVersionBehindManyOthers(t *testing.T) {
-	nodetest.RunWithoutReclaimer(t, []int{3, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
-		orphanNullVersion(c)
-		requireResponse(c, http.StatusOK, http.MethodPut, "/masters/key", "replacement")
-		var violation error
-		if count := countNullVersions(c); count > 1 {
-			violation = fmt.Errorf("the key has %d null versions after a write of its null version", count)
-		}
-		knownissue.ExpectFailure(t, "bug-aftermath-of-a-loss.md", violation)
-	})
+func TestWriteReplacesANullVersionBehindManyOthers(t *testing.T) {
+	const path = "/masters/key"
+	for name, write := range map[string]func(*nodetest.Cluster){
+		"PUT":    func(c *nodetest.Cluster) { requireResponse(c, http.StatusOK, http.MethodPut, path, "replacement") },
+		"marker": func(c *nodetest.Cluster) { requireResponse(c, http.StatusNoContent, http.MethodDelete, path, "") },
+		"multipart": func(c *nodetest.Cluster) {
+			_, rest, _ := strings.Cut(requireResponse(c, http.StatusOK, http.MethodPost, path+"?uploads", ""), "<UploadId>")
+			uploadID, _, _ := strings.Cut(rest, "<")
+			part := c.GetGateway().SendS3Request(http.MethodPut, path+"?partNumber=1&uploadId="+uploadID, []byte("replacement"))
+			requireResponse(c, http.StatusOK, http.MethodPost, path+"?uploadId="+uploadID,
+				"<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>"+part.Header()["ETag"][0]+"</ETag></Part></CompleteMultipartUpload>")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.RunWithoutReclaimer(t, []int{3, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+				orphanNullVersion(c)
+				write(c)
+				listing := requireResponse(c, http.StatusOK, http.MethodGet, "/masters?versions", "")
+				require.Equal(t, 1, countNullVersions(c))
+				require.Contains(t, listing, "<VersionId>null</VersionId><IsLatest>true<")
+			})
+		})
+	}
 }
 
 // damageShards flips bits at the start of an extent's shards on servers.

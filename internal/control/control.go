@@ -136,6 +136,8 @@ type Services struct {
 	FindScrubBlocker func(context.Context, clustermap.SetID) (string, error)
 	// WaitUntilArchived returns once a restore of the set would keep its present state.
 	WaitUntilArchived func(context.Context, clustermap.SetID) error
+	// WaitUntilDeletesArchived is WaitUntilArchived unless the set's archive is suspended.
+	WaitUntilDeletesArchived func(context.Context, clustermap.SetID) error
 	// FindNewerArchive returns the archive that an override of the set would discard, or zero.
 	FindNewerArchive func(context.Context, clustermap.SetID) (NewerArchive, error)
 	// IsRestoredCompletely reports whether a restore from an archive that had every moved version has begun the set's generation.

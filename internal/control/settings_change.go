@@ -198,7 +198,16 @@ func (c *settingsChanger) checkBucketUnused(name string) error {
 	if err := c.waitForSettings(true); err != nil {
 		return fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
 	}
-	return c.checkBucketEmpty(bucket.ID)
+	if err := c.checkBucketEmpty(bucket.ID); err != nil || c.getState().GetFormatVersion() < clustermap.FormatVersion6 {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, emptinessTimeout)
+	defer cancel()
+	// No request could reach a version that a restore brings back.
+	if err := c.callLiveSets(ctx, c.agent.services.WaitUntilDeletesArchived); err != nil {
+		return fmt.Errorf("%w: the deletes of the bucket's versions are not archived yet: %s", ErrUnavailable, err.Error())
+	}
+	return nil
 }
 
 // deleteBucket freezes the bucket in every set, so that no write can follow the
@@ -260,7 +269,7 @@ func (c *settingsChanger) checkTierUnused(ctx context.Context, name string, isUs
 		ctx, cancel := context.WithTimeout(ctx, emptinessTimeout)
 		defer cancel()
 		if isInUse, err = isUsed(ctx, name); err == nil && !isInUse {
-			err = c.waitUntilSetsArchived(ctx) // A restore must not bring back a version or a task of the tier.
+			err = c.callLiveSets(ctx, c.agent.services.WaitUntilArchived) // A restore must not bring back a version or a task of the tier.
 		}
 	}
 	if err != nil {
@@ -272,9 +281,9 @@ func (c *settingsChanger) checkTierUnused(ctx context.Context, name string, isUs
 	return nil
 }
 
-func (c *settingsChanger) waitUntilSetsArchived(ctx context.Context) error {
+func (c *settingsChanger) callLiveSets(ctx context.Context, call func(context.Context, clustermap.SetID) error) error {
 	_, errs := mapConcurrently(c.getState().Map.ListLiveSets(), func(set clustermap.SetID) (struct{}, error) {
-		return struct{}{}, c.agent.services.WaitUntilArchived(ctx, set)
+		return struct{}{}, call(ctx, set)
 	})
 	return cmp.Or(errs...)
 }

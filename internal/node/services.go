@@ -168,7 +168,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	n.workers.Go(func() { s.Catalog.KeepLeadersConnected(n.ctx) })
 	logger.Info("joined the cluster", "cluster", view.GetMap().ClusterID, "node_id", id)
 	return control.Services{Replicas: s.Replicas, Catalog: s.Catalog.ControlClient, IsBucketEmpty: s.Catalog.IsBucketEmpty, IsTierInUse: s.Catalog.IsTierInUse,
-		HasTierVersions:   s.Catalog.HasTierVersions,
+		HasTierVersions: s.Catalog.HasTierVersions, WaitUntilDeletesArchived: s.Catalog.WaitUntilDeletesArchived,
 		WaitUntilArchived: s.Catalog.WaitUntilStateArchived, FindNewerArchive: s.Archive.FindNewerArchive, IsRestoredCompletely: s.Archive.IsRestoredCompletely,
 		Properties: s.Catalog.ReportClient, FindScrubBlocker: findRetirementBlocker, DeleteRetainedCatalogs: n.deleteRetainedCatalogs,
 		GetShardHealth: n.getShardHealth, CompareDrives: n.compareDrives, ListReplicas: n.listReplicas, ListReadSets: s.Objects.ListReadSets}, nil

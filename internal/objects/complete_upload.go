@@ -28,6 +28,9 @@ func (s *Service) CompleteUpload(ctx context.Context, request *catalog.CompleteR
 	var pullErr error
 	for attempt := 0; ; attempt++ {
 		result, err := s.CommitUpload(ctx, request)
+		if err == nil {
+			err = s.deleteReplacedNullVersions(ctx, request.Target, result.WriteResult)
+		}
 		if !errors.Is(err, catalog.ErrPartNotLocal) {
 			return result, err
 		}

@@ -83,5 +83,8 @@ func (s *Service) DeleteVersion(
 		}
 		return err
 	})
+	if err == nil && request.Version.IsLatest() {
+		err = s.deleteReplacedNullVersions(ctx, request.Target, result)
+	}
 	return result, err
 }

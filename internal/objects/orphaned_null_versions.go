@@ -3,6 +3,7 @@ package objects
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
@@ -19,21 +20,9 @@ func (s *Service) deleteOrphanedNullVersions(ctx context.Context, request *catal
 		current.GetBucketSummary(request.Bucket).Versioning == clustermap.VersioningOff {
 		return nil
 	}
-	var sequences []record.Sequence
-	for after, isLast := (record.Sequence{}), false; !isLast; {
-		page, hasEnded, err := s.ListHistoryPage(ctx, request.Target, after, orphanPageVersions)
-		if err != nil {
-			return err
-		}
-		for index := range page {
-			if after = page[index].Sequence; page[index].Null {
-				sequences = append(sequences, after)
-			}
-		}
-		isLast = hasEnded
-	}
-	if len(sequences) == 0 {
-		return nil
+	sequences, err := s.listNullSequences(ctx, request.Target, record.Sequence{})
+	if len(sequences) == 0 || err != nil {
+		return err
 	}
 	// This read follows the search, so a null version that was written during it is no orphan.
 	current, err := s.GetVersion(ctx, &catalog.GetRequest{Target: request.Target, Version: request.Version})
@@ -52,4 +41,45 @@ func (s *Service) deleteOrphanedNullVersions(ctx context.Context, request *catal
 		}
 	}
 	return nil
+}
+
+// deleteReplacedNullVersions follows a write with result. If that has replaced the null version, it deletes the older ones likewise.
+func (s *Service) deleteReplacedNullVersions(ctx context.Context, target catalog.Target, result catalog.WriteResult) error {
+	lossEpoch := s.view.GetSettings().GetTombstoneLossEpoch()
+	if lossEpoch == 0 || !result.Null || result.Versioning != clustermap.VersioningSuspended {
+		return nil
+	}
+	after := result.Sequence
+	if after.Epoch > lossEpoch {
+		after = record.Sequence{Epoch: lossEpoch + 1}
+	}
+	sequences, err := s.listNullSequences(ctx, target, after)
+	for _, sequence := range sequences {
+		if err == nil {
+			_, err = s.ObjectClient.DeleteVersion(ctx, &catalog.DeleteRequest{Target: target, Version: catalog.Selector{Sequence: sequence}})
+		}
+	}
+	if err == nil || errors.Is(err, catalog.ErrAppendOnly) { // Such a key may add a version, and may remove none.
+		return nil
+	}
+	// The cause is not wrapped, because a refusal would deny the write's effect.
+	return fmt.Errorf("%w: the null version is stored, but an older one may remain: %s", catalog.ErrOutcomeUnknown, err.Error())
+}
+
+// listNullSequences returns those of the key's null versions that are older than after, or of all if that is zero.
+func (s *Service) listNullSequences(ctx context.Context, target catalog.Target, after record.Sequence) (sequences []record.Sequence, _ error) {
+	for {
+		page, isLast, err := s.ListHistoryPage(ctx, target, after, orphanPageVersions)
+		if err != nil {
+			return nil, err
+		}
+		for index := range page {
+			if after = page[index].Sequence; page[index].Null {
+				sequences = append(sequences, after)
+			}
+		}
+		if isLast {
+			return sequences, nil
+		}
+	}
 }

@@ -43,6 +43,10 @@ func (s *Service) Put(ctx context.Context, request *PutRequest) (result catalog.
 		result.WriteResult, err = s.PutVersion(ctx, &put)
 		return err
 	})
+	if err == nil {
+		timer.enterStage(stageCommit)
+		err = s.deleteReplacedNullVersions(ctx, request.Target, result.WriteResult)
+	}
 	stopTimer()
 	if err != nil && errors.Is(context.Cause(ctx), errUploadTimeout) && !errors.Is(err, catalog.ErrOutcomeUnknown) {
 		err = errUploadTimeout

@@ -15,14 +15,14 @@
 | `set lost` named 200 versions that a returned SSD had made readable. | The list was never checked again. | Each request reads the listed bodies, their ends first. | `TestLostVersionIsMarkedOnceAJournalReturns` |
 | A deposed leader's uncommitted tail blocked `set restore` (by reading). | Logs were compared by index alone. | They are compared by term too. | `TestUncommittedTailDoesNotOutrankTheArchive` |
 | A `null` version behind over 100 others survived an acknowledged delete. | The owner's search is bounded by a log entry. | After a loss, the gateway searches the whole history before such a delete. | `TestDeleteRemovesANullVersionBehindManyOthers` |
+| It also survived a write of the `null` version. | The same. | After such a write in a suspended bucket, the gateway deletes the `null` versions from before the loss. If that fails, the outcome is unknown. | `TestWriteReplacesANullVersionBehindManyOthers` |
+| A restore just after DeleteBucket brought back versions that no request reached. | The bucket's last deletes were not archived yet. | DeleteBucket first waits for every archive that is not suspended. | `TestRestoreBringsBackNoVersionOfADeletedBucket` |
 
 Letting `--force` replace a dead node was not taken: it would also give up bodies that only a node which is down for a while can complete.
 
 **Cost.** In a cluster that has had a loss, each scan asks for the upload of every stored part, and a delete of the `null` version in a versioned bucket reads the key's history.
-A write of the `null` version still leaves an orphan behind 100 versions, until that delete.
-
-**Open.** That write should search the history as the delete does (`TestKnownIssueWriteKeepsANullVersionBehindManyOthers`). DeleteBucket does not wait until the sets have archived the bucket's deletes,
-so a restore can still bring its versions back until the purge (`TestKnownIssueRestoreBringsBackTheVersionsOfADeletedBucket`).
+A write in a suspended bucket then reads the key's versions from before the loss. With `catalog-dir`, DeleteBucket takes one expedited block of the archives, and gets 503 while one fails.
+It waits before it locks the settings, so the purge still covers a version that is written and deleted between that wait and the freeze, and a suspended archive. The test of the purge now suspends it.
 
 Another model read the change. It found that an intact extent with one emptied drive and m absent ones could count as unrecoverable, so the drives' listings must now confirm that its end was never written. It also asked for the warning before `release-hold control`.
 

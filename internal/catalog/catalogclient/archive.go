@@ -31,6 +31,18 @@ func (c *ReportClient) WaitUntilStateArchived(ctx context.Context, set clusterma
 	return c.waitForArchivedPositions(ctx, set, catalog.OpWaitUntilArchived, []uint64{summary.Position})
 }
 
+// WaitUntilDeletesArchived is WaitUntilStateArchived for a waiting client, and does not wait for a suspended archive. It needs format version 6.
+func (c *ReportClient) WaitUntilDeletesArchived(ctx context.Context, set clustermap.SetID) error {
+	summary, err := callSetJSON[clustermap.SetSummary](ctx, c.router, set, catalog.OpGetSummary, struct{}{})
+	if err != nil || summary.Archive == nil {
+		return err
+	}
+	if _, err := callSetJSON[struct{}](ctx, c.router, set, catalog.OpExpediteArchive, struct{}{}); err != nil {
+		return err
+	}
+	return c.waitForArchivedPositions(ctx, set, catalog.OpWaitUntilDeletesArchived, []uint64{summary.Position})
+}
+
 // WaitUntilPositionArchived returns once a restore of set would keep its entries up to position.
 func (c *ReportClient) WaitUntilPositionArchived(ctx context.Context, set clustermap.SetID, position uint64) error {
 	if c.view.GetMap().GetFormatVersion() < clustermap.FormatVersion5 {
