@@ -361,8 +361,9 @@ func (w *entryWriter) applyCommand(op catalog.Opcode, payload []byte) {
 
 // recoverKeys gives the control group the encryption keys and revocations that only store has, without which that refuses its settings.
 func (j *restoreJob) recoverKeys(ctx context.Context, store *statemachine.Store) error {
-	for held := store.ListEncryptionKeys(); ; held.Keys = nil {
-		if held.RevokedKeyIDs = store.ListLostRevocations(j.config.View.GetSettings()); len(held.Keys)+len(held.RevokedKeyIDs) == 0 {
+	for keys := store.ListEncryptionKeys().Keys; ; keys = nil {
+		held := store.FindLostAccess(j.config.View.GetSettings())
+		if held.Keys = keys; len(held.Keys)+len(held.RevokedKeyIDs)+len(held.AccessChanges) == 0 {
 			return nil
 		}
 		if err := j.config.Agent.RecoverEncryptionKeys(ctx, held); err != nil {

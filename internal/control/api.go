@@ -116,6 +116,7 @@ const (
 	ProblemRunStalled      = clusterhealth.ProblemRunStalled
 	ProblemRunFailed       = clusterhealth.ProblemRunFailed
 	ProblemDeletionsHeld   = clusterhealth.ProblemDeletionsHeld
+	ProblemPolicyLost      = clusterhealth.ProblemPolicyLost
 	SeverityCritical       = clusterhealth.SeverityCritical
 	SeverityWarning        = clusterhealth.SeverityWarning
 	SeverityAdvice         = clusterhealth.SeverityAdvice

@@ -1,7 +1,6 @@
 package control_test
 
 import (
-	"errors"
 	"net/http"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/fault"
-	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 )
 
@@ -47,18 +45,29 @@ func TestRevocationSurvivesAnOverrideOfTheControlGroup(t *testing.T) {
 	})
 }
 
-func TestKnownIssueOverrideOfTheControlGroupRevivesAPolicy(t *testing.T) {
-	var violation error
+func TestOverrideOfTheControlGroupRevivesNoPolicy(t *testing.T) {
 	nodetest.RunWithSSDs(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
-		sendRequest := func(method, body string) int {
-			return c.GetGateway().SendS3Request(method, "/archive?policy", []byte(body)).Code
+		putPolicy := func(bucket, prefix string) {
+			requireResponse(c, http.StatusNoContent, http.MethodPut, "/"+bucket+"?policy", `{"Version": "2012-10-17", "Statement": [{"Effect": "Deny", `+
+				`"Principal": "*", "Action": "s3:GetObject", "Resource": "arn:aws:s3:::`+bucket+"/"+prefix+`*"}]}`)
 		}
-		require.Equal(t, http.StatusNoContent, sendRequest(http.MethodPut, `{"Version": "2012-10-17", "Statement": [{"Effect": "Deny", `+
-			`"Principal": "*", "Action": "s3:GetObject", "Resource": "arn:aws:s3:::archive/private/*"}]}`))
-		loseSettingsChanges(c, func() { require.Equal(t, http.StatusNoContent, sendRequest(http.MethodDelete, "")) })
-		if sendRequest(http.MethodGet, "") == http.StatusOK {
-			violation = errors.New("the bucket has its deleted policy again")
+		for _, bucket := range []string{"deleted", "changed", "unchanged"} {
+			requireResponse(c, http.StatusOK, http.MethodPut, "/"+bucket, "")
+			putPolicy(bucket, "private/")
 		}
+		loseSettingsChanges(c, func() {
+			requireResponse(c, http.StatusNoContent, http.MethodDelete, "/deleted?policy", "")
+			putPolicy("changed", "secret/")
+			requireResponse(c, http.StatusOK, http.MethodPut, "/unchanged?versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+		})
+		requireResponse(c, http.StatusNotFound, http.MethodGet, "/deleted?policy", "")
+		require.Contains(t, requireResponse(c, http.StatusOK, http.MethodGet, "/unchanged?policy", ""), "private/")
+		requireResponse(c, http.StatusForbidden, http.MethodGet, "/changed/secret/key", "")
+		require.Contains(t, c.WaitForProblem(control.ProblemPolicyLost).Cause, "policy of bucket changed, whose")
+
+		putPolicy("changed", "secret/")
+		requireResponse(c, http.StatusOK, http.MethodPut, "/changed/key", "body")
+		c.ReleaseDeletionHolds()
+		c.WaitUntilHealthy()
 	})
-	knownissue.ExpectFailure(t, "bug-control-override-loses-access-changes.md", violation)
 }

@@ -35,13 +35,15 @@ type revokedKey struct {
 type KeySummary struct {
 	// IsAppendOnly means that the key's writes must not destroy a version's data.
 	IsAppendOnly bool `json:"is_append_only,omitempty"`
+	// AccessDigest covers a key's policy, or the specification of a role or a provider. It needs format version 6.
+	AccessDigest uint64 `json:"access_digest,omitempty"`
 }
 
 func deriveFromKey(c *Change, previous, next *clustermap.AccessKey) {
 	if next == nil {
 		keySummaries.Delete(c, previous.ID)
 	} else {
-		keySummaries.Put(c, next.ID, KeySummary{IsAppendOnly: next.Permission == clustermap.PermissionAppend})
+		keySummaries.Put(c, next.ID, KeySummary{IsAppendOnly: next.Permission == clustermap.PermissionAppend, AccessDigest: c.digestAccess(next.Policy)})
 	}
 }
 

@@ -46,6 +46,8 @@ type BucketSummary struct {
 	IsMirror    bool                `json:"IsMirror,omitempty"`    // likewise; the bucket has a clustermap.Mirror
 	// AccessRevision is the revision that last changed how gateways decide the bucket's requests, or zero.
 	AccessRevision uint64 `json:"AccessRevision,omitempty"`
+	// AccessDigest covers the policy and the public access block. It needs format version 6.
+	AccessDigest uint64 `json:"AccessDigest,omitempty"`
 }
 
 func listImportSecrets(bucket *clustermap.Bucket) []*string {
@@ -72,7 +74,7 @@ func deriveFromBucket(c *Change, previous, next *clustermap.Bucket) {
 	if derived.Events = deriveEventRules(next); derived.Events != nil && c.format >= clustermap.FormatVersion6 {
 		derived.Events.Era = next.GetEventEra()
 	}
-	derived.AccessRevision = accessRevision
+	derived.AccessRevision, derived.AccessDigest = accessRevision, c.digestBucketAccess(next.Access)
 	derived.Replication, derived.IsMirror = deriveReplication(next), next.Mirror != nil
 	derived.SequenceBase, _ = next.GetSequenceBase()
 	bucketSummaries.Put(c, formatBucketID(next.ID), derived)

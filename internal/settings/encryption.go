@@ -316,8 +316,10 @@ type (
 	// RecoverKeys adds those of Keys that the settings lack, or have from before a rewrap. The newest one with a lost name becomes pending.
 	RecoverKeys struct {
 		Keys map[string]EncryptionKey `json:"keys"`
-		// RevokedKeyIDs are access keys to revoke again, from ListLostRevocations.
+		// RevokedKeyIDs are access keys, roles and providers to remove again, from ListLostRevocations.
 		RevokedKeyIDs []string `json:"revoked_key_ids,omitempty"`
+		// AccessChanges are from FindLostAccess.
+		AccessChanges []LostAccessChange `json:"access_changes,omitempty"`
 	}
 )
 
@@ -420,10 +422,9 @@ func (command ActivateKeys) Apply(c *Change) error {
 // Apply implements Command. The keys stay wrapped as they are, so a leader without a root key can recover them too.
 func (command RecoverKeys) Apply(c *Change) error {
 	for _, id := range command.RevokedKeyIDs {
-		if c.HasKey(id) {
-			c.RevokeKeyUnchecked(id)
-		}
+		c.revokePrincipal(id)
 	}
+	c.recoverAccess(command.AccessChanges)
 	ids := slices.Sorted(maps.Keys(command.Keys))
 	slices.SortStableFunc(ids, func(a, b string) int { return command.Keys[a].CreationTime.Compare(command.Keys[b].CreationTime) })
 	for _, id := range ids {

@@ -36,7 +36,7 @@ type Provider struct {
 }
 
 func deriveFromProvider(c *Change, previous, next *Provider) {
-	c.derivePrincipal(ProviderPrincipalPrefix+cmp.Or(next, previous).Name, next != nil)
+	c.derivePrincipal(ProviderPrincipalPrefix+cmp.Or(next, previous).Name, next != nil, next)
 }
 
 func newNoSuchProviderError(name string) error {

@@ -52,13 +52,14 @@ type Role struct {
 }
 
 func deriveFromRole(c *Change, previous, next *Role) {
-	c.derivePrincipal(RolePrincipalPrefix+cmp.Or(next, previous).Name, next != nil)
+	role := cmp.Or(next, previous)
+	c.derivePrincipal(RolePrincipalPrefix+role.Name, next != nil, role.RoleSpec)
 }
 
 // derivePrincipal makes every set refuse the requests that were authorized before this change of a role or a provider.
-func (c *Change) derivePrincipal(name string, exists bool) {
+func (c *Change) derivePrincipal(name string, exists bool, specification any) {
 	if exists {
-		keySummaries.Put(c, name, KeySummary{})
+		keySummaries.Put(c, name, KeySummary{AccessDigest: c.digestAccess(specification)})
 	} else {
 		keySummaries.Delete(c, name)
 	}

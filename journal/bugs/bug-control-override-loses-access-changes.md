@@ -1,4 +1,4 @@
-# Open: an override of the control group loses changes of access
+# An override of the control group lost changes of access
 
 **Found by** a model reading the procedure, and reproduced in process.
 
@@ -12,7 +12,25 @@ Another model found that a second override would have revoked a key that the fir
 
 **Cost.** A set answers 503 until the revocation is logged. If it was that of the last admin key, the operator needs the cluster secret to create one.
 
-**Not fixed.** Changes of policies, roles and providers are lost, because a set's copy does not hold enough to repeat them. So is a revocation that no surviving set has.
-Until a set has been reached, the key can still change settings.
+## Policies, roles and providers
 
-**Tests.** `TestRevocationSurvivesAnOverrideOfTheControlGroup`; `TestKnownIssueOverrideOfTheControlGroupRevivesAPolicy`, an expected failure.
+Their earlier versions returned too, because a set holds no policy.
+
+| Option | Why not |
+|---|---|
+| Send the policies to the sets | 10,000 buckets can have 200 MB of them, in every replica's memory, and a role's secret must not go there. |
+| Deny everything for each entry that the set has at a later revision | A change of a tag or of the root key raises that revision too. |
+| **A digest of each policy in the set's summary** | Chosen. |
+
+| What the set shows | What the leader logs |
+|---|---|
+| A role or provider was removed, or a provider changed | Its removal. |
+| The policy of a key or bucket was deleted, or a bucket's public access was blocked | That change. |
+| Any other change of a policy or of a role's specification | A policy that denies everything. `status` names it as `policy_lost` until it is replaced. |
+| A role was stored again | A new secret, since the lost change may have been a rotation. Its sessions end. |
+
+**Cost.** About 35 bytes for each key, role, provider and bucket in each set, at format version 6.
+
+**What remains.** A change that no surviving set has cannot be known. Until a set has been reached, a revived key can still change settings, and a change of the same bucket or key then hides the lost one.
+
+**Tests.** `TestRevocationSurvivesAnOverrideOfTheControlGroup`, `TestOverrideOfTheControlGroupRevivesNoPolicy`, `TestLostChangesOfAccessAreRepeatedOrDenyEverything`.

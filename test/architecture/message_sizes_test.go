@@ -141,7 +141,7 @@ func listMessageRows() []messageRow {
 		{directory: "control", names: "methodPublish", countBytes: func() int { return countJSONBytes(buildLargeMap())*4/3 + 4<<20 }},
 		// Likewise, a request has the old and the new bucket. Its log entry has one change in base64.
 		{directory: "control", names: "methodExecute", countBytes: func() int { return countJSONBytes(make([]byte, settings.MaxChangeBytes)) }},
-		{directory: "control", names: "methodRecoverKeys", bound: "maxGenerations keys"},
+		{directory: "control", names: "methodRecoverKeys", bound: "maxGenerations keys, and twice maxLostRevocations names"},
 		{directory: "control", names: "methodRecordTraffic", bound: "maxPendingRows, and one row for each bucket"},
 		{directory: "control", names: "methodAnnounce methodRegisterWaiting methodExchangeAddresses methodProbePeers methodPlanPool methodPlanAbandonment",
 			bound: "one server's drives, or a name or address for each node"},

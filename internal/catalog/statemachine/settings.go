@@ -63,14 +63,16 @@ func applySettingsDelta(a *applyContext, delta *settings.Delta) ([]byte, error) 
 	return nil, nil
 }
 
-// checkRevocationsPreserved returns ErrRevocationLost if next revives access keys, which ListEncryptionKeys then names.
+// checkRevocationsPreserved returns ErrRevocationLost if next revives access keys or policies, which ListEncryptionKeys then names.
 func (a *applyContext) checkRevocationsPreserved(next *settings.Settings) error {
 	if a.formatVersion < clustermap.FormatVersion6 {
 		return nil
 	}
-	ids := a.state.settings.ListLostRevocations(next)
-	if a.store.lostRevocations.Store(&ids); len(ids) > 0 {
-		return fmt.Errorf("%w: %s", settings.ErrRevocationLost, ids[0])
+	lost := a.state.settings.FindLostAccess(next)
+	if a.store.lostAccess.Store(&lost); len(lost.RevokedKeyIDs) > 0 {
+		return fmt.Errorf("%w: %s", settings.ErrRevocationLost, lost.RevokedKeyIDs[0])
+	} else if len(lost.AccessChanges) > 0 {
+		return fmt.Errorf("%w: %s", settings.ErrRevocationLost, lost.AccessChanges[0].Subject)
 	}
 	return nil
 }
@@ -114,16 +116,16 @@ func (s *setState) checkSettingsRevision(required uint64) error {
 	return nil
 }
 
-// ListLostRevocations compares the locally applied settings with next.
-func (s *Store) ListLostRevocations(next *settings.Settings) []string {
-	return s.state.Load().settings.ListLostRevocations(next)
+// FindLostAccess compares the locally applied settings with next.
+func (s *Store) FindLostAccess(next *settings.Settings) settings.RecoverKeys {
+	return s.state.Load().settings.FindLostAccess(next)
 }
 
-// ListEncryptionKeys returns the wrapped keys of the locally applied settings, and the access keys for which it has last refused others.
+// ListEncryptionKeys returns the wrapped keys of the locally applied settings, and the lost changes for which it has last refused others.
 func (s *Store) ListEncryptionKeys() settings.RecoverKeys {
 	held := settings.RecoverKeys{Keys: s.state.Load().settings.ListWrappedKeys()}
-	if ids := s.lostRevocations.Load(); ids != nil {
-		held.RevokedKeyIDs = *ids
+	if lost := s.lostAccess.Load(); lost != nil {
+		held.RevokedKeyIDs, held.AccessChanges = lost.RevokedKeyIDs, lost.AccessChanges
 	}
 	return held
 }

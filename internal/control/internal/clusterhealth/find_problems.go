@@ -43,7 +43,7 @@ func (s *Snapshot) listProblems(sets []*SetHealth) []Problem {
 	}
 	findings = append(findings, s.findNodeFaults(sets)...)
 	findings = slices.Concat(findings, s.findFailingControlVoters(findings), s.findControlProblems(), s.findMissingControlVoters(),
-		s.findRunProblems(sets), s.findRackProblems(), s.findDeletionHolds())
+		s.findRunProblems(sets), s.findRackProblems(), s.findDeletionHolds(), s.findLostPolicies())
 	var classes []findingClass
 	groups := map[findingClass][]finding{}
 	for _, found := range findings {

@@ -28,6 +28,7 @@ const (
 	ProblemRunStalled      fault.Kind = "run_stalled"
 	ProblemRunFailed       fault.Kind = "run_failed"
 	ProblemDeletionsHeld   fault.Kind = "deletions_held"
+	ProblemPolicyLost      fault.Kind = "policy_lost"
 )
 
 // Severity says how urgent a Problem is.
