@@ -167,12 +167,12 @@ func (q *repairQueue) isRetryDelayed(id record.ExtentID) bool {
 	return state.retryDelay > 0
 }
 
-// isUnrecoverable reports whether the last repair of an extent has found too few shards.
-func (q *repairQueue) isUnrecoverable(id record.ExtentID) bool {
+// hasOnlyLostRanges reports whether the last repair of an extent has found too few shards, and its readable bodies are copied out.
+func (q *repairQueue) hasOnlyLostRanges(id record.ExtentID) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	state, _ := q.findWaiting(id)
-	return state.isUnrecoverable
+	return state.isUnrecoverable && state.isSalvaged
 }
 
 // markSalvaged sets isSalvaged if the extent is queued.

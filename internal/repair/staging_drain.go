@@ -85,7 +85,8 @@ func (w *setWorker) pollDrain(ctx context.Context, end record.ExtentID) (progres
 	return progress, ctx.Err()
 }
 
-// countStagedExtents leaves out the extents without a record, such as those of uploads in progress, and those that no repair can complete.
+// countStagedExtents leaves out the extents without a record, such as those of uploads in progress, and those with nothing readable.
+// Repair writes no stripe that has lost a piece, so its other pieces are only in the journals until a rewrite copies them.
 func (w *setWorker) countStagedExtents(ids []record.ExtentID, end record.ExtentID) (count int, err error) {
 	slices.Sort(ids)
 	for _, id := range slices.Compact(ids) {
@@ -93,7 +94,7 @@ func (w *setWorker) countStagedExtents(ids []record.ExtentID, end record.ExtentI
 		if err != nil {
 			return 0, err
 		}
-		if exists && id < end && descriptor.LiveBytes > 0 && !w.queue.isUnrecoverable(id) {
+		if exists && id < end && descriptor.LiveBytes > 0 && !w.queue.hasOnlyLostRanges(id) {
 			count++
 		}
 	}
