@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/md5"
 	"encoding/base64"
+	"encoding/binary"
 	"hash"
 	"io"
 	"net/http"
@@ -136,6 +137,7 @@ func (b *requestBody) verifyEnd() error {
 	if actual := b.md5Digest.Sum(b.md5[:0]); b.expectedMD5 != nil && !bytes.Equal(actual, b.expectedMD5) {
 		return errBadDigest
 	}
+	b.connection.request.write.Content ^= binary.BigEndian.Uint64(b.md5[:]) // The heads of different bodies can be equal.
 	if b.checksumDigest != nil {
 		b.checksum.Value = b.checksumDigest.Sum(nil)
 	}

@@ -276,6 +276,23 @@ func TestLargePutsWhoseBodiesKeepArrivingAreNotRefused(t *testing.T) {
 	}
 }
 
+// The heads of unsigned payloads of one length are equal.
+func TestRefusalAdmitsOnlyARetryWithTheSameBody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateway, _ := newStorageGateway(t, Config{})
+		sendOvertaken := func(body string) int {
+			status := gateway.sendDelayed(presignPut(body), 0, 5*time.Second)
+			time.Sleep(time.Second)
+			gateway.requireWrite(t, http.MethodPut, lateKeyPath, "later")
+			return <-status
+		}
+		require.Equal(t, http.StatusServiceUnavailable, sendOvertaken("record 1"))
+		require.Equal(t, http.StatusOK, sendOvertaken("record 1"))
+		require.Equal(t, http.StatusServiceUnavailable, sendOvertaken("record 2"))
+		require.Equal(t, "later", gateway.readObject(t, lateKeyPath))
+	})
+}
+
 func TestLargePutThatWaitsForSlowDisksIsNotRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gateway, cluster := newStorageGateway(t, Config{})

@@ -12,7 +12,7 @@ import (
 type Write struct {
 	// Client is a hash of the principal and the client's address. It is not zero.
 	Client uint64
-	// Content is a hash of what the request's head says about its effect. It is equal in a retry.
+	// Content is a hash of what the request's head says about its effect, and of its body. It is equal in a retry.
 	Content uint64
 	// RequestID is equal for the writes of one request.
 	RequestID uint64
