@@ -21,8 +21,8 @@ type listing struct {
 type chain struct {
 	parts, logs []block
 	last        replica.Position
-	// recoveryPoint precedes every entry that the chain lacks.
-	recoveryPoint time.Time
+	// covered has every block of the lineage up to last, the newest first.
+	covered []block
 	// isTruncated means that the drives have blocks which follow an unreadable one. The loss then exceeds the parity,
 	// or the archive was suspended.
 	isTruncated bool
@@ -81,18 +81,30 @@ func (l listing) findChain() (found chain, exists bool) {
 		}
 	}
 
-	var latestTime uint64
 	for _, b := range blocks {
 		switch {
 		case b.lineage == checkpoint.lineage && b.lastIndex <= found.last.Index:
-			latestTime = max(latestTime, b.time)
+			found.covered = append(found.covered, b)
 		// A log block is written only after its predecessor has counted.
 		case b.isLog() && (b.lineage > checkpoint.lineage || b.lineage == checkpoint.lineage && b.afterIndex > found.last.Index):
 			found.isTruncated = true
 		}
 	}
-	found.recoveryPoint = time.UnixMilli(int64(latestTime)).UTC()
+	slices.SortFunc(found.covered, func(a, b block) int {
+		return cmp.Or(cmp.Compare(b.lastIndex, a.lastIndex), cmp.Compare(b.time, a.time))
+	})
 	return found, true
+}
+
+// getRecoveryPoint returns a time that precedes every entry that the chain lacks. That of a leader whose clock was ahead
+// would hide a loss, so it takes the newest block that is not from after now, or the Unix epoch.
+func (c chain) getRecoveryPoint(now time.Time) time.Time {
+	for _, b := range c.covered {
+		if blockTime := time.UnixMilli(int64(b.time)); !blockTime.After(now.Add(maxClockDifference)) {
+			return blockTime.UTC()
+		}
+	}
+	return time.Unix(0, 0).UTC()
 }
 
 // findCheckpoint returns the parts of the first checkpoint in blocks that has all of them, or nil.

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
@@ -55,7 +56,7 @@ func TestChainEndsAtTheLastEntryThatItCanRead(t *testing.T) {
 			require.True(t, exists)
 			require.Equal(t, test.checkpointIndex, found.parts[0].lastIndex)
 			require.Equal(t, test.last, found.last.Index)
-			require.EqualValues(t, test.last, found.recoveryPoint.Unix())
+			require.EqualValues(t, test.last, found.getRecoveryPoint(time.Now()).Unix())
 			require.Equal(t, test.isTruncated, found.isTruncated)
 		})
 	}
@@ -110,4 +111,24 @@ func FuzzLogBlock(f *testing.F) {
 			_, _ = entry.AppendCommands(nil) // It must not panic.
 		}
 	})
+}
+
+func TestRecoveryPointIgnoresAClockThatWasAhead(t *testing.T) {
+	const nowSeconds = 100
+	for name, test := range map[string]struct {
+		seconds  [3]uint64 // of a checkpoint and two log blocks
+		expected int64
+	}{
+		"earlier leader":      {[3]uint64{10, 90, 30}, 30},
+		"last leader":         {[3]uint64{10, 20, 9000}, 20},
+		"every leader's time": {[3]uint64{9000, 9010, 9020}, 0},
+	} {
+		stored := listing{answering: allOfSix, storingMembers: map[block]extent.MemberSet{}}
+		for index, b := range []block{newPart(1, 10, 0, 1), newLogBlock(1, 10, 20), newLogBlock(1, 20, 30)} {
+			b.time = 1000 * test.seconds[index]
+			stored.storingMembers[b] = allOfSix
+		}
+		found, _ := stored.findChain()
+		require.Equal(t, test.expected, found.getRecoveryPoint(time.Unix(nowSeconds, 0)).Unix(), name)
+	}
 }

@@ -217,7 +217,7 @@ func (l *leader) loadTail(ctx context.Context, generation uint64) error {
 		return l.startLineage(ctx, highestLineage)
 	}
 	l.set.PublishArchive(catalogserver.ArchivePoint{
-		Summary: clustermap.ArchiveSummary{RecoveryPoint: found.recoveryPoint, Bytes: sumBlockBytes(found.listBlocks())},
+		Summary: clustermap.ArchiveSummary{RecoveryPoint: found.getRecoveryPoint(l.config.Now()), Bytes: sumBlockBytes(found.listBlocks())},
 	})
 	for _, b := range slices.Concat(found.parts[len(found.parts)-1:], found.logs[max(len(found.logs)-1, 0):]) {
 		if _, err := l.rebuildBlock(ctx, stored, b); err != nil {

@@ -74,10 +74,11 @@ func (s RestoreStatus) HasEnded() bool {
 
 // restorePlan is the result of the checks that precede a restore.
 type restorePlan struct {
-	survey replica.Survey
-	stored listing
-	chain  chain
-	node   clustermap.NodeID
+	survey        replica.Survey
+	stored        listing
+	chain         chain
+	recoveryPoint time.Time
+	node          clustermap.NodeID
 	// isListed means that enough drives have answered, and isNewest that chain is newer than every log.
 	isListed, isNewest bool
 }
@@ -119,6 +120,7 @@ func (s *Service) planRestore(ctx context.Context, set clustermap.SetID) (plan r
 		return plan, fmt.Errorf("the drives of set %d hold no readable archive of its catalog; put its SSDs back if there is any way to, "+
 			"or give the set up with `poolstore set abandon %d`", set, set)
 	}
+	plan.recoveryPoint = plan.chain.getRecoveryPoint(s.config.Now())
 	archived := clustermap.CommitMark{Generation: plan.chain.parts[0].generation, Index: plan.chain.last.Index}
 	var survivors []string
 	for _, node := range slices.Sorted(maps.Keys(plan.survey.Logs)) {
@@ -155,7 +157,7 @@ func (s *Service) FindNewerArchive(ctx context.Context, set clustermap.SetID) (n
 	} else if !plan.isNewest {
 		return newer, ctx.Err()
 	}
-	newer.RecoveryPoint = plan.chain.recoveryPoint
+	newer.RecoveryPoint = plan.recoveryPoint
 	newer.IsForked, err = s.hasForkedQuorum(ctx, set, plan)
 	return newer, err
 }
@@ -273,7 +275,7 @@ func (s *Service) inspectSet(ctx context.Context, query RestoreQuery) (status Re
 func (s *Service) describePlan(set clustermap.SetID, plan restorePlan, nodes []clustermap.NodeID) RestoreStatus {
 	status := RestoreStatus{
 		State: RestoreReady, Node: s.getNodeName(plan.node), TotalBytes: sumBlockBytes(plan.chain.listBlocks()),
-		Report: Report{Set: set, RecoveryPoint: plan.chain.recoveryPoint, IsTruncated: plan.chain.isTruncated},
+		Report: Report{Set: set, RecoveryPoint: plan.recoveryPoint, IsTruncated: plan.chain.isTruncated},
 	}
 	for member, node := range nodes {
 		if !plan.stored.answering.Contains(member) || slices.Contains(plan.survey.Silent, node) {

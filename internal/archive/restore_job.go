@@ -102,7 +102,7 @@ func (j *restoreJob) run(ctx context.Context) error {
 		return err
 	}
 	j.updateStatus(func(status *RestoreStatus) {
-		status.TotalBytes, status.RecoveryPoint, status.IsTruncated = sumBlockBytes(plan.chain.listBlocks()), plan.chain.recoveryPoint, plan.chain.isTruncated
+		status.TotalBytes, status.RecoveryPoint, status.IsTruncated = sumBlockBytes(plan.chain.listBlocks()), plan.recoveryPoint, plan.chain.isTruncated
 	})
 	if err := j.prepareDirectory(plan.chain); err != nil {
 		return err
@@ -127,7 +127,7 @@ func (j *restoreJob) run(ctx context.Context) error {
 		return errors.New("a drive with a newer part of the archive has returned; repeat the command")
 	}
 	j.config.Logger.Warn("restored the catalog from its archive", "set", j.set, "index", seed.Last.Index,
-		"generation", seed.Generation, "recovery_point", plan.chain.recoveryPoint, "duration", time.Since(startTime))
+		"generation", seed.Generation, "recovery_point", plan.recoveryPoint, "duration", time.Since(startTime))
 	return j.site.InstallRestored(ctx)
 }
 
@@ -180,7 +180,7 @@ func (j *restoreJob) buildDatabase(ctx context.Context, store *statemachine.Stor
 	seed = replica.Seed{
 		Node: j.config.Transport.GetNodeID(), Generation: replica.GetGenerationAfter(highest, time.Now()), Term: plan.survey.HighestTerm,
 	}
-	if err := j.logRestore(ctx, store, plan.chain, seed.Generation); err != nil {
+	if err := j.logRestore(ctx, store, plan, seed.Generation); err != nil {
 		return seed, err
 	}
 	seed.Last = replica.Position{Term: plan.chain.last.Term, Index: store.GetAppliedIndex()}
@@ -275,7 +275,7 @@ func replayBlock(store *statemachine.Store, b block, payload []byte) error {
 
 // logRestore applies what must precede the restored set's first request. Each step may be repeated.
 // The control leader repeats the lost handoffs, as after an override, and until then the set refuses those slots.
-func (j *restoreJob) logRestore(ctx context.Context, store *statemachine.Store, source chain, generation uint64) error {
+func (j *restoreJob) logRestore(ctx context.Context, store *statemachine.Store, plan restorePlan, generation uint64) error {
 	if err := j.config.Agent.Sync(ctx); err != nil {
 		return err
 	}
@@ -310,9 +310,9 @@ func (j *restoreJob) logRestore(ctx context.Context, store *statemachine.Store, 
 	totals, totalsErr := store.GetLocalReader().GetExtentTotals()
 	m := j.config.View.GetMap()
 	report, encodingErr := storedReport{Report: Report{
-		Set: j.set, Generation: generation, RestoreTime: j.config.Now().UTC(), RecoveryPoint: source.recoveryPoint, IsTruncated: source.isTruncated,
+		Set: j.set, Generation: generation, RestoreTime: j.config.Now().UTC(), RecoveryPoint: plan.recoveryPoint, IsTruncated: plan.chain.isTruncated,
 		HasLostHandoffs: m.GetFormatVersion() >= clustermap.FormatVersion6 && hasHandoffsAfter(m, store.SummarizeState().Epoch),
-	}, ID: fmt.Sprintf("%d-%d", source.parts[0].lineage, source.last.Index), FirstNewExtent: totals.NextID}.encode()
+	}, ID: fmt.Sprintf("%d-%d", plan.chain.parts[0].lineage, plan.chain.last.Index), FirstNewExtent: totals.NextID}.encode()
 	writer.applyJSON(catalog.OpSetProperty, catalog.Property{Name: catalog.UncheckedExtentsProperty, Value: fmt.Append(nil, uint64(totals.NextID))})
 	writer.applyJSON(catalog.OpSetProperty, report)
 	return errors.Join(writer.err, openErr, totalsErr, encodingErr)

@@ -65,6 +65,8 @@ const (
 	// listingInterval is how soon a piece that was deleted from outside is rebuilt.
 	listingInterval = 10 * time.Minute
 
+	// maxClockDifference is how far a block's time may be ahead of its reader's clock. NTP keeps clocks closer.
+	maxClockDifference = time.Second
 	// maxLag is the age of the recovery point from which `status` warns. It is a third of the promised 15 minutes.
 	maxLag = 5 * time.Minute
 )
