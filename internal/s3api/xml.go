@@ -32,6 +32,11 @@ type elementXML struct {
 	Value   string `xml:",chardata"`
 }
 
+// MarshalXML implements xml.Marshaler. The default encoding would add xmlns="", which takes the element out of S3's namespace.
+func (e elementXML) MarshalXML(encoder *xml.Encoder, _ xml.StartElement) error {
+	return encoder.EncodeElement(e.Value, xml.StartElement{Name: e.XMLName})
+}
+
 // keyXML is an object key that a response repeats from its request. Its element is omitted
 // if XML 1.0 cannot hold the key, because encoding/xml would change it into another key.
 type keyXML string

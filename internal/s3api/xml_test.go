@@ -97,3 +97,12 @@ func TestEmptyElementOfABatchDeleteDeletesNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestChecksumElementStaysInTheNamespaceOfItsDocument(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateway, _ := newStorageGateway(t, Config{})
+		gateway.requireSuccess(t, http.MethodPut, "/videos/key", "body")
+		response := gateway.sendAsAdmin(http.MethodGet, "/videos/key?attributes", "", "X-Amz-Object-Attributes", "Checksum")
+		require.Contains(t, response.Body.String(), "<Checksum><ChecksumCRC64NVME>")
+	})
+}
