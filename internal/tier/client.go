@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
@@ -52,6 +53,7 @@ type Client struct {
 	httpClient *http.Client
 	partBytes  int64
 	health     health
+	versioning atomic.Pointer[versioningState]
 }
 
 // newClient takes all options from config, never from the environment or a metadata service.

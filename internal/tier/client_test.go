@@ -105,6 +105,25 @@ func TestDeleteRemovesTheVersionsBelowAnUnreportedMarker(t *testing.T) {
 	require.Empty(t, bucket)
 }
 
+// markerlessBucket answers a delete without a version ID by making the version noncurrent, and adds no marker.
+type markerlessBucket struct{ suspendedBucket }
+
+func (b markerlessBucket) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.Query().Has("versioning") {
+		recorder := httptest.NewRecorder()
+		recorder.Body.WriteString("<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+		return recorder.Result(), nil
+	}
+	defer delete(b.suspendedBucket, "null")
+	return b.suspendedBucket.RoundTrip(request)
+}
+
+func TestDeleteRemovesTheVersionsOfAStoreWithoutMarkers(t *testing.T) {
+	bucket := markerlessBucket{suspendedBucket{"first": true}}
+	require.NoError(t, newClient(*tiertest.NewConfig("COLD"), bucket).Delete(t.Context(), "object"))
+	require.Empty(t, bucket.suspendedBucket)
+}
+
 // headFailingStore answers each HEAD with status.
 type headFailingStore struct {
 	*tiertest.Store

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
 
@@ -20,11 +22,15 @@ func (c *Client) Delete(ctx context.Context, object string) error {
 		return err
 	}
 	output, err := c.s3.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &c.config.Bucket, Key: key})
-	hasMarker := err == nil && aws.ToBool(output.DeleteMarker)
-	if err == nil && !hasMarker { // MinIO does not report the marker that it adds while versioning is suspended.
-		hasMarker, err = c.hasDeleteMarker(ctx, key)
+	err = ignoreCode(err, "NoSuchKey") // An earlier attempt may have left versions.
+	hasVersions := err == nil && output != nil && aws.ToBool(output.DeleteMarker)
+	if err == nil && !hasVersions { // MinIO does not report the marker that it adds while versioning is suspended.
+		hasVersions, err = c.hasDeleteMarker(ctx, key)
 	}
-	if hasMarker {
+	if err == nil && !hasVersions {
+		hasVersions, err = c.isVersioningEnabled(ctx)
+	}
+	if hasVersions {
 		err = c.deleteVersions(ctx, key)
 	}
 	return c.wrapError("delete", object, ignoreCode(err, "NoSuchKey"))
@@ -35,13 +41,42 @@ func (c *Client) hasDeleteMarker(ctx context.Context, key *string) (bool, error)
 	_, err := c.s3.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &c.config.Bucket, Key: key})
 	if failure, ok := errors.AsType[*smithyhttp.ResponseError](err); ok {
 		hasMarker := failure.Response.Header.Get("X-Amz-Delete-Marker") == "true"
-		status := failure.HTTPStatusCode()
-		isFinal := status/100 == 4 && status != http.StatusRequestTimeout && status != http.StatusTooManyRequests
-		if hasMarker || isFinal || status == http.StatusNotImplemented {
+		if hasMarker || isFinalRefusal(err) {
 			return hasMarker, nil
 		}
 	}
 	return false, err
+}
+
+// isFinalRefusal reports whether err is a response that a retry would get again.
+func isFinalRefusal(err error) bool {
+	failure, ok := errors.AsType[*smithyhttp.ResponseError](err)
+	if !ok {
+		return false
+	}
+	status := failure.HTTPStatusCode()
+	return status/100 == 4 && status != http.StatusRequestTimeout && status != http.StatusTooManyRequests || status == http.StatusNotImplemented
+}
+
+// versioningState is a store's answer to GetBucketVersioning.
+type versioningState struct {
+	isEnabled bool
+	readTime  time.Time
+}
+
+// isVersioningEnabled finds the stores that keep a deleted version without a marker. One that refuses to tell counts as unversioned.
+func (c *Client) isVersioningEnabled(ctx context.Context) (bool, error) {
+	if state := c.versioning.Load(); state != nil && time.Since(state.readTime) < versioningCacheDuration {
+		return state.isEnabled, nil
+	}
+	output, err := c.s3.GetBucketVersioning(ctx, &s3.GetBucketVersioningInput{Bucket: &c.config.Bucket})
+	// A store that lacks the request can also answer 200 with a document that does not parse.
+	if err != nil && !isFinalRefusal(err) && !hasStatus(err, http.StatusOK) {
+		return false, err
+	}
+	state := &versioningState{err == nil && output.Status == types.BucketVersioningStatusEnabled, time.Now()}
+	c.versioning.Store(state)
+	return state.isEnabled, nil
 }
 
 // listingCursor holds the markers of a listing's page. The SDK's paginators would request the same page for ever.

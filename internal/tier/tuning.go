@@ -34,6 +34,9 @@ const (
 	minPartRetryDelay = 500 * time.Millisecond
 	maxPartRetryDelay = 8 * time.Second
 
+	// versioningCacheDuration is how long the deletes of a node can miss that a bucket has begun to keep versions.
+	versioningCacheDuration = 10 * time.Second
+
 	// checkTimeout bounds the five small requests of Check.
 	checkTimeout = 20 * time.Second
 )

@@ -4,7 +4,6 @@
 
 | How it shows | Cause | Intended fix |
 |---|---|---|
-| A tier keeps the bodies of deleted versions. | `tier.Client.Delete` lists an object's versions only if the store shows a delete marker. | `tier add` finds out with its test object, and each delete in such a store lists the versions. |
 | `node check` counts a drive that has lost staged pieces. | A copy [under 3 s old](bug-rolled-back-drive-counts-as-complete.md) has the drive's current random value, and the comparison does not see staged pieces. | Verify the journal's tail with the rest of the evidence. |
 
 **Tests.** [Known issues](../../docs/known-issues.md#wrong-answers-and-leaks) names them.
