@@ -238,8 +238,9 @@ func (a *Agent) fetchSurvivingTables(
 			return nil, fmt.Errorf("set %d answers; only a set that is lost can be abandoned", set)
 		case !isLost && errs[index] != nil:
 			return nil, fmt.Errorf("every other set must answer, or be abandoned by the same command, and set %d does not: %s. "+
-				"If it has restarted, it waits for the control group: first run `poolstore cluster recover control --fence %s`",
-				set, errs[index].Error(), strings.Join(getNodeNames(m, lostControlNodes), ","))
+				"If it has restarted, it waits for the control group: first run `poolstore cluster recover control --fence %s`. "+
+				"If the control group has a leader, the set waits for the lost nodes instead, and `poolstore status` says when `poolstore cluster resume %d` starts it",
+				set, errs[index].Error(), strings.Join(getNodeNames(m, lostControlNodes), ","), set)
 		case !isLost:
 			tables[set] = states[index]
 		}

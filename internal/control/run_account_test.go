@@ -12,8 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/poolstore/poolstore/internal/bench/s3client"
+	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/display"
+	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/rpc/rpctest"
 )
@@ -56,4 +58,25 @@ func TestPartsOfACompletedUploadAreNotReportedAsDeleted(t *testing.T) {
 		require.Contains(t, rows, []string{"Deleted by clients", "0", "0", "0", "0"})
 		require.Contains(t, rows, []string{"Parts completed, replaced or aborted", "0", "0", "0", "900"})
 	})
+}
+
+func TestKnownIssueReportCountsAVersionThatMovesOnTwice(t *testing.T) {
+	var violation error
+	nodetest.RunWithCluster(t, []int{3, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		startDrain := func(target string) {
+			requireAccepted(c, control.Request{Kind: control.KindDecommissionStart, Drain: clustermap.Drain{Pools: []string{"pool-1"}, Targets: []string{target}}})
+		}
+		c.PutObjects(400, 1000)
+		c.SetThrottle(20_000)
+		startDrain("pool-2")
+		c.WaitUntil("versions have moved", func() bool { return c.GetStatus().Run.MovedVersions > 0 })
+		requireAccepted(c, control.Request{Kind: control.KindDecommissionStop, Name: "pool-1"})
+		startDrain("pool-3")
+		drain := completeDrain(c).Drain
+		require.True(t, drain.Balanced)
+		if drain.Moved.Versions != int64(len(c.Objects)) {
+			violation = fmt.Errorf("the report has %d moved versions of %d", drain.Moved.Versions, len(c.Objects))
+		}
+	})
+	knownissue.ExpectFailure(t, "bug-space-and-counts-around-a-move.md", violation)
 }

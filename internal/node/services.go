@@ -47,7 +47,8 @@ type Services struct {
 	Importer      *importer.Service
 	Replication   *replication.Service
 
-	Meter *usage.Meter
+	Meter  *usage.Meter
+	Quotas *usage.Quotas
 
 	s3       *s3api.Handler
 	webhooks *webhook.Sender
@@ -94,7 +95,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	s.Meter = usage.NewMeter(usage.MeterConfig{Transport: transport, View: view, RecordTraffic: view.RecordTraffic})
 	registry.MustRegister(s.Meter)
 	n.workers.Go(func() { s.Meter.RunFlushes(n.ctx) })
-	quotas := usage.NewQuotas(usage.QuotaConfig{
+	s.Quotas = usage.NewQuotas(usage.QuotaConfig{
 		Transport: transport, View: view, ListBucketUsage: s.Catalog.ListBucketUsage, CountDeletedBytes: s.Catalog.CountDeletedBytes,
 		ListReplicaUsage: n.listReplicaUsage,
 	})
@@ -107,7 +108,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	})
 	s.s3 = s3api.NewHandler(s3api.Config{
 		Cluster: view, Objects: s.Objects, Region: config.Region, Domains: config.Domains, Limits: config.S3Limits,
-		TrustedProxies: config.TrustedProxies, Quotas: quotas, Meter: s.Meter, Replicator: s.Replication,
+		TrustedProxies: config.TrustedProxies, Quotas: s.Quotas, Meter: s.Meter, Replicator: s.Replication,
 		TokenSecret: fmt.Sprint(view.GetMap().ClusterID, view.GetMap().SlotHashKey), // Both are random, and outlast a change of the cluster secret.
 		AuditLog:    n.auditLog, Faults: &n.faults, GetRecentPause: transport.GetRecentPause, MayUsePreviousKey: view.MayUsePreviousKey,
 		MayMissEncryptionStart: view.MayMissEncryptionStart, StartWindow: config.StartWindow,

@@ -1,6 +1,6 @@
 # Open: space and counts around a move
 
-**Found by** models that ran moves and upgrades on real processes. None has a test yet. The intended fixes come from reading, and none was tried.
+**Found by** models that ran moves and upgrades on real processes. [Known issues](../../docs/known-issues.md) names the tests of those that have one. The intended fixes come from reading, and none was tried.
 
 | How it shows | Cause | Intended fix |
 |---|---|---|
@@ -10,4 +10,6 @@
 | `bucket usage` counts a moving version twice, or in its former tier. | It adds the sets' counters, and a source counts a version until it removes it. | Subtract the copies, as a [quota does](bug-quota-counts-deleted-versions-during-a-move.md) deleted versions. |
 | The first remaining time is up to ten times too long. | No version counts as moved while its body is being copied. | Count copied bytes. |
 | A report counts a version twice after a stop and a start. | It [adds the moves of each run](bug-reports-read-a-bounded-history.md). | Subtract the moves between targets. |
-| A stop leaves saved segments, and a power loss staged bytes for a week. | Recorded in [read-by-position](../read-by-position.md) and the [independent check](../independent-check.md), and not confirmed since. | Reproduce them first. |
+| A stop leaves the saved segments of a large body on the target. | A later run continues from them, so only that run or the version's delete drops them. | Let the reclaimer drop those of a stopped run after a day. |
+
+Staged bytes that stay for a week after a power loss are no leak: they are [deferred deletions](../deferred-deletions.md), which end when space is short.
