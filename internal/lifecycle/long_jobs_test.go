@@ -20,11 +20,11 @@ import (
 const slowRequestDelay = 8 * time.Second
 
 // delayNextRequest calls startJob, and returns once the first request with method has begun to wait for slowRequestDelay.
-// requestCount counts the requests with method.
+// requestCount counts the objects' requests with method.
 func (c *testCluster) delayNextRequest(method string, startJob func()) (requestCount *atomic.Int64) {
 	requestCount = new(atomic.Int64)
 	c.beforeRequest.Store(new(func(request *http.Request) {
-		if request.Method == method && requestCount.Add(1) == 1 {
+		if request.Method == method && !request.URL.Query().Has("versioning") && requestCount.Add(1) == 1 {
 			time.Sleep(slowRequestDelay)
 		}
 	}))

@@ -46,9 +46,10 @@ func (s *Service) deleteOrphanedNullVersions(ctx context.Context, request *catal
 // deleteReplacedNullVersions follows a write with result. If that has replaced the null version, it deletes the older ones likewise.
 func (s *Service) deleteReplacedNullVersions(ctx context.Context, target catalog.Target, result catalog.WriteResult) error {
 	lossEpoch := s.view.GetSettings().GetTombstoneLossEpoch()
-	if lossEpoch == 0 || !result.Null || result.Versioning != clustermap.VersioningSuspended {
+	if lossEpoch == 0 || !result.Null || result.Versioning != clustermap.VersioningSuspended || s.GetFormatVersion() < clustermap.FormatVersion6 {
 		return nil
 	}
+	ctx = catalog.WithOrigin(ctx, &catalog.Origin{EventType: clustermap.EventPut}) // The deletes belong to the write, and have no events.
 	after := result.Sequence
 	if after.Epoch > lossEpoch {
 		after = record.Sequence{Epoch: lossEpoch + 1}

@@ -137,7 +137,9 @@ func (b *requestBody) verifyEnd() error {
 	if actual := b.md5Digest.Sum(b.md5[:0]); b.expectedMD5 != nil && !bytes.Equal(actual, b.expectedMD5) {
 		return errBadDigest
 	}
-	b.connection.request.write.Content ^= binary.BigEndian.Uint64(b.md5[:]) // The heads of different bodies can be equal.
+	if r := b.connection.request; r != nil { // The heads of different bodies can be equal.
+		r.write.Content ^= binary.BigEndian.Uint64(b.md5[:])
+	}
 	if b.checksumDigest != nil {
 		b.checksum.Value = b.checksumDigest.Sum(nil)
 	}

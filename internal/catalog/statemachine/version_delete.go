@@ -31,7 +31,10 @@ func evaluateDelete(k *keyContext, request catalog.DeleteRequest) ([]byte, error
 		return nil, err
 	}
 	result, err := k.deleteVersion(selector, request.BypassGovernance)
-	k.emitDeleteEvent(result, false)
+	// The event of a replaced null version would follow its successor's, with the same ID.
+	if k.origin.EventType != clustermap.EventPut || k.formatVersion < clustermap.FormatVersion6 {
+		k.emitDeleteEvent(result, false)
+	}
 	return result.Encode(), err
 }
 
