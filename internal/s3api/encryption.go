@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"net/http"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/poolstore/poolstore/internal/iam"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/settings"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const (
@@ -69,7 +71,7 @@ func (h *Handler) selectEncryptionKey(r *request) (record.KeyReference, error) {
 	current := h.cluster.GetSettings()
 	key, err := current.SelectKey(choice)
 	if (err != nil || mayMissStart) && !r.areSettingsConfirmed.Load() { // The key may be new.
-		if err := r.access.confirmSettings(r.Context()); err != nil {
+		if err := r.confirmSettingsForWrite(); err != nil {
 			return key, err
 		}
 		current = h.cluster.GetSettings()
@@ -77,6 +79,17 @@ func (h *Handler) selectEncryptionKey(r *request) (record.KeyReference, error) {
 	}
 	r.access.selectedKey = selectedKey{current, choice, key.ID}
 	return key, err
+}
+
+// confirmSettingsForWrite waits as long for a quorum as the write itself would wait for its set.
+func (r *request) confirmSettingsForWrite() error {
+	ctx, cancel := context.WithTimeout(r.Context(), writeSyncTimeout)
+	defer cancel()
+	for {
+		if err := r.access.confirmSettings(ctx); err == nil || wait.Sleep(ctx, syncRetryDelay) != nil {
+			return err
+		}
+	}
 }
 
 // describeKey returns the values of the response headers for key.

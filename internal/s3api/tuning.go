@@ -78,6 +78,8 @@ const (
 	workWaitTimeout = 5 * time.Second
 	// syncTimeout covers an election in the control group.
 	syncTimeout = 5 * time.Second
+	// writeSyncTimeout is how long a catalog client retries. syncRetryDelay separates the attempts within it.
+	writeSyncTimeout, syncRetryDelay = 10 * time.Second, 100 * time.Millisecond
 	// optionalSyncTimeout is the delay of an operation that can also use cached settings.
 	optionalSyncTimeout = time.Second
 	// formFieldsTimeout is short: a form is authenticated by its fields, so anyone can make a node wait for them.

@@ -22,3 +22,6 @@ The start of encryption takes 31 s more if a node is down. A machine that is sus
 **Test.** `TestStaleGatewayWithoutARootKeyStoresNoPlainBodyAfterEncryptionBegins`.
 
 Another model read the change, and found no fault.
+
+**A regression,** found by CI: that confirmation gave up after 5 s, while a write waits 10 s for its set. So the first PUT of an idle node got 503 in an outage that it had outlasted before.
+It now waits 10 s too. `TestSetWithItsParityDownSurvivesARestart` had failed in 299 of 300 runs.
