@@ -18,6 +18,7 @@ import (
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/record"
+	"github.com/poolstore/poolstore/internal/settings"
 )
 
 func requireResponse(c *nodetest.Cluster, expectedStatus int, method, path, body string) string {
@@ -114,6 +115,22 @@ func TestWriteReplacesANullVersionBehindManyOthers(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRetriedWriteReplacesAnOldNullVersionWithoutADeleteEvent(t *testing.T) {
+	nodetest.RunWithoutReclaimer(t, []int{3, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		orphanNullVersion(c)
+		c.RequireApplied(c.NewSettingsRequest(settings.AddTarget{Target: settings.NewTarget("first", "http://receiver.invalid/first")}))
+		requireResponse(c, http.StatusOK, http.MethodPut, "/masters?notification", "<NotificationConfiguration><QueueConfiguration><Queue>"+
+			clustermap.FormatTargetARN("us-east-1", "first")+"</Queue><Event>s3:ObjectCreated:*</Event><Event>s3:ObjectRemoved:*</Event>"+
+			"</QueueConfiguration></NotificationConfiguration>")
+		response := c.GetGateway().SendS3Request(http.MethodPut, "/masters/key", []byte("replacement"),
+			"Amz-Sdk-Invocation-Id", "0b5c3a1e-7d64-4f0a-9c55-2f1d8e6b7a90", "Amz-Sdk-Request", "attempt=2; max=3")
+		require.Equal(t, http.StatusOK, response.Code, response.Body.String())
+		require.Equal(t, 1, countNullVersions(c))
+		time.Sleep(10 * time.Second)
+		require.Len(t, c.Webhooks.ListMessages("/first"), 1)
+	})
 }
 
 // damageShards flips bits at the start of an extent's shards on servers.

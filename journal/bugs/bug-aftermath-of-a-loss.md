@@ -24,7 +24,7 @@ Letting `--force` replace a dead node was not taken: it would also give up bodie
 A write in a suspended bucket then reads the key's versions from before the loss. With `catalog-dir`, DeleteBucket takes one expedited block of the archives, and gets 503 while one fails.
 It waits before it locks the settings, so the purge still covers a version that is written and deleted between that wait and the freeze, and a suspended archive. The test of the purge now suspends it.
 
-A model that read the search after a write found that its delete sent an event for the ID `null` after that of the new version. It now sends none, which needs format version 6.
+A model that read the search after a write found that its delete sent an event for the ID `null` after that of the new version. It now sends none, which needs format version 6 (`TestRetriedWriteReplacesAnOldNullVersionWithoutADeleteEvent`).
 
 Another model read the change. It found that an intact extent with one emptied drive and m absent ones could count as unrecoverable, so the drives' listings must now confirm that its end was never written. It also asked for the warning before `release-hold control`.
 
