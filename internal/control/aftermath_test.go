@@ -100,9 +100,9 @@ func TestWriteReplacesANullVersionBehindManyOthers(t *testing.T) {
 		"multipart": func(c *nodetest.Cluster) {
 			_, rest, _ := strings.Cut(requireResponse(c, http.StatusOK, http.MethodPost, path+"?uploads", ""), "<UploadId>")
 			uploadID, _, _ := strings.Cut(rest, "<")
-			part := c.GetGateway().SendS3Request(http.MethodPut, path+"?partNumber=1&uploadId="+uploadID, []byte("replacement"))
+			requireResponse(c, http.StatusOK, http.MethodPut, path+"?partNumber=1&uploadId="+uploadID, "replacement")
 			requireResponse(c, http.StatusOK, http.MethodPost, path+"?uploadId="+uploadID,
-				"<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>"+part.Header()["ETag"][0]+"</ETag></Part></CompleteMultipartUpload>")
+				fmt.Sprintf("<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>%x</ETag></Part></CompleteMultipartUpload>", md5.Sum([]byte("replacement"))))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
