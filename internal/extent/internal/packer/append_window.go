@@ -24,7 +24,7 @@ const (
 type appendWindow struct {
 	mutex     sync.Mutex
 	usedBytes int64
-	// isSuspended admits nothing, while the Packer is so far behind with its stripes that short bodies would soon wait.
+	// isSuspended admits nothing, while so many stripes are unwritten that short bodies would soon wait.
 	isSuspended bool
 	waiters     []*windowWaiter // by waitStart
 	// recentBytes is the sum of the acknowledged bytes at recentTime, each decayed with the time constant windowTime.

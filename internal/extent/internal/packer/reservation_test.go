@@ -1,6 +1,7 @@
 package packer_test
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -144,5 +145,40 @@ func TestBodyIsRefusedAtItsDeadlineIfMembersStayFull(t *testing.T) {
 		require.ErrorIs(t, err, base.ErrStagingFull)
 		require.Less(t, time.Since(body.StartDeadline).Abs(), time.Second)
 		requireEmptyWindows(c, packers)
+	})
+}
+
+// A full journal refuses pieces, and their bodies then get SlowDown after 5 s.
+func TestLongBodiesWaitAtTheGatewayBeforeTheJournalsAreFull(t *testing.T) {
+	extenttest.SkipIfShort(t)
+	extenttest.RunStagedCluster(t, 2, 1, func(t *testing.T, c *extenttest.Cluster) {
+		const group, capacity, bodyBytes, stallTime = 1, 32 << 20, 2 << 20, 9 * time.Second
+		for _, ssd := range c.Ssds {
+			ssd.SetCapacity(8 * capacity) // Staging takes an eighth.
+		}
+		packers := c.StartMemberPackers()
+		time.Sleep(time.Minute) // The SSDs' usage is cached, and a body waits longer after a start.
+		resumeTime := time.Now().Add(stallTime)
+		c.SetFaultHooks(func(operation drivetest.Operation, _ string) error {
+			if operation == drivetest.OperationSync {
+				time.Sleep(time.Until(resumeTime))
+			}
+			return nil
+		})
+		var shortWriter sync.WaitGroup
+		defer shortWriter.Wait()
+		shortWriter.Go(func() {
+			time.Sleep(stallTime - time.Second)
+			startTime := time.Now()
+			assert.NoError(t, c.PackBody(0, 100_000))
+			assert.Zero(t, time.Since(startTime), "simulated time of a short body")
+		})
+		for index := range 2*capacity/bodyBytes + 8 {
+			c.PackAtMember(group, bodyBytes+index) // Bodies of equal size would wait for each other.
+			time.Sleep(10 * time.Millisecond)
+		}
+		require.False(t, time.Now().Before(resumeTime), "the bodies must exceed the journals' capacity")
+		requireEmptyWindows(c, packers)
+		c.RequireBodies(c.Reader)
 	})
 }

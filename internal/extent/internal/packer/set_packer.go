@@ -53,6 +53,8 @@ type setPacker struct {
 	unwrittenBytes int64 // in extents, and not yet in stripes
 	sealedCount    int   // of the retired extents that have lost slots and are not closed yet
 	watchTime      time.Time
+	// drainCreditBytes is half of what this packer has written while a journal is half full, less what it has taken meanwhile.
+	drainCreditBytes int64
 	// isWaitingForSpace holds the pending requests back until stripes are synced, or for one MaintenanceInterval.
 	isWaitingForSpace bool
 	// stagingCount is the number of spans whose pieces are being sent, and stagingWindow its limit, or 0 for none.
@@ -136,8 +138,8 @@ func (p *setPacker) run() {
 		case batchDue == nil:
 			batchDue = time.After(delay)
 		}
-		if !p.policy.isSmall { // The bodies that the window has admitted still fit.
-			p.set.appendWindow.setSuspended(p.hasBacklog(maxBacklogBytes - maxSetPendingBytes))
+		if !p.policy.isSmall {
+			p.updateAppendWindow()
 		}
 	}
 }
@@ -175,6 +177,17 @@ func (p *setPacker) startTask(task func() (finish func())) {
 func (p *setPacker) isBlocked() bool {
 	isWindowFull := p.stagingWindow > 0 && p.stagingCount >= p.stagingWindow
 	return (p.hasBacklog(maxBacklogBytes) || p.isWaitingForSpace || isWindowFull) && !base.IsDone(p.closing)
+}
+
+// updateAppendWindow keeps long bodies at their gateways, oldest first, while the admitted and the short ones still fit.
+// A full journal would refuse them in no order, and each refusal ends an extent. Only this packer's own writes
+// of stripes count, so the tails that await repair cannot prolong the wait.
+func (p *setPacker) updateAppendWindow() {
+	isDraining := len(p.flushes) > 0 && p.set.GetJournalFill() != protocol.JournalHasSpace
+	if !isDraining {
+		p.drainCreditBytes = 0
+	}
+	p.set.appendWindow.setSuspended(p.hasBacklog(maxBacklogBytes-maxSetPendingBytes) || isDraining && p.drainCreditBytes <= 0)
 }
 
 func (p *setPacker) hasBacklog(limit int64) bool {

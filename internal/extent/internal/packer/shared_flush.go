@@ -134,6 +134,7 @@ func (e *sharedExtent) finishFlush(planned stripeWrite, err error) {
 		return
 	}
 	e.packer.unwrittenBytes -= planned.end - e.written
+	e.packer.drainCreditBytes += (planned.end - e.written) / 2
 	e.written, e.isComplete = planned.end, planned.flags&protocol.WriteFinal != 0
 	e.writeTime = time.Now()
 	e.TailStart.Store(e.written)
