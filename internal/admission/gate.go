@@ -37,7 +37,7 @@ const (
 	initialRateFactor = 1.5
 	// maxBurst is the longest idle time that a Gate makes up for. It covers the lateness of a timer on a machine with spare cores.
 	maxBurst = 2 * time.Millisecond
-	// Pieces that have waited for maxWait get every second turn whatever their class, so that no connection seems dead.
+	// Pieces that have waited for maxWait get every second turn whatever their class, so that no request times out for its class.
 	maxWait = time.Second
 )
 
@@ -158,6 +158,12 @@ func (g *Gate) Wait(ctx context.Context, cost float64) error {
 		g.waiters = slices.DeleteFunc(g.waiters, func(other *waiter) bool { return other == w })
 		return context.Cause(ctx)
 	}
+}
+
+// Enqueue is Wait for a caller that IsLimited, and has other duties meanwhile. The channel is closed when the piece may start.
+// The piece cannot be withdrawn.
+func (g *Gate) Enqueue(class Class, cost float64) <-chan struct{} {
+	return g.addWaiter(class, cost).admitted
 }
 
 func (g *Gate) addWaiter(class Class, cost float64) *waiter {

@@ -20,6 +20,10 @@ const (
 	maxPieceBytes = 16 * chunkBytes
 	// minCreditBytes lets some dozens of small messages share one wait for the gate.
 	minCreditBytes = 4 << 10
+	// A connection transfers trickleBytes in each trickleInterval for which it waits, because the queue of a slow link's gate
+	// can be longer than maxUnansweredTicks. A request and its keepalive pass four gates.
+	trickleInterval = monitorInterval / 2
+	trickleBytes    = 256
 	// scanPieceBytes is the unit of the gates that follow the probes' delay: a millisecond of a 1 Gbit/s link.
 	scanPieceBytes = 96 << 10
 	// probeInterval gives the gate five samples for each of its steps.
@@ -106,16 +110,38 @@ func (l *Link) initialize(transport *Transport, config LinkConfig) {
 	}
 }
 
-// admitPiece returns when a background connection may transfer its next piece, of byteCount, in the direction of gate.
-func (l *Link) admitPiece(ctx context.Context, gate *admission.Gate, byteCount int) error {
-	if l.IsLimited(admission.GetClass(ctx)) {
+// linkCredit is what a background connection may still transfer in one direction.
+type linkCredit struct {
+	byteCount int // negative after a trickle
+	// admitted is nil unless a piece of queuedBytes waits in the gate.
+	admitted    <-chan struct{}
+	queuedBytes int
+}
+
+// awaitPiece adds a piece of pieceBytes to credit when gate admits it. After trickleInterval it returns false instead,
+// and the piece stays queued for the next call. The caller then transfers trickleBytes.
+func (l *Link) awaitPiece(ctx context.Context, gate *admission.Gate, credit *linkCredit, pieceBytes int) (isAdmitted bool, err error) {
+	if credit.admitted == nil {
+		class := admission.GetClass(ctx)
+		if !l.IsLimited(class) {
+			gate.RecordUngatedTime(l.pieceTime * time.Duration(pieceBytes) / time.Duration(l.pieceBytes))
+			credit.byteCount += pieceBytes
+			return true, context.Cause(ctx)
+		}
 		if l.pieceTime == 0 {
 			l.scheduleProbe()
 		}
-		return gate.Wait(ctx, float64(byteCount))
+		credit.admitted, credit.queuedBytes = gate.Enqueue(class, float64(pieceBytes)), pieceBytes
 	}
-	gate.RecordUngatedTime(l.pieceTime * time.Duration(byteCount) / time.Duration(l.pieceBytes))
-	return context.Cause(ctx)
+	select {
+	case <-credit.admitted:
+		credit.byteCount, credit.admitted = credit.byteCount+credit.queuedBytes, nil
+		return true, nil
+	case <-time.After(trickleInterval):
+		return false, nil
+	case <-ctx.Done():
+		return false, context.Cause(ctx)
+	}
 }
 
 // AdmitRequest returns when work in the class of ctx may ask node for a reply of replyBytes.

@@ -1,11 +1,14 @@
 package rpc_test
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -136,4 +139,55 @@ func TestIdleConnectionsKeepNoCreditForABurst(t *testing.T) {
 			require.NoError(t, calls.Wait())
 		}
 	})
+}
+
+// 48 pieces of 96 KiB take 9 s at this budget, and a connection that is silent for 5 s counts as dead.
+func TestConnectionsThatShareASlowLinkStayOpen(t *testing.T) {
+	const peerCount, bytesPerSecond, transferBytes = 48, 1e6, 300_000
+	for _, isCaller := range []bool{true, false} {
+		for _, isUpload := range []bool{true, false} {
+			t.Run(fmt.Sprintf("caller=%v/upload=%v", isCaller, isUpload), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					cluster := rpctest.NewCluster(t, peerCount+1)
+					cluster.SetConditions(rpctest.Conditions{DeliversPartialFrames: true})
+					cluster.Link.BytesPerSecond = bytesPerSecond
+					slow, ctx := cluster.RestartNode(1), admission.WithClass(t.Context(), admission.ClassMove)
+					request, reply := make([]byte, transferBytes), []byte{}
+					for index := range request {
+						request[index] = byte(index % 251)
+					}
+					if !isUpload {
+						request, reply = reply, request
+					}
+					for _, transport := range cluster.Transports {
+						transport.Handle(testMethod, func(_ context.Context, _ clustermap.NodeID, received []byte) ([]byte, error) {
+							assert.True(t, bytes.Equal(request, received))
+							return reply, nil
+						})
+					}
+					go func() {
+						for slow.GetLink().RecordClient(); wait.Sleep(t.Context(), time.Second) == nil; {
+							slow.GetLink().RecordClient()
+						}
+					}()
+					synctest.Wait()
+					var calls errgroup.Group
+					startTime := time.Now()
+					for _, peer := range cluster.Transports[1:] {
+						caller, callee := slow, peer
+						if !isCaller {
+							caller, callee = peer, slow
+						}
+						calls.Go(func() error {
+							received, err := caller.Call(ctx, callee.GetNodeID(), rpc.ClassBulk, testMethod, request)
+							assert.True(t, err != nil || bytes.Equal(reply, received))
+							return err
+						})
+					}
+					require.NoError(t, calls.Wait())
+					require.Less(t, peerCount*transferBytes/time.Since(startTime).Seconds(), 1.05*bytesPerSecond/2, "the budget still applies")
+				})
+			})
+		}
+	}
 }

@@ -40,7 +40,7 @@ type stream struct {
 	isBackground  bool
 	segments      segmentSample // belongs to the monitor
 	// The read loop and the write loop each hold the rest of the last piece that the link has admitted.
-	readCredit, writeCredit int
+	readCredit, writeCredit linkCredit
 	unwrittenBytes          int // of the write loop's batch
 
 	mutex       sync.Mutex
@@ -264,40 +264,59 @@ func (s *stream) writeBatch(chunks chunkList, borrowed *borrowedFrame) (err erro
 
 // writeChunk ends a piece of a background connection when its credit is spent, and waits for the next.
 func (s *stream) writeChunk(chunk []byte) error {
-	if s.isBackground && s.writeCredit < len(chunk) {
+	for s.isBackground && s.writeCredit.byteCount < len(chunk) {
 		if secure, isSecure := s.conn.(*secureConn); isSecure && s.link.IsLimited(admission.GetClass(s.ctx)) {
 			if err := secure.socket.flushBatch(); err != nil {
 				return err
 			}
 		}
 		// A last piece is short. Otherwise idle connections would keep credit, and all spend it at once on the next stripe.
-		pieceBytes := min(s.link.pieceBytes, max(s.unwrittenBytes-s.writeCredit, minCreditBytes))
-		if err := s.link.admitPiece(s.ctx, s.link.sendGate, pieceBytes); err != nil {
+		pieceBytes := min(s.link.pieceBytes, max(s.unwrittenBytes-s.writeCredit.byteCount, minCreditBytes))
+		isAdmitted, err := s.link.awaitPiece(s.ctx, s.link.sendGate, &s.writeCredit, pieceBytes)
+		if err != nil {
 			return err
 		}
-		s.writeCredit += pieceBytes
+		if !isAdmitted {
+			if len(chunk) <= trickleBytes {
+				break
+			}
+			if err := s.writeBytes(chunk[:trickleBytes]); err != nil {
+				return err
+			}
+			chunk = chunk[trickleBytes:]
+		}
 	}
+	return s.writeBytes(chunk)
+}
+
+func (s *stream) writeBytes(data []byte) error {
 	if s.isBackground {
-		s.writeCredit, s.unwrittenBytes = s.writeCredit-len(chunk), s.unwrittenBytes-len(chunk)
-		s.metrics.backgroundSentBytes.Add(float64(len(chunk)))
+		s.writeCredit.byteCount -= len(data)
+		s.unwrittenBytes -= len(data)
+		s.metrics.backgroundSentBytes.Add(float64(len(data)))
 	}
-	_, err := s.conn.Write(chunk)
+	_, err := s.conn.Write(data)
 	return err
 }
 
 // Read records progress, so that a large frame on a slow link counts as activity.
 func (s *stream) Read(destination []byte) (int, error) {
-	for ; s.isBackground && s.readCredit <= 0; s.readCredit += s.link.pieceBytes {
-		if err := s.link.admitPiece(s.ctx, s.link.receiveGate, s.link.pieceBytes); err != nil {
-			return 0, err
-		}
-	}
 	if s.isBackground {
 		destination = destination[:min(len(destination), s.link.pieceBytes)]
 	}
+	for s.isBackground && s.readCredit.byteCount <= 0 {
+		isAdmitted, err := s.link.awaitPiece(s.ctx, s.link.receiveGate, &s.readCredit, s.link.pieceBytes)
+		if err != nil {
+			return 0, err
+		}
+		if !isAdmitted {
+			destination = destination[:min(len(destination), trickleBytes)]
+			break
+		}
+	}
 	count, err := s.conn.Read(destination)
 	if s.isBackground {
-		s.readCredit -= count
+		s.readCredit.byteCount -= count
 		s.metrics.backgroundReceivedBytes.Add(float64(count))
 	}
 	if count > 0 {

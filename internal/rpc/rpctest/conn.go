@@ -90,6 +90,10 @@ func (c *conn) Write(data []byte) (int, error) {
 		return 0, syscall.EPIPE
 	}
 	p.network.sentBytes[p.link.from] += int64(len(data))
+	if p.network.conditions.DeliversPartialFrames {
+		p.queueFrame(frame.Keepalive, slices.Clone(data)) // That kind is never duplicated.
+		return len(data), nil
+	}
 	p.partial = append(p.partial, data...)
 	for len(p.partial) >= frame.HeaderBytes {
 		header := frame.DecodeHeader(p.partial)
