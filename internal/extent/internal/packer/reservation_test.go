@@ -1,6 +1,7 @@
 package packer_test
 
 import (
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -180,5 +181,37 @@ func TestLongBodiesWaitAtTheGatewayBeforeTheJournalsAreFull(t *testing.T) {
 		require.False(t, time.Now().Before(resumeTime), "the bodies must exceed the journals' capacity")
 		requireEmptyWindows(c, packers)
 		c.RequireBodies(c.Reader)
+	})
+}
+
+func TestLongBodiesDoNotWaitForStripesWhileAMemberIsDown(t *testing.T) {
+	extenttest.RunStagedCluster(t, 4, 2, func(t *testing.T, c *extenttest.Cluster) {
+		const group, pausedMember, capacity, bodyBytes = 1, 5, 8 << 20, 2 << 20
+		for _, ssd := range c.Ssds {
+			ssd.SetCapacity(8 * capacity) // Staging takes an eighth.
+		}
+		c.StartMemberPackers()
+		time.Sleep(5 * time.Second) // The SSDs' usage is cached.
+		unblock := make(chan struct{})
+		defer close(unblock)
+		c.SetFaultHooks(func(operation drivetest.Operation, _ string) error {
+			if operation == drivetest.OperationSync {
+				<-unblock
+			}
+			return nil
+		})
+		size := bodyBytes
+		isPackedByFirstMember := func() bool {
+			size++ // Bodies of equal size would wait for each other.
+			requests := c.RecordRequests(func() { c.PackAtMember(group, size) })
+			return slices.Contains(requests[protocol.MethodAppendBody], extenttest.GetAddress(group))
+		}
+		for isPackedByFirstMember() {
+			time.Sleep(10 * time.Millisecond)
+		}
+		c.Pause(extenttest.GetAddress(pausedMember))
+		defer c.Resume(extenttest.GetAddress(pausedMember))
+		time.Sleep(4 * time.Second) // The write of stripes gives up only after 5 s.
+		require.True(t, isPackedByFirstMember())
 	})
 }

@@ -102,7 +102,7 @@ func (p *setPacker) run() {
 	p.adoptMap(view.GetMap())
 	var maintenance, batchDue <-chan time.Time
 	for closing != nil || p.taskCount > 0 {
-		if maintenance == nil && len(p.open)+len(p.pending)+len(p.deferred) > 0 {
+		if maintenance == nil && len(p.open)+len(p.pending)+len(p.deferred)+len(p.flushes) > 0 {
 			maintenance = time.After(MaintenanceInterval)
 		}
 		select {
@@ -181,9 +181,9 @@ func (p *setPacker) isBlocked() bool {
 
 // updateAppendWindow keeps long bodies at their gateways, oldest first, while the admitted and the short ones still fit.
 // A full journal would refuse them in no order, and each refusal ends an extent. Only this packer's own writes
-// of stripes count, so the tails that await repair cannot prolong the wait.
+// of stripes count, and only while every member is up, so neither repair nor a lost member prolongs the wait.
 func (p *setPacker) updateAppendWindow() {
-	isDraining := len(p.flushes) > 0 && p.set.GetJournalFill() != protocol.JournalHasSpace
+	isDraining := len(p.flushes) > 0 && p.set.GetJournalFill() != protocol.JournalHasSpace && p.set.CountDownMembers() == 0
 	if !isDraining {
 		p.drainCreditBytes = 0
 	}
