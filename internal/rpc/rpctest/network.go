@@ -18,6 +18,7 @@ import (
 type Conditions struct {
 	// DeliversPartialFrames passes each write on by itself, as TCP does. Set it before the first connection. Observers then see no request.
 	DeliversPartialFrames bool
+
 	Delay  time.Duration
 	Jitter time.Duration // a uniformly random extra delay
 	// Retransmissions is the share of frames that a connection counts as sent twice. They are not delayed.

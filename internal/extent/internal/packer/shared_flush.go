@@ -134,7 +134,6 @@ func (e *sharedExtent) finishFlush(planned stripeWrite, err error) {
 		return
 	}
 	e.packer.unwrittenBytes -= planned.end - e.written
-	e.packer.drainCreditBytes += (planned.end - e.written) / 2
 	e.written, e.isComplete = planned.end, planned.flags&protocol.WriteFinal != 0
 	e.writeTime = time.Now()
 	e.TailStart.Store(e.written)
@@ -142,6 +141,7 @@ func (e *sharedExtent) finishFlush(planned stripeWrite, err error) {
 	e.cellStripes = slices.DeleteFunc(e.cellStripes, func(offset int64) bool { return offset < e.written })
 	if planned.flags&protocol.WriteSync != 0 && planned.end > e.flushed {
 		e.releaseTails(e.flushed, planned.end)
+		e.packer.drainCreditBytes += (planned.end - e.flushed) / 2
 		e.flushed = planned.end
 		e.Tail.DiscardBelow(e.flushed)
 		e.packer.isWaitingForSpace = false
