@@ -15,6 +15,7 @@ of writing; [docs/](../docs) describes the current product.
 | [where-the-time-goes](where-the-time-goes.md) | The main job on 80 machines beside its limits: what machines do and wait for |
 | [moves-at-the-limits](moves-at-the-limits.md) | The same with format version 6, up to 300 million versions on 1,000 nodes |
 | [least-busy-shards](least-busy-shards.md) | Reading any k shards, and a model of 80 machines on one |
+| [redundant-calls](redundant-calls.md) | Hedges and wider quorums do not hide a move from clients on starved machines |
 | [link-pieces](link-pieces.md) | Why a move delays clients on virtual machines; pieces, late timers and slow nodes |
 | [write-cache-drift](write-cache-drift.md) | A hard disk that alternated between reads and cached writes |
 | [loaded-hard-disks](loaded-hard-disks.md) | What limits a decommission on emulated hard disks: streams, both ends of a move, and shared cores |

@@ -52,3 +52,20 @@ Another model read the change, and found two faults. Urgent repair may exceed th
 a wait in the disks' queues, which already stagger the replies. So reads from queued hard disks are not spaced, and no reply counts as more than eight pieces.
 
 The reads of a repair's windows still start together.
+
+## On 32 servers
+
+One pool drained into another under 2,500 requests a second. The variants alternated every 5 s, and the run was not audited. Commit 46772891 has the switches.
+
+| Variant | PUT p99, ms: all periods, the median one | MB/s | The machines' cores |
+|---|---|---|---|
+| Nearly paused | 28, 25 | 26 | 18.3 |
+| Before this entry, [work-costs](work-costs.md) and [cheaper-bytes](cheaper-bytes.md) | 47, 31 | 484 | 28.7 |
+| With all three | 36, 33 | 488 | 27.5 |
+| The same without the spacing, and with the idle credit | 31, 30 | 478 | 27.9 |
+| All three, with pieces of 512 KiB | 34, 32 | 435 | 26.1 |
+| 1 MiB | 45, 30 | 443 | 25.6 |
+| 1 MiB, and 1.2 times the budget | 35, 36 | 508 | 27.0 |
+
+**No variant shows a gain in latency on these machines.** The three entries together save about a tenth of the move's CPU time. The spacing stays for real links, where the probe's p99 fell from 50 to 4 ms.
+Pieces of 1 MiB save another tenth for each byte, but a client would wait 8 ms behind one on a link of 1 Gbit/s. [redundant-calls](redundant-calls.md) tried the clients' side.
