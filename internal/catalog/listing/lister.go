@@ -160,6 +160,9 @@ type listCall struct {
 	reservedBytes    int64
 	// endsBetweenKeys is set for a search whose caller can continue only at a key.
 	endsBetweenKeys bool
+	// readsWholeKeys starts no round inside a history. That would miss a new version above its start,
+	// and could find the one that this has replaced deleted. A history that fits no round is returned as an item.
+	readsWholeKeys bool
 }
 
 func (l *listCall) findStart(ctx context.Context) (listPosition, error) {
@@ -261,12 +264,18 @@ func (l *listCall) collectItems(
 		if items = merger.items; len(items) == itemCount || resume != nil || end == nil && len(merger.rows) == 0 {
 			return items, resume, nil
 		}
+		splitsKey := l.readsWholeKeys && end != nil && !end.after.IsZero()
+		if splitsKey && end.key == query.start.key {
+			return append(items, catalog.ListEntry{Key: end.key}), nil, nil
+		}
 		if query.growth = min(query.growth*pageGrowth, maxSetPageRows); merger.isPassingDeletedKeys() {
 			next, isFound, err := l.skipDeletedKeys(ctx, getPositionAfterKey(rows[len(rows)-len(merger.rows)-1].key))
 			if !isFound {
 				return items, next, err
 			}
 			query.start = *next
+		} else if splitsKey {
+			query.start, pages = listPosition{key: end.key}, listPages{lister: l.lister, call: l}
 		} else if commonPrefix := l.getCommonPrefix(end.key); commonPrefix != "" && len(rows) > 0 &&
 			strings.HasPrefix(rows[len(rows)-1].key, commonPrefix) {
 			// A prefix with a row is decided as a whole, even if another set's page ends inside it.
@@ -287,11 +296,11 @@ func (l *listCall) canEndAt(position *listPosition) bool {
 		(position.after.IsZero() || !l.endsBetweenKeys && l.getCommonPrefix(position.key) == "")
 }
 
-// skipDeletedKeys returns the first key from start that has a version or a marker. A listing of versions finds it without
+// skipDeletedKeys returns the first key from start that may have a version or a marker. A listing of versions finds it without
 // a read for each key. Unless isFound, next is where the deadline has ended the search, or nil if there is no such key.
 func (l *listCall) skipDeletedKeys(ctx context.Context, start listPosition) (next *listPosition, isFound bool, err error) {
 	search := *l
-	search.Mode, search.endsBetweenKeys = catalog.ListVersions, true
+	search.Mode, search.endsBetweenKeys, search.readsWholeKeys = catalog.ListVersions, true, true
 	items, resume, err := search.collectItems(ctx, start, 1)
 	l.reservedBytes = search.reservedBytes
 	if len(items) > 0 {
