@@ -5,9 +5,6 @@ Models that tested real processes left these. Each comes from reading unless it 
 | Place | What may happen |
 |---|---|
 | `status`, `ready` | A node whose clock is wrong answers 403, and neither checks clocks. |
-| `s3api/object_restore.go` | A restore that never fits stays `ongoing`, answers 409, and cannot be cancelled. |
-| `replication/key_transfer.go` | Reads from a stalled tier hold the node's budgets, which all buckets share. |
-| Quotas (seen twice) | A false `QuotaExceeded` follows a second `decommission start`, for under 1 s where it was timed. |
 | `models/recovery` | The search of a change from five voters to four was stopped at 10 GB. That from four to five is safe. |
 
 These have a verdict from a model that read the code again:
@@ -19,6 +16,9 @@ These have a verdict from a model that read the code again:
 | `abandon-root-key` does not require one new key on all nodes. | It does for those that answer: `checkSameRootKey` precedes it. |
 | A reorder at the replica drops an acknowledged restore. | No loss. The version is stored again with a local body, and a GET also reads a tiered one. |
 | A quarantine keeps an earlier copy without its later locks. | No loss. Only the new primary can have set those, and nothing but an operator deletes from a quarantine. |
+| A restore that never fits stays `ongoing`, and cannot be cancelled. | True, and no wrong answer. It is retried until there is room, a GET reads the tier meanwhile, and S3 has no request that cancels one. |
+| A false `QuotaExceeded` follows a second `decommission start`. | Reproduced, in any move. [Open](../bugs/bug-quota-counts-a-moving-version-twice.md). |
+| Reads from a stalled tier hold the replication budgets that all buckets share. | Fixed: `bodyBudget` gives tiered bodies half of each. |
 | `staging drain` skips unrecoverable extents, which may have readable staged bodies. | A loss. [Fixed](../bugs/bug-drain-skips-an-unrecoverable-extent.md). |
 | One refusal admits all late writes of equal length and equal checksum headers. | A loss. [Fixed](../bugs/bug-refusal-admits-another-body.md). |
 | A leader whose clock is ahead makes `set restore` report a recovery point in the future. | [Fixed](../bugs/bug-recovery-point-in-the-future.md). |
