@@ -102,7 +102,7 @@ func TestChecksumElementStaysInTheNamespaceOfItsDocument(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gateway, _ := newStorageGateway(t, Config{})
 		gateway.requireSuccess(t, http.MethodPut, "/videos/key", "body")
-		response := gateway.sendAsAdmin(http.MethodGet, "/videos/key?attributes", "", "X-Amz-Object-Attributes", "Checksum")
-		require.Contains(t, response.Body.String(), "<Checksum><ChecksumCRC64NVME>")
+		response := gateway.sendAsAdmin(http.MethodPut, "/videos/copy", "", "X-Amz-Copy-Source", "/videos/key", "X-Amz-Checksum-Algorithm", "CRC32")
+		require.Contains(t, response.Body.String(), "<ChecksumCRC32>")
 	})
 }
