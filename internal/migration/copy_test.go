@@ -67,35 +67,14 @@ func TestStreamsStartOnlyWhileAHardDiskHasAShortQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		waitingCount, isHardDisk := 0, true
 		queue := &sourceQueue{countWaitingRuns: func() (int, bool) { return waitingCount, isHardDisk }}
-		require.True(t, queue.tryStartStream(2, 1, 1))
-		require.False(t, queue.tryStartStream(2, 1, 1), "the reads of the last stream have not arrived")
+		require.True(t, queue.tryStartStream(false))
+		require.False(t, queue.tryStartStream(false), "the reads of the last stream have not arrived")
 		time.Sleep(streamStartInterval)
 		waitingCount = maxWaitingRuns
-		require.False(t, queue.tryStartStream(2, 1, 1))
-		require.True(t, queue.tryStartStream(2, 0, 1))
+		require.False(t, queue.tryStartStream(false))
+		require.True(t, queue.tryStartStream(true))
 		isHardDisk = false
-		require.True(t, queue.tryStartStream(2, 1, 1))
-	})
-}
-
-func TestHardDiskSourceStartsStreamsInProportionToTheRemainingWork(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		queue := &sourceQueue{countWaitingRuns: func() (int, bool) { return 0, true }}
-		shares, streamCounts := []float64{0.25, 0.75}, []int{0, 0}
-		askForStreams := func(duration time.Duration, flows ...int) {
-			for range duration / admissionInterval {
-				for _, flow := range flows { // The first would win every time.
-					for queue.tryStartStream(clustermap.SetID(flow), streamCounts[flow], shares[flow]) {
-						streamCounts[flow]++
-					}
-				}
-				time.Sleep(admissionInterval)
-			}
-		}
-		askForStreams(20*streamStartInterval, 0, 1)
-		require.Equal(t, []int{5, 16}, streamCounts)
-		askForStreams(10*streamStartInterval, 0)
-		require.GreaterOrEqual(t, streamCounts[0], 5+8, "a flow that has stopped asking delays no other")
+		require.True(t, queue.tryStartStream(false))
 	})
 }
 

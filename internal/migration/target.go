@@ -174,7 +174,7 @@ func (w *walk) tryAdmit(next *task) bool {
 		w.limiter.EstimateDuration(t.inFlight) >= durationLimit {
 		return false
 	}
-	if next.isStream && !w.sourceQueue.tryStartStream(t.id, queue.taskCount, t.sourceShare) {
+	if next.isStream && !w.sourceQueue.tryStartStream(queue.taskCount == 0) {
 		return false
 	}
 	queue.taskCount++
