@@ -249,7 +249,7 @@ func (w *walk) sendRequest(a *attempt, b *batch, extension batchExtension, bodie
 	header := b.appendHeader(extension.appendPrefix(nil, a.id))
 	var result batchResult
 	err := w.callWorker(a, func(node clustermap.NodeID) error {
-		reply, err := w.callStream(a, node, listStreamRanges(a, b, segments), methodMoveBatch, header, b.encoded)
+		reply, err := w.callStream(a, node, describeReadRange(a, b, segments), methodMoveBatch, header, b.encoded)
 		if err == nil {
 			result, err = extension.decodeResult(reply)
 		}

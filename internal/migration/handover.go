@@ -2,10 +2,12 @@ package migration
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/rpc"
@@ -13,8 +15,8 @@ import (
 )
 
 // A leader that loses its leadership lets its streams of large bodies finish, since each may have copied for half
-// a minute. Its successor asks the voters which extents those streams read, and leaves these extents for last.
-// That affects only the rate: any step may be run by two workers at once. See journal/walk-handover.md.
+// a minute. Its successor asks the voters for those streams, counts them against its own limits, and leaves their bytes
+// for last. That affects only the rate: any step may be run by two workers at once. See journal/walk-handover.md.
 const (
 	// handoverTimeout covers a batch on a link of 1 Gbit/s, which it shares with the successor's streams.
 	handoverTimeout = 2 * time.Minute
@@ -23,22 +25,65 @@ const (
 	handoverPollInterval = 250 * time.Millisecond
 )
 
-// streamCall is a call of a worker that may outlive its walk.
-type streamCall struct {
-	*task
-	sourceExtents []record.ExtentID
+// streamInput is what a stream reads: the bodies of Slots within Spans. An extent can interleave several slot groups.
+type streamInput struct {
+	Slots clustermap.SlotRange `json:"Slots"`
+	// Spans has one range for each extent, from the stream's first byte there to its last.
+	Spans record.Location `json:"Spans"`
 }
 
-// callStream is Transport.Call for a worker that copies ranges. It returns when a ends. If that is because the
-// leadership has ended, and ranges is not empty, the worker continues for up to handoverTimeout.
-func (w *walk) callStream(a *attempt, node clustermap.NodeID, ranges record.Location, method rpc.Method, request ...[]byte) ([]byte, error) {
-	if len(ranges) == 0 || a.ctx.Err() != nil {
+// streamCall is a call of a worker that may outlive its walk.
+type streamCall struct {
+	*attempt
+	worker clustermap.NodeID
+	input  streamInput
+}
+
+// streamReport describes a streamCall to a later leader.
+type streamReport struct {
+	Input  streamInput       `json:"Input"`
+	Target clustermap.SetID  `json:"Target"`
+	Worker clustermap.NodeID `json:"Worker"`
+	Bytes  int64             `json:"Bytes"`
+	// IsCopying is false once the stream only imports and removes its records.
+	IsCopying bool `json:"IsCopying"`
+}
+
+// busySpans has, by extent, what the streams of former leaders read.
+type busySpans map[record.ExtentID][]busySpan
+
+type busySpan struct {
+	record.Range
+	slots clustermap.SlotRange
+}
+
+func collectBusySpans(streams []streamReport) busySpans {
+	spans := busySpans{}
+	for _, stream := range streams {
+		for _, span := range stream.Input.Spans {
+			spans[span.Extent] = append(spans[span.Extent], busySpan{span, stream.Input.Slots})
+		}
+	}
+	return spans
+}
+
+// containsReference reports whether a stream reads the first byte of r, whose slot group has groupSlots.
+func (s busySpans) containsReference(r reference, groupSlots int) bool {
+	return slices.ContainsFunc(s[r.Extent], func(span busySpan) bool {
+		return span.Offset <= r.Offset && r.Offset < span.End() && r.group <= span.slots.Last && int(span.slots.First) < int(r.group)+groupSlots
+	})
+}
+
+// callStream is Transport.Call for a worker that copies input. It returns when a ends. If that is because the
+// leadership has ended, and input is not empty, the worker continues for up to handoverTimeout.
+func (w *walk) callStream(a *attempt, node clustermap.NodeID, input streamInput, method rpc.Method, request ...[]byte) ([]byte, error) {
+	if len(input.Spans) == 0 || a.ctx.Err() != nil {
 		return w.config.Transport.Call(a.ctx, node, rpc.ClassBulk, method, request...)
 	}
 	var reply []byte
 	var err error
 	ctx, cancel := context.WithCancel(context.WithoutCancel(a.ctx))
-	w.streams.Store(a.id, streamCall{a.task, listExtents(ranges)})
+	w.streams.Store(a.id, streamCall{a, node, input})
 	go func() {
 		defer cancel()
 		defer w.streams.Delete(a.id)
@@ -63,76 +108,116 @@ func (s *Service) mayOutliveWalk(t *task) bool {
 	return !s.gate.isPaused() && !s.config.IsRunEnding(t.Run) && s.config.View.GetSettings().GetMigration().Throttle.BytesPerSecond == 0
 }
 
-// listStreamExtents returns the extents of source that the streams of this node's walks are reading.
-func (s *Service) listStreamExtents(source clustermap.SetID) (extents []record.ExtentID) {
+// listStreams returns the streams from source that have outlived a walk of this node, or are about to.
+func (s *Service) listStreams(source clustermap.SetID, current *walk) (streams []streamReport) {
 	for _, value := range s.streams.Range {
-		if call := value.(streamCall); call.Source.Set == source {
-			extents = append(extents, call.sourceExtents...)
+		if call := value.(streamCall); call.task.Source.Set == source && call.walk != current {
+			streams = append(streams, streamReport{call.input, call.task.Target, call.worker, call.task.size.getBodyBytes(), !call.hasCopied.Load()})
 		}
 	}
-	return extents
+	return streams
 }
 
-func (s *Service) handleListStreamExtents(_ context.Context, _ clustermap.NodeID, source clustermap.SetID) ([]record.ExtentID, error) {
-	return s.listStreamExtents(source), nil
+func (s *Service) handleListStreams(_ context.Context, _ clustermap.NodeID, source clustermap.SetID) ([]streamReport, error) {
+	return s.listStreams(source, nil), nil
 }
 
-// fetchBusyExtents returns the extents that the streams of former leaders are reading.
-func (w *walk) fetchBusyExtents() map[record.ExtentID]bool {
+// handleListStreamExtents replaces handleListStreams below format version 6.
+func (s *Service) handleListStreamExtents(_ context.Context, _ clustermap.NodeID, source clustermap.SetID) (extents []record.ExtentID, _ error) {
+	for extent := range collectBusySpans(s.listStreams(source, nil)) {
+		extents = append(extents, extent)
+	}
+	return extents, nil
+}
+
+// fetchStreams returns none after an error, and the walk then repeats the streams of node.
+func (w *walk) fetchStreams(ctx context.Context, node clustermap.NodeID) (streams []streamReport) {
+	if node == w.config.Transport.GetNodeID() { // The leadership may have returned.
+		return w.listStreams(w.set.ID(), w)
+	}
+	if w.plannedMap.GetFormatVersion() >= clustermap.FormatVersion6 {
+		streams, _ = rpc.CallJSON[[]streamReport](ctx, w.config.Transport, node, rpc.ClassInteractive, methodListStreams, w.set.ID())
+		return streams
+	}
+	extents, _ := rpc.CallJSON[[]record.ExtentID](ctx, w.config.Transport, node, rpc.ClassInteractive, methodListStreamExtents, w.set.ID())
+	for _, extent := range extents {
+		streams = append(streams, streamReport{Input: streamInput{catalog.GetAllSlots(), record.Location{{Extent: extent, Length: math.MaxInt64}}}})
+	}
+	return streams
+}
+
+// fetchFormerStreams asks all voters.
+func (w *walk) fetchFormerStreams() []streamReport {
 	ctx, cancel := context.WithTimeout(w.ctx, handoverQueryTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
 	voters := w.set.Group().GetStatus().Voters
-	replies := make([][]record.ExtentID, len(voters))
+	replies := make([][]streamReport, len(voters))
 	for index, node := range voters {
-		if node != w.config.Transport.GetNodeID() {
-			calls.Go(func() { // After an error, the walk repeats the streams of node.
-				replies[index], _ = rpc.CallJSON[[]record.ExtentID](ctx, w.config.Transport, node, rpc.ClassInteractive, methodListStreamExtents, w.set.ID())
-			})
-		}
+		calls.Go(func() { replies[index] = w.fetchStreams(ctx, node) })
 	}
 	calls.Wait()
-	isBusy := map[record.ExtentID]bool{}
-	for _, id := range slices.Concat(replies...) {
-		isBusy[id] = true
-	}
-	return isBusy
+	return slices.Concat(replies...)
 }
 
-// waitForFormerStreams returns when no former leader's stream reads the extents of references.
+// adoptFormerStreams counts streams as in flight, and polls them in the background until they have ended.
+func (w *walk) adoptFormerStreams(streams []streamReport) {
+	w.busySpans = collectBusySpans(streams)
+	w.workers.setFormerStreams(streams)
+	for _, t := range w.targets {
+		for _, stream := range streams {
+			if stream.Target == t.id {
+				t.undispatched.Bytes -= stream.Bytes
+			}
+		}
+	}
+	go func() {
+		defer w.workers.setFormerStreams(nil)
+		for len(streams) > 0 && time.Since(w.startTime) < handoverTimeout && wait.Sleep(w.ctx, handoverPollInterval) == nil {
+			streams = w.fetchFormerStreams()
+			w.workers.setFormerStreams(streams)
+		}
+	}()
+}
+
+// waitForFormerStreams returns when no former leader's stream reads any of references.
 func (w *walk) waitForFormerStreams(references []reference) error {
-	for time.Since(w.startTime) < handoverTimeout {
-		isBusy := w.fetchBusyExtents()
-		if !slices.ContainsFunc(references, func(r reference) bool { return isBusy[r.Extent] }) {
-			break
+	for {
+		spans := collectBusySpans(w.workers.getFormerStreams())
+		if !slices.ContainsFunc(references, func(r reference) bool { return spans.containsReference(r, w.groupSlots) }) {
+			return w.set.Group().ReadBarrier(w.ctx)
 		}
 		if err := wait.Sleep(w.ctx, handoverPollInterval); err != nil {
 			return err
 		}
 	}
-	return w.set.Group().ReadBarrier(w.ctx)
 }
 
-// listStreamRanges returns what the worker of a reads for b and segments, or nil unless a is a read range.
-func listStreamRanges(a *attempt, b *batch, segments []segmentSource) (ranges record.Location) {
+// describeReadRange returns what the worker of a reads for b and segments, or nothing unless a is a read range.
+func describeReadRange(a *attempt, b *batch, segments []segmentSource) streamInput {
 	if !a.task.isStream {
-		return nil
+		return streamInput{}
 	}
+	var ranges record.Location
+	var slot clustermap.Slot        // A read range lies in one slot group.
 	entries, _ := b.decodeEntries() // The worker reports that error.
 	for _, entry := range entries {
-		ranges = entry.Value.AppendRanges(ranges)
+		ranges, slot = entry.Value.AppendRanges(ranges), entry.Value.Slot()
 	}
 	for _, segment := range segments {
-		ranges = append(ranges, segment.Ranges...)
+		ranges, slot = append(ranges, segment.Ranges...), segment.Body.Slot
 	}
-	return ranges
+	return streamInput{b.getSlotGroup(slot), joinByExtent(ranges)}
 }
 
-// listExtents returns the distinct extents of ranges.
-func listExtents(ranges record.Location) (extents []record.ExtentID) {
-	for _, span := range ranges {
-		extents = append(extents, span.Extent)
+// joinByExtent returns, for each extent of ranges, the shortest range that contains those in it.
+func joinByExtent(ranges record.Location) (spans record.Location) {
+	for _, next := range slices.SortedFunc(slices.Values(ranges), record.Range.Compare) {
+		if last := len(spans) - 1; last >= 0 && spans[last].Extent == next.Extent {
+			spans[last].Length = max(spans[last].Length, next.End()-spans[last].Offset)
+		} else {
+			spans = append(spans, next)
+		}
 	}
-	slices.Sort(extents)
-	return slices.Compact(extents)
+	return spans
 }

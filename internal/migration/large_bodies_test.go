@@ -146,11 +146,11 @@ func TestHugeBodiesAreCheckedWhileANodeIsDown(t *testing.T) {
 func TestSlowWorkerGetsFewerStreams(t *testing.T) {
 	pool, members := newWorkerPool(), []clustermap.Member{{Node: 1}, {Node: 2}, {Node: 3}}
 	for _, secondsPerByte := range []float64{1, 1.2, 3} {
-		pool.releaseWorker(pool.acquireWorker(members, matchNode(0), nil, 1), secondsPerByte, nil)
+		pool.releaseWorker(nil, acquireAnyWorker(pool, members, matchNode(0), nil), secondsPerByte, nil)
 	}
 	counts := map[clustermap.NodeID]int{}
 	for range 14 {
-		counts[pool.acquireWorker(members, matchNode(0), nil, 1)]++
+		counts[acquireAnyWorker(pool, members, matchNode(0), nil)]++
 	}
 	require.Equal(t, map[clustermap.NodeID]int{1: 6, 2: 6, 3: 2}, counts)
 }
@@ -225,8 +225,8 @@ func TestOverlappingSegmentOfAnEarlierLeaderIsIgnored(t *testing.T) {
 func TestLeaderGetsABatchOnlyIfEveryOtherWorkerHasFailed(t *testing.T) {
 	pool, members := newWorkerPool(), []clustermap.Member{{Node: 1}, {Node: 2}}
 	for range 10 {
-		require.EqualValues(t, 2, pool.acquireWorker(members, matchNode(1), nil, 1))
+		require.EqualValues(t, 2, acquireAnyWorker(pool, members, matchNode(1), nil))
 	}
-	pool.releaseWorker(2, 0, rpc.ErrNotSent)
-	require.EqualValues(t, 1, pool.acquireWorker(members, matchNode(1), nil, 1))
+	pool.releaseWorker(nil, 2, 0, rpc.ErrNotSent)
+	require.EqualValues(t, 1, acquireAnyWorker(pool, members, matchNode(1), nil))
 }

@@ -43,9 +43,12 @@ type permit struct {
 // handleRequestPermit returns when the throttle admits the work. Its error is also how a worker
 // learns that its attempt has ended.
 func (s *Service) handleRequestPermit(_ context.Context, _ clustermap.NodeID, request permitRequest) (permit, error) {
+	if found, isRunning := s.streams.Load(request.Attempt); isRunning && request.CommitRecords > 0 {
+		found.(streamCall).hasCopied.Store(true)
+	}
 	result, err := s.waitForPermit(request)
 	if found, isRunning := s.streams.Load(request.Attempt); err != nil && isRunning && s.mayOutliveWalk(found.(streamCall).task) {
-		return permit{MayReadParity: !found.(streamCall).readsDataOnly.Load()}, nil
+		return permit{MayReadParity: !found.(streamCall).task.readsDataOnly.Load()}, nil
 	}
 	return result, err
 }

@@ -48,7 +48,7 @@ type readRangePart struct {
 	spans []byteSpan // in order
 }
 
-// dispatchByPosition returns when a range of large bodies is in flight, except for the extents that a former leader is moving.
+// dispatchByPosition returns when a range of large bodies is in flight, except for the bytes that a former leader is moving.
 func (w *walk) dispatchByPosition(r *slotRange) error {
 	var bodiless sync.WaitGroup
 	defer bodiless.Wait()
@@ -58,7 +58,7 @@ func (w *walk) dispatchByPosition(r *slotRange) error {
 	var deferred []reference
 	err := finder.visitReferences(func(references []reference) error {
 		for _, next := range references {
-			if w.isExtentBusy[next.Extent] {
+			if w.busySpans.containsReference(next, w.groupSlots) {
 				deferred = append(deferred, next)
 			} else if err := c.addReference(next); err != nil {
 				return err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -210,7 +211,9 @@ func (l *largeBody) copySegment(a *attempt, span byteSpan) error {
 	}
 	return l.callWorker(a, func(node clustermap.NodeID) error {
 		var failure moveFailure
-		reply, err := l.callStream(a, node, location, methodCopySegment, request)
+		// A later leader finds the body by its first byte.
+		input := streamInput{a.batch.getSlotGroup(source.Body.Slot), joinByExtent(slices.Concat(location.Slice(0, 1), source.Ranges))}
+		reply, err := l.callStream(a, node, input, methodCopySegment, request)
 		if err == nil {
 			err = json.Unmarshal(reply, &failure)
 		}

@@ -81,6 +81,7 @@ const (
 	methodCopySegment
 	methodCopyAhead
 	methodListStreamExtents
+	methodListStreams
 )
 
 // Config configures a Service.
@@ -152,13 +153,14 @@ func New(config Config) *Service {
 		limits:     cmp.Or(config.Limits, Limits{maxBatchShardBytes, maxPartBytes, largeBodyBytes, maxScanBytes, maxSegmentListBytes, minDenseRecords, minStageRecords}),
 		gate:       pauseGate{view: config.View, now: config.Now, yieldToClients: config.Throttle.YieldMove},
 		batchSlots: semaphore.NewWeighted(maxBatchesPerNode),
-		copySlots:  semaphore.NewWeighted(int64(maxCopiesPerNode + config.DriveCount/drivesPerFurtherStream*copySlotsPerStream)),
+		copySlots:  semaphore.NewWeighted(int64(countStreamsPerNode(config.DriveCount) * copySlotsPerStream)),
 	}
 	config.Transport.Handle(methodMoveBatch, s.handleMoveBatch)
 	rpc.HandleJSON(config.Transport, methodRequestPermit, s.handleRequestPermit)
 	rpc.HandleJSON(config.Transport, methodCopySegment, s.handleCopySegment)
 	config.Transport.Handle(methodCopyAhead, s.handleCopyAhead)
 	rpc.HandleJSON(config.Transport, methodListStreamExtents, s.handleListStreamExtents)
+	rpc.HandleJSON(config.Transport, methodListStreams, s.handleListStreams)
 	return s
 }
 

@@ -32,6 +32,11 @@ func (w *walk) chooseStreamsPerTarget(t *target) float64 {
 	return min(max(math.Ceil(setRate/streamRate*factor), minCount), maxStreamsPerTarget)
 }
 
+// countStreamsPerNode returns how many streams copy at a time on a node with driveCount drives.
+func countStreamsPerNode(driveCount int) int {
+	return maxCopiesPerNode/copySlotsPerStream + driveCount/drivesPerFurtherStream
+}
+
 // countNodesPerSet returns how many links of pool each of its sets can fill.
 func countNodesPerSet(clusterMap *clustermap.Map, pool clustermap.PoolID) (count float64) {
 	for _, node := range clusterMap.ListMemberNodes() {

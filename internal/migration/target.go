@@ -21,6 +21,8 @@ type target struct {
 	// Streams wait for the drives and other batches for the logs, so neither kind waits behind the other.
 	streams, batches taskQueue
 	pacer            *copyPacer
+	// workerTurn is held by the stream that is first in line for a worker.
+	workerTurn chan struct{}
 	// dispatchedRangeCount counts the ranges whose dispatch has ended.
 	dispatchedRangeCount atomic.Int64
 
@@ -45,7 +47,7 @@ func newTarget(id clustermap.SetID) *target {
 	newQueue := func() taskQueue {
 		return taskQueue{admission: make(chan struct{}, 1), released: make(chan struct{}, 1)}
 	}
-	return &target{id: id, streams: newQueue(), batches: newQueue(), stageCopyCounts: map[*stage]int{}}
+	return &target{id: id, streams: newQueue(), batches: newQueue(), stageCopyCounts: map[*stage]int{}, workerTurn: make(chan struct{}, 1)}
 }
 
 func (t *task) getQueue() *taskQueue {
@@ -158,7 +160,7 @@ func (w *walk) tryAdmit(next *task) bool {
 	}
 	taskLimit := w.getTaskLimit(t, next.isStream)
 	if next.isStream && w.hasClients() && !w.isPaced(next) {
-		taskLimit = w.sourceQueue.limitFirstStreams(taskLimit, time.Since(w.startTime))
+		taskLimit = w.sourceQueue.limitFirstStreams(max(taskLimit-w.workers.countFormerStreams(t.id), 1), time.Since(w.startTime))
 	} else if next.stage != nil && w.isPaced(next) && t.isCopyingOtherStage(next.stage) {
 		taskLimit = min(taskLimit, copiesPerStage)
 	}

@@ -57,6 +57,8 @@ type attempt struct {
 	isRetry bool
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
+	// hasCopied is set when the worker of a stream has verified its copies, and asks to import its records.
+	hasCopied atomic.Bool
 
 	// The remaining fields are guarded by taskTracker.mutex.
 	startTime    time.Time

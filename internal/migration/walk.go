@@ -15,7 +15,6 @@ import (
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/catalog/catalogserver"
 	"github.com/poolstore/poolstore/internal/clustermap"
-	"github.com/poolstore/poolstore/internal/record"
 	"github.com/poolstore/poolstore/internal/repair"
 	"github.com/poolstore/poolstore/internal/throttle"
 )
@@ -49,7 +48,7 @@ type walk struct {
 	sourceQueue       sourceQueue
 	copyBudget        *semaphore.Weighted // of maxCopiedAheadRecords
 	pauseCount        atomic.Int64
-	isExtentBusy      map[record.ExtentID]bool // see fetchBusyExtents
+	busySpans         busySpans // at the start of the walk
 	compactor         *repair.SourceCompactor
 	// borders counts the unfinished ranges that may share extents with slots that stay.
 	borders sync.WaitGroup
@@ -105,10 +104,12 @@ func (s *Service) runWalk(ctx context.Context, set *catalogserver.Set, run clust
 		AdmitStep: w.admitScanStep,
 	}
 	if len(fences) > 0 {
+		var formerStreams []streamReport
 		if slices.ContainsFunc(fences, func(fence catalog.Fence) bool { return w.hasLargeBodies(fence.Slots) }) {
-			w.isExtentBusy = w.fetchBusyExtents()
+			formerStreams = w.fetchFormerStreams()
 		}
 		w.addRanges(fences, states)
+		w.adoptFormerStreams(formerStreams)
 		go w.watchState(run, clusterMap.Assignments)
 		go w.watchPauses()
 		w.moveRanges()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/peer"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 const (
@@ -28,6 +29,22 @@ type workerPool struct {
 	workers      map[clustermap.NodeID]*workerState
 	failures     peer.Tracker[clustermap.NodeID]
 	sourceCredit float64 // see chooseSourceSide
+	// streams has the worker of each attempt that was acquired as a workerRequest.stream.
+	streams       map[*attempt]clustermap.NodeID
+	formerStreams []streamReport // of earlier leaders
+}
+
+// workerRequest holds the arguments of acquireWorker.
+type workerRequest struct {
+	members   []clustermap.Member
+	isAvoided func(clustermap.NodeID) bool // may be nil
+	// costs, from Transport.ComputeWorkCosts, multiply the members' loads.
+	costs map[clustermap.NodeID]float64
+	// walkCount walks share the members and see the same costs, so each active task of this one stands for walkCount.
+	walkCount int
+	// If stream is set, its worker must be copying fewer than streamLimit others.
+	stream      *attempt
+	streamLimit int
 }
 
 type workerState struct {
@@ -39,7 +56,7 @@ type workerState struct {
 }
 
 func newWorkerPool() *workerPool {
-	return &workerPool{workers: map[clustermap.NodeID]*workerState{}}
+	return &workerPool{workers: map[clustermap.NodeID]*workerState{}, streams: map[*attempt]clustermap.NodeID{}}
 }
 
 // callWorker runs call for the best node to do the work of a.
@@ -57,31 +74,53 @@ func (w *walk) callWorker(a *attempt, call func(clustermap.NodeID) error) error 
 	if !w.workers.chooseSourceSide(computeSourceShare(clusterMap, set.ID, a.task.Target)) {
 		set = clusterMap.GetSet(a.task.Target)
 	}
-	// Leaders are the busiest nodes that clients wait for.
-	members, isAvoided := w.config.Extents.ListResponsiveMembers(set), func(clustermap.NodeID) bool { return false }
-	if w.isThrottled() {
-		isAvoided = w.selectAvoidedNodes(clusterMap, set)
+	node, err := w.waitForWorker(a, clusterMap, set)
+	if err != nil {
+		return err
 	}
-	w.config.Extents.ProbeMembers(set.ID) // The replies tell the next choice which nodes are slow.
-	// The walks of sets on the same nodes would otherwise all choose the same workers.
-	members = slices.Clone(members)
-	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
-	walkCount := len(clusterMap.ListPoolSets(clusterMap.GetSetPool(set.ID).ID))
-	node, startTime := w.workers.acquireWorker(members, isAvoided, w.config.Transport.ComputeWorkCosts(members), walkCount), time.Now()
+	startTime := time.Now()
 	pauseCount, yieldTime := w.pauseCount.Load(), w.config.Throttle.GetMoveYieldTime()
-	err := call(node)
+	err = call(node)
 	var secondsPerByte float64
 	if a.task.isStream && !w.isPaced(a.task) && w.pauseCount.Load() == pauseCount && w.config.Throttle.GetMoveYieldTime() == yieldTime &&
 		size.work.Bytes >= minBatchBytes/2 && math.IsInf(w.limiter.GetRate(), 1) {
 		secondsPerByte = time.Since(startTime).Seconds() / float64(size.work.Bytes)
 	}
-	w.workers.releaseWorker(node, secondsPerByte, err)
+	w.workers.releaseWorker(a, node, secondsPerByte, err)
 	if err != nil {
 		w.config.Extents.ProbeMembers(set.ID)
 		name := cmp.Or(clusterMap.GetNode(node), &clustermap.Node{Name: "a removed node"}).Name
 		return fmt.Errorf("worker on %s: %w", name, err)
 	}
 	return nil
+}
+
+// waitForWorker acquires a member of set. With clients, a stream takes up to half a minute. It then waits here until
+// the best member has a free slot, and not on that member, which would keep it while the others become idle.
+func (w *walk) waitForWorker(a *attempt, clusterMap *clustermap.Map, set *clustermap.Set) (clustermap.NodeID, error) {
+	request := workerRequest{walkCount: len(clusterMap.ListPoolSets(clusterMap.GetSetPool(set.ID).ID))}
+	if w.isThrottled() { // Leaders are the busiest nodes that clients wait for.
+		request.isAvoided = w.selectAvoidedNodes(clusterMap, set)
+	}
+	if a.task.isStream && w.hasClients() && !w.isPaced(a.task) {
+		request.stream, request.streamLimit = a, countStreamsPerNode(w.config.DriveCount)
+		defer w.tasks.recordRequest(a, 0)()
+		a.task.target.workerTurn <- struct{}{} // Its holder returns when the walk ends.
+		defer func() { <-a.task.target.workerTurn }()
+	}
+	w.config.Extents.ProbeMembers(set.ID) // The replies tell the next choice which nodes are slow.
+	for {
+		// The walks of sets on the same nodes would otherwise all choose the same workers.
+		members := slices.Clone(w.config.Extents.ListResponsiveMembers(set))
+		rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+		request.members, request.costs = members, w.config.Transport.ComputeWorkCosts(members)
+		if node, isAcquired := w.workers.acquireWorker(request); isAcquired {
+			return node, nil
+		}
+		if err := wait.Sleep(a.ctx, admissionInterval); err != nil {
+			return 0, err
+		}
+	}
 }
 
 // selectAvoidedNodes returns a test for the nodes that lead any set. If those are most of
@@ -134,16 +173,13 @@ func (p *workerPool) chooseSourceSide(sourceShare float64) bool {
 }
 
 // acquireWorker picks, among the members that have not failed recently, the one that would finish first.
-// costs, from Transport.ComputeWorkCosts, multiply their loads. walkCount walks share the members and see the same
-// costs, so each active task of this one stands for walkCount.
-func (p *workerPool) acquireWorker(
-	members []clustermap.Member, isAvoided func(clustermap.NodeID) bool, costs map[clustermap.NodeID]float64, walkCount int,
-) clustermap.NodeID {
+// It acquires none if that member has reached request.streamLimit.
+func (p *workerPool) acquireWorker(request workerRequest) (node clustermap.NodeID, isAcquired bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := time.Now()
 	var samples []float64
-	for _, member := range members {
+	for _, member := range request.members {
 		state := p.workers[member.Node]
 		if state == nil {
 			p.workers[member.Node] = &workerState{}
@@ -152,10 +188,35 @@ func (p *workerPool) acquireWorker(
 		}
 	}
 	slices.Sort(samples)
+	// A stream that has verified its copies only waits for the logs and the archive, and is no load.
+	copyingCounts, loadChanges := map[clustermap.NodeID]int{}, map[clustermap.NodeID]int{}
+	for a, node := range p.streams {
+		if a.hasCopied.Load() {
+			loadChanges[node]--
+		} else {
+			copyingCounts[node]++
+		}
+	}
+	for _, stream := range p.formerStreams {
+		if stream.IsCopying {
+			copyingCounts[stream.Worker]++
+			loadChanges[stream.Worker]++
+		}
+	}
+	isFull := func(node clustermap.NodeID) bool {
+		return request.stream != nil && copyingCounts[node] >= request.streamLimit
+	}
+	getPenalty := func(node clustermap.NodeID) time.Duration {
+		penalty := p.failures.GetRemainingPenalty(node, now)
+		if penalty > 0 && isFull(node) { // After a failure of all members, the first to fail does not hold up every stream.
+			return penalty + workerPenalty
+		}
+		return penalty
+	}
 	getLoad := func(node clustermap.NodeID) float64 {
 		state := p.workers[node]
-		load := float64(walkCount*state.activeCount+1) * max(costs[node], 1)
-		if isAvoided(node) {
+		load := float64(request.walkCount*(state.activeCount+loadChanges[node])+1) * max(request.costs[node], 1)
+		if request.isAvoided != nil && request.isAvoided(node) {
 			return math.Inf(1)
 		}
 		if now.Before(state.sampleEnd) && state.secondsPerByte >= minSlowness*samples[(len(samples)-1)/2] {
@@ -163,22 +224,50 @@ func (p *workerPool) acquireWorker(
 		}
 		return load
 	}
-	node := slices.MinFunc(members, func(left, right clustermap.Member) int {
+	node = slices.MinFunc(request.members, func(left, right clustermap.Member) int {
 		l, r := p.workers[left.Node], p.workers[right.Node]
-		return cmp.Or(cmp.Compare(p.failures.GetRemainingPenalty(left.Node, now), p.failures.GetRemainingPenalty(right.Node, now)),
+		return cmp.Or(cmp.Compare(getPenalty(left.Node), getPenalty(right.Node)),
 			cmp.Compare(getLoad(left.Node), getLoad(right.Node)), cmp.Compare(l.totalCount, r.totalCount))
 	}).Node
+	if isFull(node) {
+		return 0, false
+	} else if request.stream != nil {
+		p.streams[request.stream] = node
+	}
 	p.workers[node].activeCount++
 	p.workers[node].totalCount++
-	return node
+	return node, true
+}
+
+func (p *workerPool) setFormerStreams(streams []streamReport) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.formerStreams = streams
+}
+
+func (p *workerPool) getFormerStreams() []streamReport {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.formerStreams
+}
+
+// countFormerStreams returns how many streams of earlier leaders still copy to target.
+func (p *workerPool) countFormerStreams(target clustermap.SetID) (count int) {
+	for _, stream := range p.getFormerStreams() {
+		if stream.IsCopying && stream.Target == target {
+			count++
+		}
+	}
+	return count
 }
 
 // releaseWorker takes zero for secondsPerByte if the attempt's duration says nothing about the node.
-func (p *workerPool) releaseWorker(node clustermap.NodeID, secondsPerByte float64, err error) {
+func (p *workerPool) releaseWorker(a *attempt, node clustermap.NodeID, secondsPerByte float64, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	state, now := p.workers[node], time.Now()
 	state.activeCount--
+	delete(p.streams, a)
 	switch {
 	case err != nil:
 		p.failures.RecordFailure(node, workerPenalty)

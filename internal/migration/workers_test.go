@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -42,7 +44,7 @@ func TestWorkersAvoidTheLeadersOfAllSets(t *testing.T) {
 		clusterMap, pool := buildPools(t, 2, driveCount), newWorkerPool()
 		set, workers := clusterMap.GetSet(1), map[clustermap.NodeID]bool{}
 		for range 100 {
-			workers[pool.acquireWorker(set.Members, (&Service{}).selectAvoidedNodes(clusterMap, set), nil, 1)] = true
+			workers[acquireAnyWorker(pool, set.Members, (&Service{}).selectAvoidedNodes(clusterMap, set), nil)] = true
 		}
 		require.Len(t, workers, expectedWorkerCount)
 		for _, other := range clusterMap.Sets {
@@ -105,7 +107,8 @@ func TestWalksOfAPoolDoNotAllUseItsOnlyCheapNode(t *testing.T) {
 	for range walkCount {
 		pool := newWorkerPool()
 		for range tasksPerWalk {
-			taskCounts[pool.acquireWorker(members, matchNode(0), costs, walkCount)]++
+			node, _ := pool.acquireWorker(workerRequest{members: members, costs: costs, walkCount: walkCount})
+			taskCounts[node]++
 		}
 	}
 	require.Equal(t, walkCount, taskCounts[members[0].Node])
@@ -114,6 +117,58 @@ func TestWalksOfAPoolDoNotAllUseItsOnlyCheapNode(t *testing.T) {
 func TestSlowNodeGetsABatchWhenTheOthersHaveTwo(t *testing.T) {
 	pool, members := newWorkerPool(), []clustermap.Member{{Node: 1}, {Node: 2}}
 	for _, expected := range []clustermap.NodeID{2, 2, 1} {
-		require.Equal(t, expected, pool.acquireWorker(members, matchNode(0), map[clustermap.NodeID]float64{1: rpc.SlowWorkCost}, 1))
+		require.Equal(t, expected, acquireAnyWorker(pool, members, matchNode(0), map[clustermap.NodeID]float64{1: rpc.SlowWorkCost}))
 	}
+}
+
+// acquireAnyWorker acquires a worker for a task that needs no slot.
+func acquireAnyWorker(
+	pool *workerPool, members []clustermap.Member, isAvoided func(clustermap.NodeID) bool, costs map[clustermap.NodeID]float64,
+) clustermap.NodeID {
+	node, _ := pool.acquireWorker(workerRequest{members: members, isAvoided: isAvoided, costs: costs, walkCount: 1})
+	return node
+}
+
+// acquireStreamWorkers acquires workers for streams until none has a slot, and returns the streams of each.
+func acquireStreamWorkers(pool *workerPool, members []clustermap.Member) map[clustermap.NodeID][]*attempt {
+	streams := map[clustermap.NodeID][]*attempt{}
+	for range 100 {
+		stream := &attempt{}
+		if node, isAcquired := pool.acquireWorker(workerRequest{members: members, walkCount: 1, stream: stream, streamLimit: 2}); isAcquired {
+			streams[node] = append(streams[node], stream)
+		}
+	}
+	return streams
+}
+
+func TestRetriedStreamsDoNotQueueOnTheWorkersThatHaveNotFailed(t *testing.T) {
+	members := []clustermap.Member{{Node: 1}, {Node: 2}, {Node: 3}, {Node: 4}}
+	for failedCount, expectedWorkerCount := range map[int]int{3: 1, 4: 4} {
+		synctest.Test(t, func(t *testing.T) {
+			pool := newWorkerPool()
+			for range failedCount {
+				pool.releaseWorker(nil, acquireAnyWorker(pool, members, nil, nil), 0, rpc.ErrNotSent)
+				time.Sleep(time.Millisecond)
+			}
+			streams := acquireStreamWorkers(pool, members)
+			require.Len(t, streams, expectedWorkerCount)
+			for _, attempts := range streams {
+				require.Len(t, attempts, 2)
+			}
+			time.Sleep(workerPenalty)
+			require.Len(t, acquireStreamWorkers(pool, members), len(members)-expectedWorkerCount)
+		})
+	}
+}
+
+func TestOnlyStreamsThatCopyHoldASlotOfTheirWorker(t *testing.T) {
+	pool, members := newWorkerPool(), []clustermap.Member{{Node: 1}, {Node: 2}}
+	pool.setFormerStreams([]streamReport{{Worker: 1, IsCopying: true}, {Worker: 1, IsCopying: true}, {Worker: 2}})
+	streams := acquireStreamWorkers(pool, members)
+	require.Empty(t, streams[1])
+	require.Len(t, streams[2], 2)
+	streams[2][0].hasCopied.Store(true)
+	require.Len(t, acquireStreamWorkers(pool, members)[2], 1)
+	pool.releaseWorker(streams[2][1], 2, 0, nil)
+	require.Len(t, acquireStreamWorkers(pool, members)[2], 1)
 }

@@ -135,7 +135,7 @@ func listMessageRows() []messageRow {
 		{directory: "catalog", names: "OpPurgeListedTombstones", bound: "maxPurgeListBytes and one key"},
 
 		{directory: "migration", names: "methodMoveBatch methodCopySegment methodCopyAhead", test: "TestLargestMessagesOfTheWalkFit"},
-		{directory: "migration", names: "methodRequestPermit methodListStreamExtents", bound: scalars},
+		{directory: "migration", names: "methodRequestPermit methodListStreamExtents methodListStreams", bound: scalars},
 
 		// A publication has the active and the pending map in base64, so twice a log entry suffices for it.
 		{directory: "control", names: "methodPublish", countBytes: func() int { return countJSONBytes(buildLargeMap())*4/3 + 4<<20 }},
