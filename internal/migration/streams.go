@@ -18,9 +18,6 @@ func (w *walk) chooseStreamsPerTarget(t *target) float64 {
 		if clusterMap.GetSetPool(w.set.ID()).State == clustermap.PoolDraining {
 			minCount = minDrainingStreamsPerTarget
 		}
-		if w.hasClients() {
-			factor = 1 / pacedStreamCopyShare
-		}
 	}
 	if w.hasClients() {
 		budget := w.config.Transport.GetLink().GetBudget()

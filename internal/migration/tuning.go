@@ -122,9 +122,6 @@ const (
 	hardDiskWriteRate = 78e6
 	// streamCopyShare of a stream's time is spent sending. The rest is its first read and the read-back.
 	streamCopyShare = 2.0 / 3
-	// pacedStreamCopyShare replaces it on hard disks with clients. Each stripe then also waits for the member whose
-	// link is busiest. See journal/loaded-hard-disks.md.
-	pacedStreamCopyShare = 0.45
 	// Other drives get spareStreamFactor times as many streams. The fullest link then never waits for a worker, and
 	// the workers' own links stay far below their budgets.
 	spareStreamFactor = 2
