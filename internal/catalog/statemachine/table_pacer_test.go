@@ -177,7 +177,7 @@ func TestFlushIsPacedOnlyForClients(t *testing.T) {
 		"reclamation": {func(s *pacedStore) error { return s.ReclaimSpace(s.t.Context()) }, 1},
 		"close": {func(s *pacedStore) error {
 			_, _ = s.forceFlush()
-			time.Sleep(tableAccessTime)
+			time.Sleep(tableAccessTime / 2) // Close begins during the first access, before the first check of the pacer.
 			return s.Close()
 		}, 1},
 		"restore": {func(s *pacedStore) error { return s.Restore(s.readSnapshot()) }, 1},
