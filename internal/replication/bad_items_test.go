@@ -246,3 +246,22 @@ func TestBodyThatOutlastsTheAgeOfItsMessageArrivesUnlessItIsDeleted(t *testing.T
 		east.requireMirrored(bucketName, 0)
 	})
 }
+
+func TestForcedPromotionQuarantinesACopyOfABodyThatWasNotSent(t *testing.T) {
+	runWithSites(t, []int{3}, func(t *testing.T, east, west *site) {
+		damaged := east.putVersion("key", "older")
+		east.transitionVersions(bucketName, 1)
+		remoteObjects := east.Tier.GetObjects()
+		east.Tier.SetObjects(map[string][]byte{})
+		east.startReplication(bucketName)
+		require.True(t, west.waitForVersion(east.putVersion("key", "newer"), stallTimeout))
+		setPartition(true, east, west)
+		east.Tier.SetObjects(remoteObjects)
+		west.requirePromotion(true)
+		setPartition(false, east, west)
+		west.waitUntilSynchronized(bucketName)
+		require.Len(t, east.getStatus(bucketName).Quarantines, 1)
+		require.Equal(t, "older", east.requireSuccess(http.MethodGet, "/"+east.openQuarantine()+"/key", "").Body.String())
+		require.Equal(t, "older", east.requireSuccess(http.MethodGet, damaged, "").Body.String())
+	})
+}

@@ -52,9 +52,10 @@ func (e historyEntry) isLocked() bool {
 	return e.ComplianceUntil != 0 || e.GovernanceUntil != 0 || e.HasLegalHold
 }
 
-// wouldLose reports whether a replica's entry has tags or a lock of its own site that a message with the primary's entry would remove.
+// wouldLose reports whether a replica's entry has tags or a lock of its own site that a message with the primary's entry would remove,
+// or a body that the primary lacks, which nothing else would show to an operator.
 func (e historyEntry) wouldLose(primary historyEntry) bool {
-	return e.IsRevised && (e.TagsDigest != 0 && e.TagsDigest != primary.TagsDigest || e.HasLegalHold && !primary.HasLegalHold ||
+	return primary.IsBodyLost && !e.IsBodyLost || e.IsRevised && (e.TagsDigest != 0 && e.TagsDigest != primary.TagsDigest || e.HasLegalHold && !primary.HasLegalHold ||
 		e.GovernanceUntil > max(primary.GovernanceUntil, primary.ComplianceUntil))
 }
 

@@ -19,6 +19,8 @@
 
 The expected-failure test of the absent node was replaced. It expected `synchronized`, which would be wrong while a version awaits its quarantine, and now requires the other keys.
 Another model read the changes of replication and that test. It found that the first job covered only bodies above 1 MiB, which is fixed.
+A model then tested the fixes on real processes. After a forced promotion, the new primary kept such a record without its body, and nothing showed that the old one could read it again.
+The scan now copies that body to the quarantine, which the status lists (`TestForcedPromotionQuarantinesACopyOfABodyThatWasNotSent`). It does not send the body back.
 
 ## Options
 
