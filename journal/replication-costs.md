@@ -82,7 +82,7 @@ I had guessed that most of the primary's increase came from sharing cores with t
 ## The budget
 
 With `link-speed` at 250 Mbit/s on a 2+1 set, existing bodies of 4 MiB were copied at 29.6 MB/s beside 100 HEADs a second, and at 119 MB/s without clients.
-The gate admitted 15.6 MB/s, and one of the two data shards was presumably local. Bodies of up to 64 KiB of logged changes pass no gate: only the changes in flight bound them.
+The gate admitted 15.6 MB/s, and one of the two data shards was presumably local. Bodies of up to 64 KiB of new changes pass no gate: only the changes in flight bound them. [A backlog does](bugs/bug-catch-up-slows-clients.md).
 
 ## A retention that only the old primary had
 

@@ -40,7 +40,7 @@ type plannedBatch struct {
 	records      []catalog.OutboxRecord // a scan has yet to read its own
 	size         int
 	level        int // of a retry
-	isAtomic     bool
+	limits       Limits
 	pacer        *pacer
 	failureCount int // of pacer
 }
@@ -75,7 +75,7 @@ func (r *runner) takeBatch(limits Limits) (_ *plannedBatch, dueTime time.Time) {
 	}
 	now := time.Now()
 	for offset := range sourceCount {
-		next := plannedBatch{source: (r.lastSource + 1 + offset) % sourceCount, pacer: &r.firstPacer, isAtomic: limits.IsAtomic}
+		next := plannedBatch{source: (r.lastSource + 1 + offset) % sourceCount, pacer: &r.firstPacer, limits: limits}
 		concurrency := limits.Concurrency
 		if next.source == fromRetries { // A retry may hang like the attempt before it.
 			next.pacer, concurrency = &r.retryPacer, max(1, concurrency/2)
@@ -131,7 +131,7 @@ func (r *runner) startBatch(b plannedBatch, now time.Time) *plannedBatch {
 
 func (r *runner) deliverBatch(b *plannedBatch) {
 	if b.source == fromScan {
-		b.records = r.readScanBatch(b.size)
+		b.records = r.readScanBatch(b.size, b.limits.RecordCost)
 	}
 	sorted := r.sortRecords(b.records)
 	r.releaseClaims(sorted.unknown)
@@ -206,11 +206,11 @@ func (r *runner) recordSuccess(b *plannedBatch, acknowledgedCount int, now time.
 // queueRetries splits an atomic batch until each record that fails is alone. The caller holds the mutex.
 func (r *runner) queueRetries(b *plannedBatch, failed []catalog.OutboxRecord, now time.Time) {
 	level, batchSize := b.level, maxWindow
-	if b.isAtomic {
+	if b.limits.IsAtomic {
 		batchSize = (len(failed) + splitCount - 1) / splitCount
 	}
 	if b.source == fromRetries && level < lastLevel {
-		if r.retries.addDebt(1, now); !b.isAtomic || len(failed) == 1 {
+		if r.retries.addDebt(1, now); !b.limits.IsAtomic || len(failed) == 1 {
 			level++
 		}
 	}

@@ -85,8 +85,8 @@ func (r *runner) readUnclaimed(c *cursor, limit int, shouldClaim bool) (records 
 	return records, err
 }
 
-// readScanBatch runs while scanState.isReading is set.
-func (r *runner) readScanBatch(size int) []catalog.OutboxRecord {
+// readScanBatch runs while scanState.isReading is set. So only one batch waits for the background budget, which new records never pass.
+func (r *runner) readScanBatch(size int, recordCost int64) []catalog.OutboxRecord {
 	r.mutex.Lock()
 	if len(r.scan.queues) == 0 {
 		r.scan.cursor, r.scan.isRequested, r.scan.beginTime = r.newCursor(), false, time.Now()
@@ -94,6 +94,9 @@ func (r *runner) readScanBatch(size int) []catalog.OutboxRecord {
 	position := r.scan.cursor
 	r.mutex.Unlock()
 	records, err := r.readUnclaimed(&position, size, true)
+	if err == nil {
+		err = r.set.AdmitBacklog(r.ctx, int64(len(records))*recordCost)
+	}
 	if err != nil { // the replica has stopped, so the term ends
 		r.releaseClaims(records)
 		records, position = nil, cursor{}

@@ -40,6 +40,8 @@ type Limits struct {
 	Concurrency int // calls in progress
 	// IsAtomic means that one record can fail a whole batch.
 	IsAtomic bool
+	// RecordCost is the argument of catalogserver.Set.AdmitBacklog for each record.
+	RecordCost int64
 }
 
 // RecordError marks an error of Sender.Send whose cause is a record of the batch, so that the target may accept others.

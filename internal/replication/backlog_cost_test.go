@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"runtime"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -50,4 +51,39 @@ func measureAllocation(duration time.Duration) int64 {
 	time.Sleep(duration)
 	runtime.ReadMemStats(&after)
 	return int64(after.TotalAlloc - before.TotalAlloc)
+}
+
+func TestCatchUpPassesTheBackgroundBudgetOnlyBesideClients(t *testing.T) {
+	const batchCount, batchSize = 12, 1000 // They exceed the buffer of new changes.
+	for _, hasClients := range []bool{true, false} {
+		runWithReplica(t, []int{3}, func(t *testing.T, east, west *site) {
+			west.isUnreachable.Store(true)
+			east.putVersion("key-0", "")
+			time.Sleep(time.Second)
+			for batch := range batchCount {
+				var document strings.Builder
+				for index := range batchSize {
+					fmt.Fprintf(&document, "<Object><Key>%d-%d</Key></Object>", batch, index)
+				}
+				east.requireSuccess(http.MethodPost, bucketPath+"?delete", "<Delete><Quiet>true</Quiet>"+document.String()+"</Delete>")
+			}
+			time.Sleep(10 * time.Second)
+			sumLimitedTime := func() (sum time.Duration) {
+				for _, server := range east.Servers {
+					sum += server.GetTransport().GetLink().GetStatistics().LimitedTime
+				}
+				return sum
+			}
+			initialTime := sumLimitedTime()
+			west.isUnreachable.Store(false)
+			requireReached(t, "the backlog is delivered", func() bool {
+				if hasClients {
+					east.requireSuccess(http.MethodHead, bucketPath+"/key-0", "")
+				}
+				return east.isSynchronized(bucketName)
+			})
+			limitedTime := sumLimitedTime() - initialTime
+			require.Equal(t, hasClients, limitedTime > 100*time.Millisecond, "the gate has held work back for %v", limitedTime)
+		})
+	}
 }

@@ -10,12 +10,14 @@ import (
 
 var (
 	// changeLimits start 3,072 changes of a set in each round trip, which is 30,000 a second over 80 ms, and about what a replica's set applies.
-	changeLimits = outbox.Limits{BatchSize: 128, Concurrency: 24}
+	changeLimits = outbox.Limits{BatchSize: 128, Concurrency: 24, RecordCost: changeCost}
 	// resyncLimits leave most of the link and of the replica to new changes.
-	resyncLimits = outbox.Limits{BatchSize: 128, Concurrency: 8}
+	resyncLimits = outbox.Limits{BatchSize: 128, Concurrency: 8, RecordCost: changeCost}
 )
 
 const (
+	// changeCost is the CPU time of one change at the primary, about 170 µs, in the unit of rpc.Link.Admit. Its floor admits 2,048 a second.
+	changeCost = 16 << 10
 	// A body up to maxBufferedBodyBytes travels with its record. A larger one is streamed, once the replica has asked for it.
 	maxBufferedBodyBytes = 1 << 20
 	// maxMessageBodyBytes bounds the bodies of one message, which the replica stores together.

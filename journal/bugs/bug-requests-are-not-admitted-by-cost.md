@@ -45,5 +45,4 @@ Another model read the change. It found that a drive's read held its peer's turn
 
 | How it shows | Cause | Intended fix |
 |---|---|---|
-| While a replica catches up, the p99 of PUTs is 0.4 to 2.2 s. | Bodies of up to 64 KiB of logged changes [pass no gate](../replication-costs.md#the-budget). | Charge old changes to the background budget. |
 | On 1,000 nodes, a partition caused six control leaders in 35 s, and the first traffic 503s. | Bursts of dials. The [partial](../tunnels.md) [fixes](../cold-clusters.md) never ran on a cluster. | Measure again at that size. |

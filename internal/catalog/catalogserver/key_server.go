@@ -72,6 +72,9 @@ func (s *Server) handleKeyOperation(from clustermap.NodeID, request []byte, resp
 	s.config.Transport.GetLink().RecordClient()
 	q := &keyRequest{set: set, from: from, kind: statemachine.GetOperationKind(op), respond: respond, requestVersion: version}
 	q.Op, q.Header, q.oldestEpoch = op, catalog.ReadKeyHeader(r), clustermap.Epoch(r.Uvarint())
+	if now := time.Now().Unix(); q.Header.AccessKey != "" && s.signedRequestTime.Load() != now {
+		s.signedRequestTime.Store(now)
+	}
 	if version >= catalog.RequestVersionWithConfirmation {
 		q.Attempt.Attempt, q.Origin = sdkattempt.ReadAttempt(r), catalog.ReadOrigin(r)
 	}

@@ -5,7 +5,9 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"time"
 
+	"github.com/poolstore/poolstore/internal/admission"
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/replica"
 )
@@ -32,4 +34,13 @@ func (s *Set) IsBacklogFull(queue catalog.OutboxQueue) bool {
 // getAvailableBytes has no limit until the voters have reported. A catalog without space refuses writes by its level.
 func (s *Set) getAvailableBytes() int64 {
 	return cmp.Or(s.group.GetVoterSpace().AvailableBytes, math.MaxInt64)
+}
+
+// AdmitBacklog returns when the delivery of old records may take the CPU time of a transfer of cost bytes.
+// The node's gate counts the deliveries' own reads as clients, so it applies only within two seconds of a signed request.
+func (s *Set) AdmitBacklog(ctx context.Context, cost int64) error {
+	if time.Now().Unix()-s.server.signedRequestTime.Load() > 1 {
+		return nil
+	}
+	return s.server.config.Transport.GetLink().Admit(admission.WithClass(ctx, admission.ClassReplication), cost)
 }

@@ -92,6 +92,8 @@ type Server struct {
 
 	mu   sync.RWMutex
 	sets map[clustermap.SetID]*Set
+
+	signedRequestTime atomic.Int64 // Unix seconds of the last key operation with an access key
 }
 
 // NewServer registers the package's handlers on the transport.
