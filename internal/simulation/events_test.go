@@ -227,7 +227,7 @@ func (c *cluster) checkOutboxesEmpty() error {
 func listEventMutations() []mutation {
 	const missing = `the acknowledged change .* has no event`
 	return []mutation{
-		{"event finished after a failed request", []edit{{"outbox", `r\.releaseClaims\(remaining\)`, "r.queueFinish(remaining)"}}, missing},
+		{"event finished after a failed request", []edit{{"outbox", `if err == nil \{\n\t\tr\.finishAcknowledged`, "if true {\nr.finishAcknowledged"}}, missing},
 		{"new leader ignores stored events", []edit{insertAtStart("outbox", "runner", "surveyRecords", "return")}, missing + `|counts undelivered events`},
 		{"move drops events", []edit{
 			{"catalog/statemachine", `merged, err := record.Merge\(entry.Value, stored\)\n`, "if entry.Key.Kind().IsOutbox() { return }\n$0"},
