@@ -20,8 +20,10 @@ const (
 
 // parseAttributes returns the headers, tags and locks that a request attaches to a new version.
 func (h *Handler) parseAttributes(r *request) (attributes objects.Attributes, err error) {
-	if class := r.getHeader("X-Amz-Storage-Class"); class != "" && class != standardStorageClass {
-		return attributes, errInvalidStorageClass.withMessage("New versions are STANDARD, not %q; a lifecycle rule moves them to a tier.", class)
+	if r.route.operation != "CopyObject" { // which first reads its source
+		if err := r.checkStorageClass(""); err != nil {
+			return attributes, err
+		}
 	}
 	if attributes.Headers, err = parseStoredHeaders(r.Header); err != nil {
 		return attributes, err
@@ -31,6 +33,14 @@ func (h *Handler) parseAttributes(r *request) (attributes objects.Attributes, er
 	}
 	err = h.parseLockHeaders(r, &attributes.Mutable)
 	return attributes, err
+}
+
+// checkStorageClass also accepts sourceTier, the tier of a copy's source, because rclone repeats it. The copy is STANDARD all the same.
+func (r *request) checkStorageClass(sourceTier string) error {
+	if class := r.getHeader("X-Amz-Storage-Class"); class != "" && class != standardStorageClass && class != sourceTier {
+		return errInvalidStorageClass.withMessage("New versions are STANDARD, not %q; a lifecycle rule moves them to a tier.", class)
+	}
+	return nil
 }
 
 func parseStoredHeaders(header http.Header) ([]clustermap.Pair, error) {

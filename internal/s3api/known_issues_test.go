@@ -61,13 +61,11 @@ func TestKnownIssueMultipartUploadCannotBeCreatedWithIfNoneMatch(t *testing.T) {
 	})
 }
 
-// rclone repeats its source's storage class in a copy. The refusal does not depend on where the source is.
-func TestKnownIssueCopyCannotNameATierAsItsStorageClass(t *testing.T) {
+// rclone repeats its source's storage class also in the upload with which it copies over 4.6 GiB.
+func TestKnownIssueCopyInPartsCannotNameATierAsItsStorageClass(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gateway, _ := newStorageGateway(t, Config{})
-		gateway.requireSuccess(t, http.MethodPut, "/videos/key", "body")
-		response := gateway.sendAsAdmin(http.MethodPut, "/videos/copy", "", "X-Amz-Copy-Source", "/videos/key", "X-Amz-Storage-Class", "COLD")
-		expectRefusal(t, response, "InvalidStorageClass")
+		expectRefusal(t, gateway.sendAsAdmin(http.MethodPost, "/videos/copy?uploads", "", "X-Amz-Storage-Class", "COLD"), "InvalidStorageClass")
 	})
 }
 

@@ -129,12 +129,15 @@ func (h *Handler) attemptCopy(r *request) error {
 		return err
 	}
 	version, err := h.findCopySource(r, source, !replaceTags)
+	if err == nil {
+		err = r.checkStorageClass(version.Remote.Tier)
+	}
 	if err != nil {
 		return err
 	}
 	algorithm = cmp.Or(algorithm, version.Checksum.Algorithm)
 	changesVersion := replaceMetadata || replaceTags || algorithm != version.Checksum.Algorithm || r.getHeader(encryptionHeader) != "" ||
-		r.getHeader("X-Amz-Storage-Class") != "" || r.getHeader("X-Amz-Website-Redirect-Location") != ""
+		r.getHeader("X-Amz-Storage-Class") == standardStorageClass || r.getHeader("X-Amz-Website-Redirect-Location") != ""
 	if source == (copySource{bucketName: r.bucketName, key: r.key}) && !changesVersion {
 		return errInvalidRequest.withMessage("A copy of an object to itself must change its metadata, tags, checksum algorithm, encryption or storage class.")
 	}

@@ -151,8 +151,7 @@ func (c rclone) downloadTree(prefix, directory string) {
 }
 
 func (c rclone) copyObject(sourceKey, targetKey string) {
-	// By default rclone asks for the source's class, and a new version cannot start in a tier.
-	c.runCommand("copyto", "--s3-storage-class", "STANDARD", c.root+sourceKey, c.root+targetKey)
+	c.runCommand("copyto", c.root+sourceKey, c.root+targetKey)
 }
 
 // readVersions relies on rclone's names: NAME-vTIME.EXT for old versions sorts before NAME.EXT.

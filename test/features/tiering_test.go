@@ -116,6 +116,23 @@ func TestMoveSendsNoRequestToTier(t *testing.T) {
 	a.requireBody("cold/master?partNumber=2", master[partBytes:])
 }
 
+func TestCopyMayNameTheTierOfItsSource(t *testing.T) {
+	t.Parallel()
+	a := startArchive(t)
+	a.addTier()
+	a.putVersion("cold/key", "body")
+	a.putVersion("hot/key", "body")
+	a.setLifecycleRule("cold/", transitionAll)
+	a.waitForTransitions("cold/")
+	const fromCold, fromHot = "X-Amz-Copy-Source: " + bucketName + "/cold/key", "X-Amz-Copy-Source: " + bucketName + "/hot/key"
+	a.requireStatus(400, "PUT", "copy", "", fromHot, "X-Amz-Storage-Class: COLD")
+	a.requireStatus(400, "PUT", "copy", "", fromCold, "X-Amz-Storage-Class: WARM")
+	a.requireStatus(400, "PUT", "cold/key", "", fromCold, "X-Amz-Storage-Class: COLD") // asks for no change
+	a.requireSuccess("PUT", "copy", "", fromCold, "X-Amz-Storage-Class: COLD")
+	a.requireBody("copy", "body")
+	require.Equal(t, "STANDARD", a.listVersions("copy", 1)[0].StorageClass)
+}
+
 func TestPendingRemoteDeletesOutlivePoolAndBucket(t *testing.T) {
 	t.Parallel()
 	a := startArchive(t)
