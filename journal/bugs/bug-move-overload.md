@@ -34,6 +34,23 @@ It also found that a rewrite could start on slots that were sealed while it yiel
 A tester then found that 40 HEADs a second for a set without a quorum stopped the flows to the working targets: 219 versions moved in 60 s, not 1,195. A request now stops counting when it moves to a stalled set's budget, and 1,182 moved
 (`TestRequestThatWaitsForAStalledSetIsNoBacklog`).
 
+## On real processes
+
+Nine nodes on six cores of a quiet machine, 2+1, in memory, rebalanced 310,000 of a million small versions. Each run first measured its capacity with 1,024 connections, 13,000 to 23,000 requests a second, and then sent a share of that for 35 s.
+The builds alternated. Each cell has the median of the PUT p99 of 2 s windows during the move, and the thousands of versions moved a second. The later build also has the other changes up to d6466e6e.
+
+| Load | 822da7b7 | With the fix |
+|---|---|---|
+| 60% | 54 ms at 12, 47 at 17, 52 at 18 | 56 at 17, 51 at 17, 51 at 16; `status` never named a backlog |
+| 92% | 118 at 7, 119 at 9, **437 at 9** | 167 at 4, 112 at 7, 92 at 12 |
+| 85%, and 40% more for 3 s | 135 at 7, 85 at 12, 110 at 10 | 137 at 7, 85 at 11, 104 at 8; without its waits 127 at 9, 97 at 12, 91 at 11 |
+
+Every move finished within 3 s of the traffic's end, and no request failed. The bug showed in one run of three: p99 stayed at 280 to 520 ms for the last 14 s, while the move went on at 10,000 a second.
+With the fix, the worst run ended at 270 to 400 ms too, but its host withheld CPU time, and the move had all but stopped. After a short burst, yielding gained nothing measurable.
+
+Its own gain shows under clients that never pause. Their rate during a move was 94, 87 and 80% of that before and after it without the waits, and 102, 103 and 98% with them, in three alternations on a loaded machine.
+Over a minute of such load, the move stood for 21 s, and then moved 20,000 to 30,000 versions every 7 s. The scripts are in commit 53f8a421.
+
 **Cost.** Under clients that saturate the cluster for good, a move takes up to 6.7 times as long, and compaction twice. Each source's leader makes five more calls a second, and a worker asks for a permit every 200 ms instead of 500.
 A request reads the clock two or three more times.
 
