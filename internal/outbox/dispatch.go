@@ -196,11 +196,17 @@ func (r *runner) recordSuccess(b *plannedBatch, acknowledgedCount int, now time.
 		p.backoff.Reset()
 	}
 	r.retries.addDebt(-acknowledgedCount, now)
-	if b.source == fromScan {
+	switch b.source {
+	case fromBuffer:
+		return
+	case fromScan:
 		r.scan.backoff.Reset()
-	} else if b.source == fromRetries && b.level == lastLevel { // The cause of the other records' failures may have ended too.
-		r.retries.lastLevelTime, r.scan.startTime = now, now
+	default:
+		if r.retries.successCount++; b.level == lastLevel {
+			r.retries.lastLevelTime = now
+		}
 	}
+	r.scan.endFailedDelay() // The cause of the evicted records' failures may have ended too.
 }
 
 // queueRetries splits an atomic batch until each record that fails is alone. The caller holds the mutex.
@@ -208,6 +214,9 @@ func (r *runner) queueRetries(b *plannedBatch, failed []catalog.OutboxRecord, no
 	level, batchSize := b.level, maxWindow
 	if b.limits.IsAtomic {
 		batchSize = (len(failed) + splitCount - 1) / splitCount
+	}
+	if b.source == fromRetries {
+		r.retries.successCount = 0
 	}
 	if b.source == fromRetries && level < lastLevel {
 		if r.retries.addDebt(1, now); !b.limits.IsAtomic || len(failed) == 1 {

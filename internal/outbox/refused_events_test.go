@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -117,4 +118,26 @@ func TestKnownIssueEventsThatFailLikeAnOutageHoldUpTheirBacklog(t *testing.T) {
 		}
 		knownissue.ExpectFailure(t, "bug-bad-items-hold-up-other-work.md", violation)
 	})
+}
+
+func TestBacklogOfRefusedEventsIsDeliveredInFullBatchesOnceTheyAreAccepted(t *testing.T) {
+	const eventCount, requestDuration = 20_000, 500 * time.Millisecond
+	// The receiver recovers during a traversal of the backlog, or between two.
+	for _, outage := range []time.Duration{5 * time.Second, 90 * time.Second} {
+		runWithTarget(t, []int{3}, func(t *testing.T, f *fixture) {
+			var status atomic.Int64
+			f.Webhooks.SetResponder("/first", func(*http.Request, []webhook.Message) int {
+				time.Sleep(requestDuration)
+				return int(status.Load())
+			})
+			status.Store(http.StatusInternalServerError)
+			f.putBadEvents(eventCount)
+			time.Sleep(outage)
+			status.Store(http.StatusNoContent)
+			requestCount := f.Webhooks.CountRequests()
+			time.Sleep(80 * time.Second)
+			require.Equal(t, eventCount, len(f.Webhooks.ListMessages("/first")))
+			require.Less(t, f.Webhooks.CountRequests()-requestCount, eventCount/30)
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -16,6 +17,8 @@ type retryQueue struct {
 	debtTime time.Time
 	// lastLevelTime spaces the requests of the last level, until one of them succeeds.
 	lastLevelTime time.Time
+	// successCount is the number of retries since one has failed. It enlarges the batches that were split.
+	successCount int
 }
 
 const lastLevel = len(retryDelays) - 1
@@ -70,9 +73,9 @@ func (q *retryQueue) findNextLevel(now time.Time) (next int, dueTime time.Time) 
 
 // takeBatch removes up to size records of a level that is due.
 func (q *retryQueue) takeBatch(level, size int, now time.Time) []catalog.OutboxRecord {
-	count := 0
+	count, growth := 0, min(q.successCount/growthSuccessCount, bits.Len(maxWindow))
 	for _, queued := range q.levels[level] {
-		if size = min(size, queued.batchSize); count >= size || queued.dueTime.After(now) {
+		if size = min(size, queued.batchSize<<growth); count >= size || queued.dueTime.After(now) {
 			break
 		}
 		count++

@@ -28,6 +28,8 @@ type scanState struct {
 	// hasEvicted means that more records have failed since the last traversal than the retries can hold.
 	hasEvicted bool
 	beginTime  time.Time // of the present traversal
+	// failedDelayEnd postpones the next traversal after one with evictions, until an old record is delivered.
+	failedDelayEnd time.Time
 	// backoff spaces the traversals that deliver nothing.
 	backoff   wait.Backoff
 	startTime time.Time // the earliest of the next traversal
@@ -38,11 +40,13 @@ func (s *scanState) getDueTime(now time.Time) time.Time {
 	switch {
 	case s.isReading || len(s.queues) == 0 && !s.isRequested:
 		return time.Time{}
-	case len(s.queues) > 0 || s.startTime.Before(now):
+	case len(s.queues) > 0:
 		return now
 	}
-	return s.startTime
+	return getLater(now, getLater(s.startTime, s.failedDelayEnd))
 }
+
+func (s *scanState) endFailedDelay() { s.hasEvicted, s.failedDelayEnd = false, time.Time{} }
 
 // countStored returns the number of stored records of each of the runner's queues.
 func (r *runner) countStored() map[catalog.OutboxQueue]int64 {
@@ -104,11 +108,11 @@ func (r *runner) readScanBatch(size int, recordCost int64) []catalog.OutboxRecor
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.scan.cursor, r.scan.isReading = position, false; len(position.queues) == 0 {
-		delay := r.scan.backoff.NextDelay()
+		now := time.Now()
 		if r.scan.hasEvicted { // The next traversal would mostly repeat the failures of this one.
-			delay = max(delay, min(failedScanIdleRatio*time.Since(r.scan.beginTime), maxFailedScanDelay))
+			r.scan.failedDelayEnd = now.Add(min(failedScanIdleRatio*now.Sub(r.scan.beginTime), maxFailedScanDelay))
 		}
-		r.scan.startTime, r.scan.hasEvicted = time.Now().Add(delay), false
+		r.scan.startTime, r.scan.hasEvicted = now.Add(r.scan.backoff.NextDelay()), false
 	}
 	sendSignal(r.dispatchSignal)
 	return records

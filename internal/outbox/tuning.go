@@ -25,6 +25,8 @@ const (
 	maxRetriedRecords = 8192
 	// splitCount parts of a failed atomic batch isolate one record among 100 with 18 requests.
 	splitCount = 8
+	// Split batches double after each growthSuccessCount retries in a row, which is more than succeed beside one refused record.
+	growthSuccessCount = 2 * splitCount
 	// Retries may fail once in each failureInterval, once for each acknowledged record, and failureBurst times
 	// at once, which isolates about 500 records. That bounds the load on a target that refuses everything.
 	failureInterval = 100 * time.Millisecond

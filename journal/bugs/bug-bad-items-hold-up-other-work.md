@@ -21,6 +21,8 @@ The expected-failure test of the absent node was replaced. It expected `synchron
 Another model read the changes of replication and that test. It found that the first job covered only bodies above 1 MiB, which is fixed.
 A model then tested the fixes on real processes. After a forced promotion, the new primary kept such a record without its body, and nothing showed that the old one could read it again.
 The scan now copies that body to the quarantine, which the status lists (`TestForcedPromotionQuarantinesACopyOfABodyThatWasNotSent`). It does not send the body back.
+It also found two delays after a receiver had answered 150,000 events with 500 and recovered. The scan kept its long pause, so the last 14,000 waited over 200 s, and split batches stayed small.
+Any delivery of an old record now ends that pause, and the batches grow again (`TestBacklogOfRefusedEventsIsDeliveredInFullBatchesOnceTheyAreAccepted`).
 
 ## Options
 
