@@ -73,7 +73,10 @@ func runEncryptionSeed(t *testing.T, seed uint64, logger *slog.Logger) {
 	s.executeUntilApplied(control.Request{Kind: control.KindThrottle})
 	s.waitForRun()
 	s.checkCommands()
-	s.rollBackControlGroup()
+	s.rollBackControlGroup(func() {
+		s.executeUntilApplied(s.buildRequest(settings.CreateEncryptionKey{Name: "forgotten"}))
+		s.waitUntilKeyIsUsed("forgotten")
+	})
 	for _, key := range s.storedKeys {
 		s.waitUntil("an encrypted body is read", func() error { return s.checkEncryptedBody(key) })
 	}
@@ -207,8 +210,8 @@ func (s encryptionScenario) replaceRootKey() {
 	s.waitUntilHealthy()
 }
 
-// rollBackControlGroup gives every node the control files from before a key that has been used, and recovers the control group.
-func (s encryptionScenario) rollBackControlGroup() {
+// rollBackControlGroup gives every node the control files from before makeLostChange, and recovers the control group.
+func (s *settingsScenario) rollBackControlGroup(makeLostChange func()) {
 	s.waitUntilHealthy()
 	time.Sleep(time.Minute) // The votes settle.
 	s.crash(s.servers...)
@@ -217,8 +220,7 @@ func (s encryptionScenario) rollBackControlGroup() {
 		images[member] = member.cloneAfterPowerLoss(nil)
 	}
 	s.start(s.servers...)
-	s.executeUntilApplied(s.buildRequest(settings.CreateEncryptionKey{Name: "forgotten"}))
-	s.waitUntilKeyIsUsed("forgotten")
+	makeLostChange()
 	s.crash(s.servers...)
 	for _, member := range s.servers {
 		for index, disk := range member.storage[:ssdIndex] {
@@ -233,7 +235,7 @@ func (s encryptionScenario) rollBackControlGroup() {
 	s.executeUntilApplied(s.buildRequest(settings.ReleaseDeletionHold{Sets: []clustermap.SetID{0}}))
 }
 
-func (s encryptionScenario) overrideControlGroup() {
+func (s *settingsScenario) overrideControlGroup() {
 	s.waitUntil("the control group answers", func() error { return s.getAgent().Sync(s.ctx) })
 	current := s.getMap()
 	request, stopped := control.RecoveryRequest{}, []*server{}

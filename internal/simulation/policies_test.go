@@ -18,6 +18,7 @@ import (
 	"github.com/poolstore/poolstore/internal/iam"
 	"github.com/poolstore/poolstore/internal/settings"
 	"github.com/poolstore/poolstore/internal/sts"
+	"github.com/poolstore/poolstore/internal/wait/waittest"
 )
 
 const (
@@ -36,6 +37,9 @@ func listPolicyMutations() []mutation {
 		{"set ignores a newer principal", []edit{{"settings", `found.revision > revision`, "false"}}, served},
 		{"set ignores an issuer", []edit{{"settings", `\{principal, issuer\}`, "{principal}"}}, served},
 		{"gateway denies without confirmation", []edit{{"s3api", `if wasConfirmed \|\|`, "if wasConfirmed || true ||"}}, denied},
+		{"set has no digest of a bucket's policy", []edit{insertAtStart("settings", "Change", "digestBucketAccess", "return 1")}, served},
+		{"set accepts a principal's earlier policy", []edit{{"settings", `revision > keySummaries\.GetRevision\(next, name\)`, "false"}}, served},
+		{"lost policy is not replaced", []edit{{"settings", `"Effect": "Deny", "Action"`, `"Effect": "Allow", "Action"`}}, served},
 		{"logged traffic is sent again", []edit{{"usage", `m.batch.Rows = nil`, ""}}, `the traffic is miscounted`},
 	}
 }
@@ -75,6 +79,7 @@ func runPolicySeed(t *testing.T, seed uint64, logger *slog.Logger) {
 	s.waitForRun()
 	s.checkCommands()
 	s.checkTraffic(subjects[1])
+	checkedCount += s.loseDenial(subjects[seed%uint64(len(subjects))])
 	s.waitUntilRedundant()
 	s.logf("passed with %d answers checked: %s", checkedCount, s.auditWithoutRedundancy())
 }
@@ -101,6 +106,25 @@ func (s *policyScenario) runPolicyRound(subject *policySubject, isAllowed bool) 
 	s.inFlight.Wait()
 	s.waitUntilHealthy()
 	return checkedCount
+}
+
+// loseDenial overrides the control group from a copy in which subject is still allowed. It returns the number of answers that it has checked.
+// The policy that replaces a bucket's lost one would deny the other subjects too, so each seed takes one.
+func (s *policyScenario) loseDenial(subject *policySubject) (checkedCount int) {
+	setAccess := func(isAllowed bool) {
+		s.waitUntil("the access is set", func() error { return subject.setAccess(s.drawServer(), isAllowed) })
+	}
+	setAccess(true)
+	s.rollBackControlGroup(func() { setAccess(false) })
+	s.logf("the denial of %s is lost", subject.name)
+	s.injectRandomFaults(s.random.IntN(2))
+	checkedCount = s.probeAccess(subject, false)
+	s.endFaults()
+	s.inFlight.Wait()
+	s.waitUntilHealthy()
+	s.waitUntil("every server denies", func() error { return waittest.Check(s.probeAccess(subject, false) == len(s.servers)) })
+	setAccess(true)
+	return checkedCount + len(s.servers) + s.probeAccess(subject, true)
 }
 
 // probeAccess sends one request to each server, because the first would bring a stale one up to date.
