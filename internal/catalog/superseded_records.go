@@ -9,12 +9,24 @@ import (
 const (
 	// OpListRevisions takes a RevisionQuery, and replies with a RevisionPage.
 	OpListRevisions Opcode = 130 + iota
-	// OpCountDeletedBytes takes a bucket's ID. It replies with the bytes that the set's sources count for the bucket, and
-	// for which the set has tombstones. The count is a lower bound, because the set stops it after a timeout.
-	OpCountDeletedBytes
+	// OpCountSupersededBytes takes a bucket's ID, and replies with SupersededBytes.
+	OpCountSupersededBytes
 	// OpMeasureRecords takes the sorted input of DecodeKeys, and replies with what those records add to BucketUsage.CountBytes.
 	OpMeasureRecords
+	// OpFindFirstKeys takes a bucket's ID. It replies with the keys of that bucket's first version and first part in each partition.
+	OpFindFirstKeys
 )
+
+// SupersededBytes is what a set's sources add to BucketUsage.CountBytes of one bucket, although the set has replaced those records.
+type SupersededBytes struct {
+	// The set has tombstones for DeletedBytes, and counts its own records for CopiedBytes.
+	DeletedBytes int64 `json:"DeletedBytes"`
+	CopiedBytes  int64 `json:"CopiedBytes"`
+	// IsPartial means that there may be more: the count has timed out, or a slot has two sources with records of the bucket.
+	IsPartial bool `json:"IsPartial"`
+	// IsSource means that the set has sealed slots too.
+	IsSource bool `json:"IsSource"`
+}
 
 // RevisionQuery asks an owner for its tiered or empty revisions of versions that a source still counts.
 type RevisionQuery struct {

@@ -96,7 +96,7 @@ func (n *Node) startServices(id clustermap.NodeID) (control.Services, error) {
 	registry.MustRegister(s.Meter)
 	n.workers.Go(func() { s.Meter.RunFlushes(n.ctx) })
 	s.Quotas = usage.NewQuotas(usage.QuotaConfig{
-		Transport: transport, View: view, ListBucketUsage: s.Catalog.ListBucketUsage, CountDeletedBytes: s.Catalog.CountDeletedBytes,
+		Transport: transport, View: view, ListBucketUsage: s.Catalog.ListBucketUsage, CountSupersededBytes: s.Catalog.CountSupersededBytes,
 		ListReplicaUsage: n.listReplicaUsage,
 	})
 	s.Replication = replication.New(replication.Config{

@@ -1,20 +1,15 @@
 package usage_test
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"regexp"
-	"strings"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/poolstore/poolstore/internal/archive"
 	"github.com/poolstore/poolstore/internal/control"
-	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/knownissue"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/usage"
@@ -60,29 +55,4 @@ func TestKnownIssueUsageCountsADeletedVersionUntilItsSourceRemovesIt(t *testing.
 		}
 	})
 	knownissue.ExpectFailure(t, "bug-space-and-counts-around-a-move.md", violation)
-}
-
-func TestKnownIssueQuotaCountsAMovingVersionTwice(t *testing.T) {
-	var violation error
-	nodetest.RunWithSSDs(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
-		const objectCount = 20
-		createLimitedBucket(c, objectCount+1)
-		for index := range objectCount {
-			require.True(t, putObject(t, c.GetGateway(), index))
-		}
-		for _, s := range c.Servers[3:] { // The source removes a version only once the target has archived it.
-			s.Drives[0].SetFaultHook(func(operation drivetest.Operation, name string) error {
-				if operation == drivetest.OperationWrite && strings.HasPrefix(name, archive.Directory) {
-					return syscall.ENOMEM
-				}
-				return nil
-			})
-		}
-		require.Equal(t, control.OperationApplied, c.ExecuteCommand(control.Request{Kind: control.KindDecommissionStart, Name: "pool-1"}).State)
-		time.Sleep(20 * time.Second)
-		if !putObject(t, c.GetGateway(), "last") {
-			violation = errors.New("a write that fits got QuotaExceeded")
-		}
-	})
-	knownissue.ExpectFailure(t, "bug-quota-counts-a-moving-version-twice.md", violation)
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -44,9 +43,9 @@ const (
 	claimLifetime = 15 * time.Second
 	// settleTimeout is how long a claim that fits only without other claims waits for their outcome.
 	settleTimeout = 2 * time.Second
-	// arbiterTimeout covers that and one more reading, with its calls to replicas and its count of deleted bytes.
+	// arbiterTimeout covers that and one more reading, with its calls to replicas and its count of superseded bytes.
 	// A node that exceeds it is avoided for arbiterPenalty.
-	arbiterTimeout, arbiterPenalty = settleTimeout + 4*setTimeout, 10 * time.Second
+	arbiterTimeout, arbiterPenalty = settleTimeout + 5*setTimeout, 10 * time.Second
 )
 
 // ErrQuotaExceeded refuses a write.
@@ -60,8 +59,8 @@ type QuotaConfig struct {
 	ListBucketUsage func(context.Context, clustermap.SetID, ...clustermap.BucketID) (catalog.SetUsageReport, error)
 	// ListReplicaUsage reads the counters that this node's replica of a set has applied. It fails if the node has none.
 	ListReplicaUsage func(clustermap.SetID) (catalog.SetUsageReport, error)
-	// CountDeletedBytes returns what a set's sources still count of the versions that it has deleted.
-	CountDeletedBytes func(context.Context, clustermap.SetID, clustermap.BucketID) (int64, error)
+	// CountSupersededBytes returns what a set's sources still count of the versions that it has deleted or copied.
+	CountSupersededBytes func(context.Context, clustermap.SetID, clustermap.BucketID) (catalog.SupersededBytes, error)
 }
 
 // Quotas admits a node's writes to buckets with a quota, and is the arbiter of some buckets. It works only while such writes arrive.
@@ -231,13 +230,13 @@ func (q *Quotas) arbitrate(ctx context.Context, request claimRequest) error {
 	q.mutex.Lock()
 	l := q.getLedger(request.Bucket)
 	q.mutex.Unlock()
-	for deadline, previousBytes := time.Now().Add(settleTimeout), int64(math.MaxInt64); ; {
+	for deadline := time.Now().Add(settleTimeout); ; {
 		if err := q.waitForReading(ctx); err != nil {
 			return err
 		}
 		q.mutex.Lock()
-		storedBytes, pendingBytes := l.readBytes, l.countPendingBytes()
-		roomBytes := request.QuotaBytes - storedBytes
+		minBytes, maxBytes, pendingBytes := l.minBytes, l.readBytes, l.countPendingBytes()
+		roomBytes := request.QuotaBytes - maxBytes
 		isGranted := request.Bytes <= roomBytes && (request.ID == 0 || pendingBytes+request.Bytes <= roomBytes)
 		if set := l.uncountedSet; isGranted && set != 0 {
 			q.mutex.Unlock()
@@ -249,18 +248,18 @@ func (q *Quotas) arbitrate(ctx context.Context, request claimRequest) error {
 		if !isGranted {
 			l.lastFullTime = time.Now()
 		}
-		// In a move, a reading can count a version that a source is just removing. So a refusal needs a next one that is no lower.
-		mayBeTooHigh := l.hasSources && (!l.hasSubtractedDeleted || storedBytes < previousBytes)
-		if l.hasSubtractedDeleted {
-			previousBytes = storedBytes
-		}
 		q.mutex.Unlock()
 		if isGranted {
 			return nil
 		}
-		if request.Bytes > roomBytes && !mayBeTooHigh || time.Now().After(deadline) {
+		maxRoomBytes, isExpired := request.QuotaBytes-minBytes, time.Now().After(deadline)
+		if isExpired && minBytes < maxBytes && request.Bytes <= maxRoomBytes {
+			return fmt.Errorf("%w: a move hides whether the bucket's quota of %d bytes has room for %d: its versions and open uploads have %d to %d",
+				catalog.ErrUnavailable, request.QuotaBytes, request.Bytes, minBytes, maxBytes)
+		}
+		if request.Bytes > maxRoomBytes || isExpired {
 			return fmt.Errorf("%w: it is %s (%d bytes), the versions and open uploads have %d, and this write has %d",
-				ErrQuotaExceeded, humanize.IBytes(uint64(request.QuotaBytes)), request.QuotaBytes, storedBytes, request.Bytes)
+				ErrQuotaExceeded, humanize.IBytes(uint64(request.QuotaBytes)), request.QuotaBytes, maxBytes, request.Bytes)
 		}
 	}
 }

@@ -28,10 +28,10 @@ type ledger struct {
 	// readBytes is the sum of the sets' counters in a reading that began at readTime, which is zero before the first.
 	readBytes int64
 	readTime  time.Time
-	// During a move, a source counts the versions that were deleted at their owner until it removes them. A reading
-	// subtracts those only within maxReadingAge of lastFullTime, when a write last lacked room, because that takes a scan.
-	lastFullTime                     time.Time
-	hasSources, hasSubtractedDeleted bool // as of the last reading
+	// During a move, readBytes is an upper bound, and minBytes the lower one. That is zero
+	// unless the reading is within maxReadingAge of lastFullTime, when a write last lacked room, because it takes a scan.
+	minBytes     int64
+	lastFullTime time.Time
 	// uncountedSet, unless zero, is missing from readBytes.
 	uncountedSet clustermap.SetID
 	// claims has the writes that are being committed. claimedBytes is their sum.
@@ -65,8 +65,9 @@ func (l *ledger) releaseClaim(id uint64, mayBeApplied bool) {
 
 // setCounters are the last that a set has reported.
 type setCounters struct {
-	bytes      map[clustermap.BucketID]int64
-	hasSources bool
+	bytes           map[clustermap.BucketID]int64
+	changePositions map[clustermap.BucketID]uint64
+	hasSources      bool
 	// isCalled means that a call is in progress. isLate means that the last one has failed or exceeded setTimeout.
 	isCalled, isLate   bool
 	endTime            time.Time // of the last call
@@ -97,82 +98,60 @@ func (q *Quotas) waitForReading(ctx context.Context) error {
 // readCounters runs one call at a time.
 func (q *Quotas) readCounters() {
 	sets := q.config.View.GetMap().ListLiveSets()
-	// The sets scan for deleted versions for at most half of the time.
+	// The sets scan for superseded versions for at most half of the time.
 	time.Sleep(time.Until(q.lastReadingTime.Add(minReadingInterval + time.Duration(len(sets))*time.Millisecond + 2*q.lastCountDuration)))
 	q.lastReadingTime = time.Now()
-	releasedBytes, answered := q.beginReading(sets)
-	select {
-	case <-answered:
-	case <-time.After(setTimeout):
-	}
-	q.readMissingCounters(slices.Sorted(maps.Keys(releasedBytes)))
-	storedBytes, uncountedSets, owners, fullBuckets := q.sumCounters(releasedBytes)
+	releasedBytes := q.beginReading()
+	buckets := slices.Sorted(maps.Keys(releasedBytes))
+	q.callSets(sets, buckets)
+	q.readMissingCounters(buckets)
+	sizes, uncountedSets, fullBuckets := q.sumCounters(buckets)
 	countStartTime := time.Now()
-	deletedBytes := q.countDeletedBytes(owners, fullBuckets)
+	if len(fullBuckets) > 0 {
+		maps.Copy(sizes, q.boundSizes(sets, buckets, fullBuckets))
+	}
 	q.lastCountDuration = time.Since(countStartTime)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for bucket, includedBytes := range releasedBytes {
 		l := q.ledgers[bucket]
-		l.readBytes, l.readTime, l.includedBytes = max(storedBytes[bucket]-deletedBytes[bucket], 0), q.lastReadingTime, includedBytes
+		l.minBytes, l.readBytes, l.readTime, l.includedBytes = sizes[bucket].minBytes, sizes[bucket].maxBytes, q.lastReadingTime, includedBytes
 		l.uncountedSet = uncountedSets[bucket]
-		l.hasSources, l.hasSubtractedDeleted = len(owners) > 0, slices.Contains(fullBuckets, bucket)
 	}
 	q.isRefreshing = false
 }
 
-// sumCounters ends the calls of a reading of the keys of buckets. owners are the sets that have sources, and have answered.
-func (q *Quotas) sumCounters(buckets map[clustermap.BucketID]int64) (
-	storedBytes map[clustermap.BucketID]int64, uncountedSets map[clustermap.BucketID]clustermap.SetID,
-	owners []clustermap.SetID, fullBuckets []clustermap.BucketID,
+// sumCounters ends the calls of a reading of buckets. fullBuckets have lately lacked room, and a move may have inflated their sums.
+func (q *Quotas) sumCounters(buckets []clustermap.BucketID) (
+	sizes map[clustermap.BucketID]byteRange, uncountedSets map[clustermap.BucketID]clustermap.SetID, fullBuckets []clustermap.BucketID,
 ) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	storedBytes, uncountedSets = map[clustermap.BucketID]int64{}, map[clustermap.BucketID]clustermap.SetID{}
+	sizes, uncountedSets = map[clustermap.BucketID]byteRange{}, map[clustermap.BucketID]clustermap.SetID{}
+	storedBytes, hasSources := map[clustermap.BucketID]int64{}, false
 	for set, counters := range q.sets {
 		counters.isLate = counters.isLate || counters.isCalled
-		if counters.hasSources && !counters.isLate && q.config.View.GetMap().GetFormatVersion() >= clustermap.FormatVersion6 {
-			owners = append(owners, set)
-		}
-		for bucket := range buckets {
+		hasSources = hasSources || counters.hasSources
+		for _, bucket := range buckets {
 			if storedBytes[bucket] += counters.bytes[bucket]; q.lacksCounters(set, bucket) {
 				uncountedSets[bucket] = max(uncountedSets[bucket], set)
 			}
 		}
 	}
-	for bucket := range buckets {
-		if time.Since(q.ledgers[bucket].lastFullTime) < maxReadingAge {
+	for _, bucket := range buckets {
+		if !hasSources || q.config.View.GetMap().GetFormatVersion() < clustermap.FormatVersion6 {
+			sizes[bucket] = byteRange{storedBytes[bucket], storedBytes[bucket]}
+			continue
+		}
+		if sizes[bucket] = (byteRange{0, storedBytes[bucket]}); time.Since(q.ledgers[bucket].lastFullTime) < maxReadingAge {
 			fullBuckets = append(fullBuckets, bucket)
 		}
 	}
-	return storedBytes, uncountedSets, owners, fullBuckets
+	return sizes, uncountedSets, fullBuckets
 }
 
-// countDeletedBytes must follow the reading of the counters: a source gains no record, so they include all that it finds.
-// An owner that fails or is late counts as zero.
-func (q *Quotas) countDeletedBytes(owners []clustermap.SetID, buckets []clustermap.BucketID) map[clustermap.BucketID]int64 {
-	ctx, cancel := context.WithTimeout(context.Background(), setTimeout)
-	defer cancel()
-	var calls sync.WaitGroup
-	var mutex sync.Mutex
-	deletedBytes := map[clustermap.BucketID]int64{}
-	for _, owner := range owners {
-		calls.Go(func() {
-			for _, bucket := range buckets {
-				if byteCount, err := q.config.CountDeletedBytes(ctx, owner, bucket); err == nil {
-					mutex.Lock()
-					deletedBytes[bucket] += byteCount
-					mutex.Unlock()
-				}
-			}
-		})
-	}
-	calls.Wait()
-	return deletedBytes
-}
-
-// beginReading calls sets, and returns the releasedBytes of each ledger. The channel is closed when those that are not late have answered.
-func (q *Quotas) beginReading(sets []clustermap.SetID) (map[clustermap.BucketID]int64, <-chan struct{}) {
+// beginReading expires claims and ledgers, and returns the releasedBytes of each remaining ledger.
+func (q *Quotas) beginReading() map[clustermap.BucketID]int64 {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	releasedBytes := map[clustermap.BucketID]int64{}
@@ -188,8 +167,14 @@ func (q *Quotas) beginReading(sets []clustermap.SetID) (map[clustermap.BucketID]
 			releasedBytes[bucket] = l.releasedBytes
 		}
 	}
+	return releasedBytes
+}
+
+// callSets reads the counters of buckets. It waits for up to setTimeout for the sets that are not late.
+func (q *Quotas) callSets(sets []clustermap.SetID, buckets []clustermap.BucketID) {
 	var calls sync.WaitGroup
-	buckets, previous := slices.Sorted(maps.Keys(releasedBytes)), q.sets
+	q.mutex.Lock()
+	previous := q.sets
 	q.sets = map[clustermap.SetID]*setCounters{}
 	for _, set := range sets {
 		counters := previous[set]
@@ -207,12 +192,16 @@ func (q *Quotas) beginReading(sets []clustermap.SetID) (map[clustermap.BucketID]
 			calls.Go(func() { q.readSet(set, buckets, counters) })
 		}
 	}
+	q.mutex.Unlock()
 	answered := make(chan struct{})
 	go func() {
 		calls.Wait()
 		close(answered)
 	}()
-	return releasedBytes, answered
+	select {
+	case <-answered:
+	case <-time.After(setTimeout):
+	}
 }
 
 func (q *Quotas) readSet(set clustermap.SetID, buckets []clustermap.BucketID, counters *setCounters) {
@@ -230,7 +219,9 @@ func (q *Quotas) readSet(set clustermap.SetID, buckets []clustermap.BucketID, co
 		for _, bucket := range buckets {
 			counters.storeBytes(bucket, 0)
 		}
+		counters.changePositions = map[clustermap.BucketID]uint64{}
 		for _, counted := range report.Buckets {
+			counters.changePositions[counted.Bucket] = counted.ChangePosition
 			counters.storeBytes(counted.Bucket, counted.CountBytes())
 		}
 	}

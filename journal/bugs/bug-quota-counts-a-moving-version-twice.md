@@ -1,17 +1,22 @@
-# Open: a quota counts a moving version twice
+# A quota counted a moving version twice
 
 **Found by** a model testing real processes, which saw it twice, and reproduced in process.
 
-**How it shows.** A bucket had room for one more object during a throttled move, with `catalog-dir` and without a fault. Of 900 pairs of a delete and a PUT, 27 PUTs got `QuotaExceeded`. Most refusals in a row followed a stop and a start.
+**How it showed.** A bucket had room for one more object during a throttled move, with `catalog-dir` and without a fault. Of 900 pairs of a delete and a PUT, 27 PUTs got `QuotaExceeded`. Most refusals in a row followed a stop and a start.
 
 **Cause.** A version counts at its target from its import, and at its source until its removal, which waits for the target's archive. The [second reading](bug-quota-counts-deleted-versions-during-a-move.md) of a refusal can fall within that wait.
 
-None of these was built:
-
-| Fix | What stands against it |
+| Option | Verdict |
 |---|---|
-| Answer `SlowDown` while the excess is below the bytes in flight | A bucket that is really full would get it throughout a move. |
-| Let the owner's scan measure imported records at their source too | In 300 ms it finds few of those in flight in a large bucket. A copy that arrives after the reading would be subtracted, and let writes pass the quota. |
-| **Count each bucket's imported and removed bytes in the logs, and subtract their difference** | The intended fix. It is exact whenever the sets are read, but changes the format, and the difference must be reset after a loss. It would correct `bucket usage` too. |
+| Answer 503 while the excess is below the bytes in flight | A bucket that is really full would get it throughout every move. |
+| Count each bucket's imported and removed bytes in the logs, and subtract their difference | Exact whenever the sets are read. But a source cannot tell whether a deleted version had been imported, so the difference drifts, as it does after a loss. |
+| **Let the owner's scan measure copies at their source too** | Chosen. Nothing is stored. |
 
-**Test.** `TestKnownIssueQuotaCountsAMovingVersionTwice`, an expected failure.
+**Fix.** From format version 6, the owner scans each partition from the first key that a source still has. A move removes in key order, so the copies in flight come first.
+The counters are read before and after the scan. The higher of each pair gives an upper bound, which grants a write, and the lower gives a lower bound, which refuses one.
+So a copy that arrives during the scan lets no write pass the quota. A write between the bounds waits for further readings, and gets 503 after 2 s.
+
+**Cost.** At its quota during a move, a reading calls each set twice. A bucket that is really full gets 503 after up to 4 s, instead of `QuotaExceeded`, while there is no useful lower bound:
+its versions move during every reading, the scan exceeds 0.3 s, an owner or source does not answer, or a slot has two sources with records of the bucket.
+
+**Tests.** `TestQuotaCountsACopiedVersionOnce`, `TestQuotaIsExactThroughoutAMove`, `TestBoundsIncludeTheSizeOfAMovingBucket`.

@@ -8,7 +8,7 @@
 
 **Fix.** From format version 6, a node that finds no room asks each owner for its deleted bytes. The owner scans the bucket for tombstones, and its sources measure the records that they still have.
 That follows the reading of the counters, and a source gains no record, so nothing is subtracted twice. Nothing is stored.
-A removal between the two steps leaves the reading too high, which failed the test in 2 of 5 runs. So a refusal now needs a second reading that is no lower.
+A removal between the two steps leaves the reading too high, which failed the test in 2 of 5 runs. So a refusal needed a second reading that was no lower, until [a range](bug-quota-counts-a-moving-version-twice.md) replaced that.
 
 **Rejected.** A size in each tombstone, or in their index: a source removes a deleted record against a read-only receipt, so the owner would never learn when to stop subtracting it.
 

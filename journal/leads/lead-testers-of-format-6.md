@@ -17,7 +17,7 @@ These have a verdict from a model that read the code again:
 | A reorder at the replica drops an acknowledged restore. | No loss. The version is stored again with a local body, and a GET also reads a tiered one. |
 | A quarantine keeps an earlier copy without its later locks. | No loss. Only the new primary can have set those, and nothing but an operator deletes from a quarantine. |
 | A restore that never fits stays `ongoing`, and cannot be cancelled. | True, and no wrong answer. It is retried until there is room, a GET reads the tier meanwhile, and S3 has no request that cancels one. |
-| A false `QuotaExceeded` follows a second `decommission start`. | Reproduced, in any move. [Open](../bugs/bug-quota-counts-a-moving-version-twice.md). |
+| A false `QuotaExceeded` follows a second `decommission start`. | Reproduced, in any move. [Fixed](../bugs/bug-quota-counts-a-moving-version-twice.md). |
 | Reads from a stalled tier hold the replication budgets that all buckets share. | Fixed: `bodyBudget` gives tiered bodies half of each. |
 | `staging drain` skips unrecoverable extents, which may have readable staged bodies. | A loss. [Fixed](../bugs/bug-drain-skips-an-unrecoverable-extent.md). |
 | One refusal admits all late writes of equal length and equal checksum headers. | A loss. [Fixed](../bugs/bug-refusal-admits-another-body.md). |

@@ -77,7 +77,7 @@ func listMessageRows() []messageRow {
 		{directory: "catalog", names: "MethodSetOperation MethodKeyOperation", bound: "the rows of their opcodes"},
 		{directory: "catalog", bound: scalars, names: `MethodGetLeader
 			OpConfirmHold OpCheckRemoteDelete OpBeginWalk OpCancelRequest OpCatchUpSettings OpCheckEmpty OpCloseExtent OpConfirmWrite OpCountTierRecords OpCountTierVersions OpCountTombstones
-			OpCountDeletedBytes OpListRevisions
+			OpCountSupersededBytes OpListRevisions
 			OpDropCopies OpDropSegments OpDropSource OpEndDeferrals OpExpediteArchive OpFinishWalk OpGetSlotStates OpGetSummary OpGetUsage
 			OpGetVersion OpHasLostEntries OpKeepExtents OpList OpListBacklogs OpListBodilessVersions OpListCopies OpListEncryptionKeys
 			OpListDamagedExtents OpListExtents OpListLeases OpListProperties OpListSealed OpListSegments OpListWalkFailures OpListWithMajority OpOpenExtent
@@ -131,6 +131,7 @@ func listMessageRows() []messageRow {
 		{directory: "catalog", names: "OpRenewExtents", bound: "the extents that one node has open in the set"},
 		{directory: "catalog", names: "OpMergeRetries", bound: "retryPageLength attempts"},
 		{directory: "catalog", names: "OpRestoreAliases", bound: "maxRestoredAliases keys"},
+		{directory: "catalog", names: "OpFindFirstKeys", bound: "two keys for each partition"},
 		{directory: "catalog", names: "OpMeasureRecords", bound: "maxMeasuredKeyBytes and one key"},
 		{directory: "catalog", names: "OpPurgeListedTombstones", bound: "maxPurgeListBytes and one key"},
 

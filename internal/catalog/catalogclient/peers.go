@@ -73,6 +73,15 @@ func (c *PeerClient) ReadVersion(ctx context.Context, request *catalog.GetReques
 	return (&ObjectClient{router: c.router}).GetVersion(ctx, request)
 }
 
+// FindFirstKeys sends catalog.OpFindFirstKeys.
+func (c *PeerClient) FindFirstKeys(ctx context.Context, source clustermap.SetID, bucket clustermap.BucketID) ([]record.Key, error) {
+	reply, err := c.callSet(ctx, source, rpc.ClassInteractive, catalog.OpFindFirstKeys, codec.AppendUint32(nil, uint32(bucket)))
+	if err != nil || len(reply) == 0 {
+		return nil, err
+	}
+	return catalog.DecodeKeys(reply)
+}
+
 // MeasureRecords sends catalog.OpMeasureRecords.
 func (c *PeerClient) MeasureRecords(ctx context.Context, source clustermap.SetID, keys []byte) (int64, error) {
 	reply, err := c.callSet(ctx, source, rpc.ClassInteractive, catalog.OpMeasureRecords, keys)

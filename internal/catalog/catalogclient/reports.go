@@ -16,9 +16,9 @@ func (c *ReportClient) ListBucketUsage(ctx context.Context, set clustermap.SetID
 	return callSetJSON[catalog.SetUsageReport](ctx, c.router, set, catalog.OpListBucketUsage, catalog.UsageRequest{Buckets: buckets})
 }
 
-// CountDeletedBytes sends catalog.OpCountDeletedBytes, which needs format version 6.
-func (c *ReportClient) CountDeletedBytes(ctx context.Context, set clustermap.SetID, bucket clustermap.BucketID) (int64, error) {
-	return callSetJSON[int64](ctx, c.router, set, catalog.OpCountDeletedBytes, bucket)
+// CountSupersededBytes sends catalog.OpCountSupersededBytes, which needs format version 6.
+func (c *ReportClient) CountSupersededBytes(ctx context.Context, set clustermap.SetID, bucket clustermap.BucketID) (catalog.SupersededBytes, error) {
+	return callSetJSON[catalog.SupersededBytes](ctx, c.router, set, catalog.OpCountSupersededBytes, bucket)
 }
 
 // HasLostEntries reports linearizably whether a set may have lost log entries, and has not released its kept extents since.

@@ -34,8 +34,8 @@ func getHandler(op catalog.Opcode) (handlerFunc, statemachine.OperationKind) {
 		return newJSONHandler(servePinExtents), statemachine.KindLeaderQuery
 	case catalog.OpListWalkFailures:
 		return newJSONHandler(serveListWalkFailures), statemachine.KindQuery
-	case catalog.OpCountDeletedBytes:
-		return newJSONHandler(serveCountDeletedBytes), statemachine.KindQuery
+	case catalog.OpCountSupersededBytes:
+		return newJSONHandler(serveCountSupersededBytes), statemachine.KindQuery
 	case catalog.OpListBacklogs:
 		return newJSONHandler(serveListBacklogs), statemachine.KindQuery
 	case catalog.OpListDamagedExtents:

@@ -213,3 +213,36 @@ func serveMeasureRecords(s *Store, payload []byte) ([]byte, error) {
 	})
 	return codec.AppendUvarint(nil, usage.CountBytes()), err
 }
+
+func serveFindFirstKeys(s *Store, payload []byte) (reply []byte, err error) {
+	fields := codec.NewReader(payload)
+	bucket := clustermap.BucketID(fields.Uint32())
+	if err := fields.Finish(); err != nil {
+		return nil, err
+	}
+	err = s.readView(func(view *reader) error {
+		for partition := range record.Partition(record.PartitionCount) {
+			for _, kind := range []record.Kind{record.KindVersion, record.KindPart} {
+				prefix := record.AppendBucketPrefix(nil, partition, kind, bucket)
+				view.scanStored(prefix, record.GetPrefixEnd(prefix), func(key record.Key, _ record.Value) bool {
+					reply = codec.AppendBytes(reply, key)
+					return false
+				})
+			}
+		}
+		return nil
+	})
+	return reply, err
+}
+
+// ScanCountedRecords visits the records and tombstones in [lower, upper) until visit returns false. isCounted
+// means that the record is part of its bucket's usage. The arguments of visit are valid only during the call.
+func (s LocalReader) ScanCountedRecords(lower, upper []byte, visit func(key record.Key, value record.Value, isCounted bool) bool) error {
+	return s.store.readView(func(view *reader) error {
+		view.scanStored(lower, upper, func(key record.Key, value record.Value) bool {
+			counts := value.VersionCounts(key.Kind())
+			return visit(key, value, key.Kind() == record.KindPart && counts.Bytes > 0 || counts.Versions > 0 && !view.isListedAsUncounted(key, value))
+		})
+		return nil
+	})
+}

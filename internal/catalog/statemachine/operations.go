@@ -72,7 +72,7 @@ func buildOperation(op catalog.Opcode) operation {
 		return operation{query: newJSONQuery(serveListEncryptionKeys)}
 	case op == catalog.OpQuarantineExtents || op == catalog.OpEndDeferrals:
 		return getDeferralOperation(op)
-	case op >= catalog.OpRemoveUnread && op <= catalog.OpMeasureRecords:
+	case op >= catalog.OpRemoveUnread && op <= catalog.OpFindFirstKeys:
 		return getWalkOperation(op)
 	case op >= catalog.OpSaveCopy && op <= catalog.OpDropCopies:
 		return getCopyOperation(op)

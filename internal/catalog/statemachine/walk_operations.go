@@ -15,6 +15,8 @@ func getWalkOperation(op catalog.Opcode) operation {
 		return operation{query: serveReadReceipts}
 	case catalog.OpListRevisions:
 		return operation{query: serveListRevisions}
+	case catalog.OpFindFirstKeys:
+		return operation{query: serveFindFirstKeys}
 	case catalog.OpMeasureRecords:
 		return operation{query: serveMeasureRecords}
 	case catalog.OpCountTombstones:
