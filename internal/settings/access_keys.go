@@ -35,16 +35,22 @@ type revokedKey struct {
 type KeySummary struct {
 	// IsAppendOnly means that the key's writes must not destroy a version's data.
 	IsAppendOnly bool `json:"is_append_only,omitempty"`
-	// AccessDigest covers a key's policy, or the specification of a role or a provider. It needs format version 6.
-	AccessDigest uint64 `json:"access_digest,omitempty"`
+	// The rest needs format version 6. CreationRevision may be a later one if the principal is older than that.
+	CreationRevision uint64 `json:"created,omitempty"`
+	// PolicyDigest covers a key's policy, or the specification of a role or a provider.
+	PolicyDigest AccessDigest `json:"policy,omitzero"`
+	// SecretDigest has the revision of a role's sealing secret as its value too.
+	SecretDigest AccessDigest `json:"sealing,omitzero"`
 }
 
 func deriveFromKey(c *Change, previous, next *clustermap.AccessKey) {
 	if next == nil {
 		keySummaries.Delete(c, previous.ID)
-	} else {
-		keySummaries.Put(c, next.ID, KeySummary{IsAppendOnly: next.Permission == clustermap.PermissionAppend, AccessDigest: c.digestAccess(next.Policy)})
+		return
 	}
+	summary := c.derivePrincipalSummary(next.ID, cmp.Or(previous, next).Policy, next.Policy)
+	summary.IsAppendOnly = next.Permission == clustermap.PermissionAppend
+	keySummaries.Put(c, next.ID, summary)
 }
 
 // GetKey returns the access key with the given ID, or nil.

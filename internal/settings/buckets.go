@@ -46,8 +46,9 @@ type BucketSummary struct {
 	IsMirror    bool                `json:"IsMirror,omitempty"`    // likewise; the bucket has a clustermap.Mirror
 	// AccessRevision is the revision that last changed how gateways decide the bucket's requests, or zero.
 	AccessRevision uint64 `json:"AccessRevision,omitempty"`
-	// AccessDigest covers the policy and the public access block. It needs format version 6.
-	AccessDigest uint64 `json:"AccessDigest,omitempty"`
+	// These cover the policy and the public access block, and need format version 6.
+	PolicyDigest AccessDigest `json:"Policy,omitzero"`
+	BlockDigest  AccessDigest `json:"Block,omitzero"`
 }
 
 func listImportSecrets(bucket *clustermap.Bucket) []*string {
@@ -62,6 +63,7 @@ func formatBucketID(id clustermap.BucketID) string { return strconv.FormatUint(u
 
 func deriveFromBucket(c *Change, previous, next *clustermap.Bucket) {
 	accessRevision := c.deriveAccessRevision(previous, next)
+	policyDigest, blockDigest := c.deriveBucketDigests(previous, next)
 	if previous != nil {
 		bucketSummaries.Delete(c, formatBucketID(previous.ID))
 		c.countTierUsers(previous, -1)
@@ -74,11 +76,20 @@ func deriveFromBucket(c *Change, previous, next *clustermap.Bucket) {
 	if derived.Events = deriveEventRules(next); derived.Events != nil && c.format >= clustermap.FormatVersion6 {
 		derived.Events.Era = next.GetEventEra()
 	}
-	derived.AccessRevision, derived.AccessDigest = accessRevision, c.digestBucketAccess(next.Access)
+	derived.AccessRevision, derived.PolicyDigest, derived.BlockDigest = accessRevision, policyDigest, blockDigest
 	derived.Replication, derived.IsMirror = deriveReplication(next), next.Mirror != nil
 	derived.SequenceBase, _ = next.GetSequenceBase()
 	bucketSummaries.Put(c, formatBucketID(next.ID), derived)
 	c.countTierUsers(next, 1)
+}
+
+func (c *Change) deriveBucketDigests(previous, next *clustermap.Bucket) (policy, block AccessDigest) {
+	if next == nil {
+		return policy, block
+	}
+	id, stored := formatBucketID(next.ID), cmp.Or(previous, next).Access
+	return c.deriveDigest(c.getBucketPartRevision(id, partPolicy), stored.Policy, next.Access.Policy),
+		c.deriveDigest(c.getBucketPartRevision(id, partPublicAccessBlock), stored.GetPublicAccessBlock(), next.Access.GetPublicAccessBlock())
 }
 
 func (c *Change) deriveAccessRevision(previous, next *clustermap.Bucket) uint64 {

@@ -1,11 +1,8 @@
 package settings
 
 import (
-	"encoding/json"
 	"fmt"
 	"strings"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/iam"
@@ -13,7 +10,7 @@ import (
 
 // A set holds no policy, but from format version 6 it has a digest of each. So it can tell that an overridden control group has lost a change,
 // and refuses the restored settings as it does for a lost revocation. The leader repeats the change if the digest shows that it was the
-// deletion of a policy, or the return of the public access block. Otherwise a policy that denies everything takes the place of the lost one.
+// deletion of a policy or of a public access block. Otherwise a policy that denies everything, or a full block, replaces the lost one.
 
 const (
 	lostIdentityPolicy = `{"Version": "2012-10-17", "Statement": [{"Sid": "PolicyWasLost", "Effect": "Deny", "Action": "s3:*", "Resource": "*"}]}`
@@ -23,27 +20,11 @@ const (
 	bucketSubjectPrefix = "bucket/"
 )
 
-// LostAccessChange is a set's summary of a key, role, provider or bucket that is newer than the control group's.
+// LostAccessChange is a set's digest of one part of a key, role, provider or bucket that is newer than the control group's.
 type LostAccessChange struct {
-	Subject  string `json:"subject"`
-	Revision uint64 `json:"revision"`
-	Digest   uint64 `json:"digest"`
-}
-
-// digestAccess returns the AccessDigest of value, which must hold no secret. It is zero exactly before format version 6.
-func (c *Change) digestAccess(value any) uint64 {
-	if c.format < clustermap.FormatVersion6 {
-		return 0
-	}
-	encoded, err := json.Marshal(value)
-	if err != nil {
-		c.err = fmt.Errorf("encode a policy for its digest: %w", err)
-	}
-	return xxh3.Hash(encoded) | 1
-}
-
-func (c *Change) digestBucketAccess(access clustermap.BucketAccess) uint64 {
-	return c.digestAccess([]any{access.Policy, access.GetPublicAccessBlock()})
+	Subject string       `json:"subject"`
+	Part    accessPart   `json:"part"`
+	Digest  AccessDigest `json:"digest"`
 }
 
 // FindLostAccess returns the command, without Keys, that gives next the first revocations and changes of policies which only s has.
@@ -56,51 +37,70 @@ func (s *Settings) listLostAccessChanges(next *Settings) (changes []LostAccessCh
 	if restorations.Count(next) == 0 || next.Revision <= s.Revision {
 		return nil
 	}
+	compare := func(subject string, part accessPart, own, restored *AccessDigest, restoredRevision uint64) {
+		if own.Revision > restoredRevision && own.Value != restored.Value {
+			changes = append(changes, LostAccessChange{subject, part, *own})
+		}
+	}
 	for name, own := range keySummaries.List(s) {
-		// No digest shows the rotation of a role's secret.
-		restored, revision := keySummaries.Get(next, name), keySummaries.GetRevision(s, name)
-		if restored != nil && own.AccessDigest != 0 && revision > keySummaries.GetRevision(next, name) &&
-			(own.AccessDigest != restored.AccessDigest || strings.HasPrefix(name, RolePrincipalPrefix)) {
-			changes = append(changes, LostAccessChange{name, revision, own.AccessDigest})
+		if restored := keySummaries.Get(next, name); restored != nil {
+			for _, part := range []accessPart{partPolicy, partSealingSecret} {
+				compare(name, part, own.getDigest(part), restored.getDigest(part), next.getPrincipalPartRevision(name, part))
+			}
 		}
 	}
 	for id, own := range bucketSummaries.List(s) {
-		restored, revision := bucketSummaries.Get(next, id), bucketSummaries.GetRevision(s, id)
-		if restored != nil && own.AccessDigest != 0 && revision > bucketSummaries.GetRevision(next, id) && own.AccessDigest != restored.AccessDigest {
-			changes = append(changes, LostAccessChange{bucketSubjectPrefix + id, revision, own.AccessDigest})
+		if restored := bucketSummaries.Get(next, id); restored != nil {
+			for _, part := range []accessPart{partPolicy, partPublicAccessBlock} {
+				compare(bucketSubjectPrefix+id, part, own.getDigest(part), restored.getDigest(part), next.getBucketPartRevision(id, part))
+			}
 		}
 	}
 	return changes[:min(len(changes), maxLostRevocations)]
 }
 
-// recoverAccess stores the subjects of changes again, unless that has happened since their loss. It ends after about rewrapBatchBytes.
+// recoverAccess replaces the parts of changes, unless they have changed since their loss. It ends after about rewrapBatchBytes.
+// Each gets the present revision even if it stays the same, so that no set reports it again.
 func (c *Change) recoverAccess(changes []LostAccessChange) {
-	bucketDigests, byteCount := map[string]uint64{}, 0
-	for _, lost := range changes {
-		if id, isBucket := strings.CutPrefix(lost.Subject, bucketSubjectPrefix); isBucket {
-			if bucketSummaries.GetRevision(c.Settings, id) < lost.Revision {
-				bucketDigests[id] = lost.Digest
-			}
-		} else if byteCount < rewrapBatchBytes && c.HasKey(lost.Subject) && keySummaries.GetRevision(c.Settings, lost.Subject) < lost.Revision {
-			byteCount += len(c.base.getEntry(c.recoverPrincipal(lost.Subject, lost.Digest)).encoded)
-		}
-	}
+	bucketNames, byteCount := map[string]string{}, 0
 	for name, bucket := range c.base.ListBuckets() {
-		if digest, isLost := bucketDigests[formatBucketID(bucket.ID)]; isLost && byteCount < rewrapBatchBytes {
-			c.recoverBucketAccess(*bucket, digest)
+		bucketNames[formatBucketID(bucket.ID)] = name
+	}
+	for _, lost := range changes {
+		id, isBucket := strings.CutPrefix(lost.Subject, bucketSubjectPrefix)
+		switch name, exists := bucketNames[id]; {
+		case byteCount >= rewrapBatchBytes:
+			return
+		case isBucket && exists && c.base.getBucketPartRevision(id, lost.Part) < lost.Digest.Revision:
+			c.recoverBucketAccess(*c.GetBucket(name), lost)
+			summary := bucketSummaries.GetOrZero(c.Settings, id)
+			c.renewDigest(summary.getDigest(lost.Part))
+			bucketSummaries.Put(c, id, summary)
 			byteCount += len(c.base.getEntry(entryKey{Buckets.number, name}).encoded)
+		case !isBucket && c.HasKey(id) && c.base.getPrincipalPartRevision(id, lost.Part) < lost.Digest.Revision:
+			byteCount += len(c.base.getEntry(c.recoverPrincipal(lost)).encoded)
+			if summary := keySummaries.GetOrZero(c.Settings, id); c.HasKey(id) {
+				c.renewDigest(summary.getDigest(lost.Part))
+				keySummaries.Put(c, id, summary)
+			}
 		}
 	}
 }
 
+func (c *Change) renewDigest(digest *AccessDigest) {
+	if c.format >= clustermap.FormatVersion6 {
+		digest.Revision = c.Revision
+	}
+}
+
 // recoverPrincipal returns the key of the entry that it has changed.
-func (c *Change) recoverPrincipal(principal string, digest uint64) entryKey {
+func (c *Change) recoverPrincipal(lost LostAccessChange) entryKey {
+	principal, digest := lost.Subject, lost.Digest.Value
 	if name, isRole := strings.CutPrefix(principal, RolePrincipalPrefix); isRole {
-		role, canRotate := *Roles.Get(c.Settings, name), c.CheckRootKey() == nil
-		if canRotate {
+		role := *Roles.Get(c.Settings, name)
+		if lost.Part == partSealingSecret && c.CheckRootKey() == nil {
 			role.SealingSecret, role.PreviousSealingSecret = generateSealingSecret(), ""
-		}
-		if !canRotate || c.digestAccess(role.RoleSpec) != digest {
+		} else if lost.Part == partSealingSecret || c.digestAccess(role.RoleSpec) != digest {
 			role.Policy = c.parseLostPolicy(lostIdentityPolicy)
 		}
 		Roles.Put(c, name, role)
@@ -115,31 +115,31 @@ func (c *Change) recoverPrincipal(principal string, digest uint64) entryKey {
 		return entryKey{Providers.number, name}
 	}
 	key := *c.GetKey(principal)
-	if digest == c.digestAccess(nil) {
-		key.Policy = nil
-	} else if digest != c.digestAccess(key.Policy) {
-		key.Policy = c.parseLostPolicy(lostIdentityPolicy)
-	}
+	key.Policy = c.recoverPolicy(key.Policy, digest, lostIdentityPolicy)
 	c.PutKey(key)
 	return entryKey{Keys.number, principal}
 }
 
-func (c *Change) recoverBucketAccess(bucket clustermap.Bucket, digest uint64) {
-	restored := bucket.Access
-	for _, policy := range []*iam.Policy{restored.Policy, nil} {
-		candidate := restored
-		if candidate.Policy = policy; c.digestBucketAccess(candidate) != digest {
-			candidate.PublicAccessBlock, candidate.HasNoPublicAccessBlock = nil, false
-		}
-		if c.digestBucketAccess(candidate) == digest {
-			bucket.Access = candidate
-			c.PutBucket(bucket)
-			return
-		}
+func (c *Change) recoverBucketAccess(bucket clustermap.Bucket, lost LostAccessChange) {
+	access := &bucket.Access
+	if lost.Part == partPolicy {
+		access.Policy = c.recoverPolicy(access.Policy, lost.Digest.Value, fmt.Sprintf(lostBucketPolicy, bucket.Name))
+	} else if c.digestAccess(access.GetPublicAccessBlock()) != lost.Digest.Value {
+		access.PublicAccessBlock, access.HasNoPublicAccessBlock = nil, true
+		access.HasNoPublicAccessBlock = c.digestAccess(access.GetPublicAccessBlock()) == lost.Digest.Value
 	}
-	bucket.Access.Policy = c.parseLostPolicy(fmt.Sprintf(lostBucketPolicy, bucket.Name))
-	bucket.Access.PublicAccessBlock, bucket.Access.HasNoPublicAccessBlock = nil, false
 	c.PutBucket(bucket)
+}
+
+// recoverPolicy returns restored or nil if that has digest, and otherwise the policy with the text replacement.
+func (c *Change) recoverPolicy(restored *iam.Policy, digest uint64, replacement string) *iam.Policy {
+	switch digest {
+	case c.digestAccess(restored):
+		return restored
+	case c.digestAccess(nil):
+		return nil
+	}
+	return c.parseLostPolicy(replacement)
 }
 
 func (c *Change) parseLostPolicy(text string) *iam.Policy {

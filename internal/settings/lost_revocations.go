@@ -15,7 +15,7 @@ var ErrRevocationLost = rpc.NewError("settings.revocation_lost", "the settings l
 // maxLostRevocations bounds one RecoverKeys. The next refusal names the others.
 const maxLostRevocations = 1000
 
-// ListLostRevocations returns the first access keys, roles and providers that next has from revisions which s has passed, and that s lacks.
+// ListLostRevocations returns the first access keys, roles and providers that next has created in revisions which s has passed, and that s lacks.
 // A key that was created after the loss has a higher revision, because ContinueAfterLoss skips the lost ones.
 func (s *Settings) ListLostRevocations(next *Settings) (ids []string) {
 	if !s.HasDigest() || restorations.Count(next) == 0 {
@@ -28,7 +28,7 @@ func (s *Settings) ListLostRevocations(next *Settings) (ids []string) {
 		}
 	}
 	for id := range keySummaries.List(next) {
-		if !s.HasKey(id) && keySummaries.GetRevision(next, id) <= lastRevision {
+		if !s.HasKey(id) && next.getCreationRevision(id) <= lastRevision {
 			if ids = append(ids, id); len(ids) == maxLostRevocations {
 				break
 			}

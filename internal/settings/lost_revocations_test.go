@@ -1,6 +1,7 @@
 package settings_test
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -78,5 +79,70 @@ func TestLostChangesOfAccessAreRepeatedOrDenyEverything(t *testing.T) {
 			require.NoError(t, lost.Apply(c))
 		})
 		require.Equal(t, wide, restored.GetKey("changed").Policy)
+	}
+}
+
+// An operator changes the restored settings before any set has compared them with its own.
+func TestChangeOfAnotherPartHidesNoLostChange(t *testing.T) {
+	const format = clustermap.FormatVersion6
+	parsePolicy := func(action string) *iam.Policy {
+		policy, err := iam.Parse(`{"Statement": [{"Effect": "Allow", "Action": "` + action + `", "Resource": "*"}]}`)
+		require.NoError(t, err)
+		return policy
+	}
+	wide, narrow := parsePolicy("s3:*"), parsePolicy("s3:GetObject")
+	putRole := func(c *settings.Change, name string, policy *iam.Policy, secret string) {
+		settings.Roles.Put(c, name, settings.Role{RoleSpec: settings.RoleSpec{Name: name, Policy: policy}, SealingSecret: secret})
+	}
+	putBucket := func(c *settings.Change, id clustermap.BucketID, access clustermap.BucketAccess) {
+		c.PutBucket(clustermap.Bucket{ID: id, Name: fmt.Sprint(id), Access: access})
+	}
+	for _, copyFormat := range []clustermap.FormatVersion{clustermap.FormatVersion5, format} {
+		copied := settingstest.Update(new(settings.Settings), copyFormat, func(c *settings.Change) {
+			c.PutKey(clustermap.AccessKey{ID: "narrowed", Policy: wide})
+			c.PutKey(clustermap.AccessKey{ID: "revoked"})
+			putRole(c, "narrowed", wide, "first")
+			putRole(c, "rotated", wide, "first")
+			putBucket(c, 1, clustermap.BucketAccess{Policy: wide})
+			putBucket(c, 2, clustermap.BucketAccess{Policy: wide})
+			putBucket(c, 3, clustermap.BucketAccess{HasNoPublicAccessBlock: true})
+			putBucket(c, 4, clustermap.BucketAccess{})
+		})
+		held := settingstest.Update(copied, format, func(c *settings.Change) {
+			c.PutKey(clustermap.AccessKey{ID: "narrowed", Policy: narrow})
+			c.RevokeKeyUnchecked("revoked")
+			putRole(c, "narrowed", narrow, "first")
+			putRole(c, "rotated", wide, "second")
+			putBucket(c, 1, clustermap.BucketAccess{})
+			putBucket(c, 2, clustermap.BucketAccess{Policy: narrow})
+			putBucket(c, 3, clustermap.BucketAccess{})
+			putBucket(c, 4, clustermap.BucketAccess{HasNoPublicAccessBlock: true})
+		})
+		restored := settingstest.Update(copied.ContinueAfterLoss(1000, format), format, func(c *settings.Change) {
+			c.PutKey(*c.GetKey("narrowed"))
+			c.PutKey(clustermap.AccessKey{ID: "revoked", Policy: narrow})
+			putRole(c, "narrowed", wide, "third")
+			putRole(c, "rotated", narrow, "first")
+			putBucket(c, 1, clustermap.BucketAccess{Policy: wide, QuotaBytes: 1})
+			putBucket(c, 2, clustermap.BucketAccess{Policy: wide, HasNoPublicAccessBlock: true})
+			putBucket(c, 3, clustermap.BucketAccess{Policy: narrow, HasNoPublicAccessBlock: true})
+		})
+		recoverLost := func(held, restored *settings.Settings) *settings.Settings {
+			lost := held.FindLostAccess(restored)
+			restored = settingstest.Update(restored, format, func(c *settings.Change) { require.NoError(t, lost.Apply(c)) })
+			require.Zero(t, held.FindLostAccess(restored))
+			return restored
+		}
+		restored = recoverLost(held, restored)
+		require.Equal(t, []string{"key narrowed", "role narrowed", "bucket 2"}, restored.ListLostPolicies())
+		require.Nil(t, restored.GetKey("revoked"))
+		require.NotEqual(t, "first", settings.Roles.Get(restored, "rotated").SealingSecret)
+		require.Equal(t, clustermap.BucketAccess{QuotaBytes: 1}, restored.GetBucket("1").Access)
+		require.Equal(t, clustermap.BucketAccess{Policy: narrow}, restored.GetBucket("3").Access)
+		require.Equal(t, clustermap.BucketAccess{HasNoPublicAccessBlock: true}, restored.GetBucket("4").Access)
+
+		// A second override loses the replacement of a lost policy, so its recovery changes no policy.
+		held = settingstest.Update(restored, format, func(c *settings.Change) { c.PutKey(clustermap.AccessKey{ID: "narrowed", Policy: narrow}) })
+		require.Contains(t, recoverLost(held, restored.ContinueAfterLoss(1000, format)).ListLostPolicies(), "key narrowed")
 	}
 }

@@ -35,8 +35,13 @@ type Provider struct {
 	ID string `json:"id"` // random, so that a later provider with the same name has another
 }
 
+// deriveFromProvider makes every set refuse the requests that were authorized before this change.
 func deriveFromProvider(c *Change, previous, next *Provider) {
-	c.derivePrincipal(ProviderPrincipalPrefix+cmp.Or(next, previous).Name, next != nil, next)
+	if principal := ProviderPrincipalPrefix + cmp.Or(next, previous).Name; next == nil {
+		keySummaries.Delete(c, principal)
+	} else {
+		keySummaries.Put(c, principal, c.derivePrincipalSummary(principal, previous, next))
+	}
 }
 
 func newNoSuchProviderError(name string) error {

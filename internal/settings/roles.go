@@ -51,18 +51,23 @@ type Role struct {
 	PreviousSealingSecret string `json:"previous_sealing_secret,omitempty"`
 }
 
+// deriveFromRole makes every set refuse the requests that were authorized before this change.
 func deriveFromRole(c *Change, previous, next *Role) {
-	role := cmp.Or(next, previous)
-	c.derivePrincipal(RolePrincipalPrefix+role.Name, next != nil, role.RoleSpec)
-}
-
-// derivePrincipal makes every set refuse the requests that were authorized before this change of a role or a provider.
-func (c *Change) derivePrincipal(name string, exists bool, specification any) {
-	if exists {
-		keySummaries.Put(c, name, KeySummary{AccessDigest: c.digestAccess(specification)})
-	} else {
-		keySummaries.Delete(c, name)
+	stored := cmp.Or(previous, next)
+	principal := RolePrincipalPrefix + stored.Name
+	if next == nil {
+		keySummaries.Delete(c, principal)
+		return
 	}
+	summary := c.derivePrincipalSummary(principal, stored.RoleSpec, next.RoleSpec)
+	if c.format >= clustermap.FormatVersion6 {
+		revision := c.Revision
+		if previous != nil && previous.SealingSecret == next.SealingSecret {
+			revision = c.getPrincipalPartRevision(principal, partSealingSecret)
+		}
+		summary.SecretDigest = AccessDigest{revision, revision}
+	}
+	keySummaries.Put(c, principal, summary)
 }
 
 func generateSealingSecret() string { return rand.Text() + rand.Text() }

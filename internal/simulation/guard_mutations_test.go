@@ -421,6 +421,11 @@ func listGuardGroups() []guardGroup {
 			{"m.acceptedCount.Store(1)", ""},
 			{"totals.NextID > observedID", "totals.NextID < observedID"},
 		}},
+		{"settings", "HidesNoLostChange", [][2]string{
+			{"AccessDigest{value, storedRevision}", "AccessDigest{value, c.Revision}"},
+			{"next.getCreationRevision(id)", "keySummaries.GetRevision(next, id)"},
+			{"digest.Revision = c.Revision", ""},
+		}},
 		{"settings", "s3api Policy|AuthorizedAgain", [][2]string{
 			{"found.revision > revision", "false"},
 			{"bucket.AccessRevision > revision", "false"},

@@ -37,8 +37,7 @@ func listPolicyMutations() []mutation {
 		{"set ignores a newer principal", []edit{{"settings", `found.revision > revision`, "false"}}, served},
 		{"set ignores an issuer", []edit{{"settings", `\{principal, issuer\}`, "{principal}"}}, served},
 		{"gateway denies without confirmation", []edit{{"s3api", `if wasConfirmed \|\|`, "if wasConfirmed || true ||"}}, denied},
-		{"set has no digest of a bucket's policy", []edit{insertAtStart("settings", "Change", "digestBucketAccess", "return 1")}, served},
-		{"set accepts a principal's earlier policy", []edit{{"settings", `revision > keySummaries\.GetRevision\(next, name\)`, "false"}}, served},
+		{"set accepts an earlier policy", []edit{{"settings", `own\.Revision > restoredRevision`, "false"}}, served},
 		{"lost policy is not replaced", []edit{{"settings", `"Effect": "Deny", "Action"`, `"Effect": "Allow", "Action"`}}, served},
 		{"logged traffic is sent again", []edit{{"usage", `m.batch.Rows = nil`, ""}}, `the traffic is miscounted`},
 	}

@@ -25,12 +25,13 @@ Their earlier versions returned too, because a set holds no policy.
 | What the set shows | What the leader logs |
 |---|---|
 | A role or provider was removed, or a provider changed | Its removal. |
-| The policy of a key or bucket was deleted, or a bucket's public access was blocked | That change. |
+| The policy of a key or bucket was deleted, or a bucket's public access was blocked or unblocked | That change. |
+| Any other change of a public access block | The full block. |
 | Any other change of a policy or of a role's specification | A policy that denies everything. `status` names it as `policy_lost` until it is replaced. |
-| A role was stored again | A new secret, since the lost change may have been a rotation. Its sessions end. |
+| A role's secret changed | A new secret. Its sessions end. |
 
-**Cost.** About 35 bytes for each key, role, provider and bucket in each set, at format version 6.
+**Cost.** About 100 bytes for each key, role, provider and bucket in each set, at format version 6.
 
-**What remains.** A change that no surviving set has cannot be known. Until a set has been reached, a revived key can still change settings, and a change of the same bucket or key then hides the lost one.
+**What remains.** A change that no surviving set has cannot be known. Until a set has been reached, a revived key can still change settings, and a new policy replaces the lost one like any other.
 
-**Tests.** `TestRevocationSurvivesAnOverrideOfTheControlGroup`, `TestOverrideOfTheControlGroupRevivesNoPolicy`, `TestLostChangesOfAccessAreRepeatedOrDenyEverything`.
+**Tests.** `TestRevocationSurvivesAnOverrideOfTheControlGroup`, `TestOverrideOfTheControlGroupRevivesNoPolicy`, `TestLostChangesOfAccessAreRepeatedOrDenyEverything`. `TestPolicyChanges` simulates the loss of a denial.
