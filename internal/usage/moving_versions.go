@@ -92,7 +92,8 @@ func boundSize(before, after map[clustermap.SetID]counterSample, superseded map[
 		if second.isLate || counted.IsSource && second.changePosition != first.changePosition {
 			counted.IsPartial, counted.CopiedBytes = counted.IsPartial || counted.CopiedBytes > 0, 0
 		}
-		isPartial = isPartial || counted.IsPartial || (first.hasSources || second.hasSources) && !isCounted
+		// The old counter of a late source includes what it has removed since.
+		isPartial = isPartial || counted.IsPartial || first.isLate || second.isLate || (first.hasSources || second.hasSources) && !isCounted
 		size.minBytes += min(first.byteCount, second.byteCount) - counted.DeletedBytes - counted.CopiedBytes
 		size.maxBytes += max(first.byteCount, second.byteCount) - counted.DeletedBytes - counted.CopiedBytes
 	}
