@@ -24,7 +24,8 @@ const (
 	// MaxSetBytes limits what a set stores besides the buckets, so that it fits into one delta with buckets that have no rules.
 	MaxSetBytes = maxDeltaBytes - MaxBuckets*maxBucketSummaryBytes
 	// maxBucketSummaryBytes is the size of an entry without notification rules, in which every field has its longest value.
-	maxBucketSummaryBytes = 300
+	// Neither includes the digests of format version 6, from which a set takes pages. Those of a key have at most keyDigestBytes.
+	maxBucketSummaryBytes, keyDigestBytes = 300, 88
 )
 
 // The errors of deltas and changes.
@@ -201,7 +202,11 @@ func JoinPages(pages []*Delta) (*Delta, error) {
 
 // CheckSetBytes returns ErrTooLarge if the sets' part of s is larger than that of previous, and than format allows.
 func (s *Settings) CheckSetBytes(previous *Settings, format clustermap.FormatVersion) error {
-	if keyBytes := s.setByteCount - s.summaryByteCount; keyBytes > MaxSetBytes && keyBytes > previous.setByteCount-previous.summaryByteCount {
+	maxKeyBytes := MaxSetBytes
+	if format >= clustermap.FormatVersion6 {
+		maxKeyBytes += keySummaries.Count(s) * keyDigestBytes
+	}
+	if keyBytes := s.setByteCount - s.summaryByteCount; keyBytes > maxKeyBytes && keyBytes > previous.setByteCount-previous.summaryByteCount {
 		return fmt.Errorf("%w: what each set stores of the keys is limited to %d MiB", ErrTooLarge, MaxSetBytes>>20)
 	}
 	if format < clustermap.FormatVersion6 && s.setByteCount > maxDeltaBytes && s.setByteCount > previous.setByteCount {

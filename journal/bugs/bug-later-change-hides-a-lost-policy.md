@@ -13,5 +13,6 @@ Keys and roles had the same mistake, and a new policy for a revived key hid its 
 Refusing all changes until every set has accepted the restored settings was not chosen: the recovery itself needs new keys, and may abandon a set.
 
 **Cost.** About 65 more bytes for each bucket and principal in each set, at format version 6.
+They do not count against the limit of the keys, which the first digests had lowered below the documented 100,000 (`TestDigestsDoNotLowerTheLimitOfKeys`).
 
 **Test.** `TestChangeOfAnotherPartHidesNoLostChange`.

@@ -100,6 +100,19 @@ func TestKeysLeaveEverySetRoomForAllBuckets(t *testing.T) {
 	require.Empty(t, l.createBucket(clustermap.Bucket{Name: "further"}))
 }
 
+func TestDigestsDoNotLowerTheLimitOfKeys(t *testing.T) {
+	l := newSettingsLog(clustermap.FormatVersion6)
+	for range 10 {
+		l.Settings = settingstest.Update(l.Settings, clustermap.FormatVersion6, func(change *settings.Change) {
+			for range 10_000 {
+				change.PutKey(clustermap.AccessKey{ID: fmt.Sprintf("%020d", settings.Keys.Count(change.Settings))})
+			}
+		})
+	}
+	require.Empty(t, l.createKey("further"))
+	require.Greater(t, l.Settings.CountSetBytes(), settings.MaxSetBytes)
+}
+
 func TestNotificationRulesExceedOneDeltaOnlyFromFormatVersion6(t *testing.T) {
 	l := newSettingsLog(clustermap.FormatVersion5)
 	rules := slices.Repeat([]clustermap.NotificationRule{{Prefix: strings.Repeat("p", 10<<10)}}, 100)
