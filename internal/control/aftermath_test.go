@@ -133,6 +133,27 @@ func TestRetriedWriteReplacesAnOldNullVersionWithoutADeleteEvent(t *testing.T) {
 	})
 }
 
+func TestGatewaySearchesALongHistoryOnce(t *testing.T) {
+	nodetest.RunWithoutReclaimer(t, []int{3, 3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		orphanNullVersion(c)
+		measureWrites := func() (sentBytes int64) {
+			for _, s := range c.Servers {
+				sentBytes -= c.CountSentBytes(s.Address)
+			}
+			for _, s := range c.Servers[6:] {
+				require.Equal(t, http.StatusOK, s.SendS3Request(http.MethodPut, "/masters/key", nil).Code)
+			}
+			for _, s := range c.Servers {
+				sentBytes += c.CountSentBytes(s.Address)
+			}
+			return sentBytes
+		}
+		firstBytes := measureWrites()
+		require.Less(t, min(measureWrites(), measureWrites()), firstBytes/3)
+		require.Equal(t, 1, countNullVersions(c))
+	})
+}
+
 // damageShards flips bits at the start of an extent's shards on servers.
 func damageShards(c *nodetest.Cluster, servers []*nodetest.Server, id record.ExtentID) {
 	for _, s := range servers {

@@ -4,14 +4,49 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
+	"sync"
 
 	"github.com/poolstore/poolstore/internal/catalog"
 	"github.com/poolstore/poolstore/internal/clustermap"
 	"github.com/poolstore/poolstore/internal/record"
 )
 
-// orphanPageVersions is the page size of a search for null versions.
-const orphanPageVersions = 1000
+const (
+	// orphanPageVersions is the page size of a search for null versions.
+	orphanPageVersions = 1000
+	// A node remembers the searches of up to maxSearchedHistories keys with at least minRememberedVersions each.
+	maxSearchedHistories, minRememberedVersions = 10_000, 100
+)
+
+// searchedHistories has keys that have no orphaned null version. Only a further loss can give them one.
+type searchedHistories struct {
+	mutex sync.Mutex
+	keys  map[searchedHistory]struct{}
+}
+
+type searchedHistory struct {
+	bucket       clustermap.BucketID
+	key          string
+	lossRevision uint64 // from before the search
+}
+
+func (h *searchedHistories) contains(history searchedHistory) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	_, isSearched := h.keys[history]
+	return isSearched
+}
+
+func (h *searchedHistories) add(history searchedHistory) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.keys == nil || len(h.keys) == maxSearchedHistories {
+		h.keys = map[searchedHistory]struct{}{}
+	}
+	history.key = strings.Clone(history.key) // It may alias a request's buffer.
+	h.keys[history] = struct{}{}
+}
 
 // deleteOrphanedNullVersions precedes a delete of the null version, and deletes the older ones that a loss has brought back.
 // The owner's own search is bounded by the size of a log entry, so other versions can hide one from it.
@@ -20,7 +55,7 @@ func (s *Service) deleteOrphanedNullVersions(ctx context.Context, request *catal
 		current.GetBucketSummary(request.Bucket).Versioning == clustermap.VersioningOff {
 		return nil
 	}
-	sequences, err := s.listNullSequences(ctx, request.Target, record.Sequence{})
+	sequences, _, err := s.listNullSequences(ctx, request.Target, record.Sequence{})
 	if len(sequences) == 0 || err != nil {
 		return err
 	}
@@ -45,8 +80,13 @@ func (s *Service) deleteOrphanedNullVersions(ctx context.Context, request *catal
 
 // deleteReplacedNullVersions follows a write with result. If that has replaced the null version, it deletes the older ones likewise.
 func (s *Service) deleteReplacedNullVersions(ctx context.Context, target catalog.Target, result catalog.WriteResult) error {
-	lossEpoch := s.view.GetSettings().GetTombstoneLossEpoch()
+	current := s.view.GetSettings()
+	lossEpoch := current.GetTombstoneLossEpoch()
 	if lossEpoch == 0 || !result.Null || result.Versioning != clustermap.VersioningSuspended || s.GetFormatVersion() < clustermap.FormatVersion6 {
+		return nil
+	}
+	history := searchedHistory{target.Bucket, target.Key, current.GetTombstoneLossRevision()}
+	if s.searchedHistories.contains(history) {
 		return nil
 	}
 	ctx = catalog.WithOrigin(ctx, &catalog.Origin{EventType: clustermap.EventPut}) // The deletes belong to the write, and have no events.
@@ -54,11 +94,14 @@ func (s *Service) deleteReplacedNullVersions(ctx context.Context, target catalog
 	if after.Epoch > lossEpoch {
 		after = record.Sequence{Epoch: lossEpoch + 1}
 	}
-	sequences, err := s.listNullSequences(ctx, target, after)
+	sequences, versionCount, err := s.listNullSequences(ctx, target, after)
 	for _, sequence := range sequences {
 		if err == nil {
 			_, err = s.ObjectClient.DeleteVersion(ctx, &catalog.DeleteRequest{Target: target, Version: catalog.Selector{Sequence: sequence}})
 		}
+	}
+	if err == nil && versionCount >= minRememberedVersions {
+		s.searchedHistories.add(history)
 	}
 	if err == nil || errors.Is(err, catalog.ErrAppendOnly) { // Such a key may add a version, and may remove none.
 		return nil
@@ -67,20 +110,23 @@ func (s *Service) deleteReplacedNullVersions(ctx context.Context, target catalog
 	return fmt.Errorf("%w: the null version is stored, but an older one may remain: %s", catalog.ErrOutcomeUnknown, err.Error())
 }
 
-// listNullSequences returns those of the key's null versions that are older than after, or of all if that is zero.
-func (s *Service) listNullSequences(ctx context.Context, target catalog.Target, after record.Sequence) (sequences []record.Sequence, _ error) {
+// listNullSequences returns those of the key's null versions that are older than after, or of all if that is zero. It has read versionCount versions.
+func (s *Service) listNullSequences(
+	ctx context.Context, target catalog.Target, after record.Sequence,
+) (sequences []record.Sequence, versionCount int, _ error) {
 	for {
 		page, isLast, err := s.ListHistoryPage(ctx, target, after, orphanPageVersions)
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
+		versionCount += len(page)
 		for index := range page {
 			if after = page[index].Sequence; page[index].Null {
 				sequences = append(sequences, after)
 			}
 		}
 		if isLast {
-			return sequences, nil
+			return sequences, versionCount, nil
 		}
 	}
 }

@@ -61,6 +61,7 @@ type Service struct {
 	now                      func() time.Time
 	openReads                openReads
 	damage                   damageCache
+	searchedHistories        searchedHistories
 	corruptionHandler        atomic.Pointer[func(context.Context, *catalog.Version, error)]
 }
 
