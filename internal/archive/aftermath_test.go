@@ -56,6 +56,7 @@ func TestVersionsOfADeletedBucketArePurgedAfterARestore(t *testing.T) {
 		restoreSet(c, 1)
 		time.Sleep(time.Minute)
 		require.EqualValues(t, len(c.Objects)+2, getSummary(c, 1).Stored.Versions, "the hold keeps them")
+		require.Len(t, c.Tier.ListKeys(), 1)
 
 		c.ReleaseDeletionHolds()
 		c.WaitUntil("the remote object is deleted", func() bool { return len(c.Tier.ListKeys()) == 0 })

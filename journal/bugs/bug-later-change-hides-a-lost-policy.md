@@ -15,4 +15,6 @@ Refusing all changes until every set has accepted the restored settings was not 
 **Cost.** About 65 more bytes for each bucket and principal in each set, at format version 6.
 They do not count against the limit of the keys, which the first digests had lowered below the documented 100,000 (`TestDigestsDoNotLowerTheLimitOfKeys`).
 
+Another model read the change. It noted that a key which is revoked and created again within the lost changes keeps its former secret. That needs 10,000 other revocations in between, because its ID is refused until then.
+
 **Test.** `TestChangeOfAnotherPartHidesNoLostChange`.
