@@ -1,6 +1,7 @@
 package packer_test
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/poolstore/poolstore/internal/extent/internal/extenttest"
 	"github.com/poolstore/poolstore/internal/extent/internal/packer"
 	"github.com/poolstore/poolstore/internal/extent/protocol"
+	"github.com/poolstore/poolstore/internal/wait"
 )
 
 func requireEmptyWindows(c *extenttest.Cluster, packers []*packer.Packer) {
@@ -213,5 +215,41 @@ func TestLongBodiesDoNotWaitForStripesWhileAMemberIsDown(t *testing.T) {
 		defer c.Resume(extenttest.GetAddress(pausedMember))
 		time.Sleep(4 * time.Second) // The write of stripes gives up only after 5 s.
 		require.True(t, isPackedByFirstMember())
+	})
+}
+
+func TestShortBodiesThatKeepTheJournalsHalfFullDoNotStarveLongOnes(t *testing.T) {
+	extenttest.SkipIfShort(t)
+	extenttest.RunStagedCluster(t, 2, 1, func(t *testing.T, c *extenttest.Cluster) {
+		const capacity, shortBytes, longBytes = 32 << 20, 500_000, packer.MaxUnreservedBytes + 1
+		for _, ssd := range c.Ssds {
+			ssd.SetCapacity(8 * capacity) // Staging takes an eighth.
+		}
+		packers := c.StartMemberPackers()
+		time.Sleep(5 * time.Second) // The SSDs' usage is cached.
+		c.SetFaultHooks(func(operation drivetest.Operation, _ string) error {
+			if operation == drivetest.OperationSync {
+				time.Sleep(time.Second)
+			}
+			return nil
+		})
+		ctx, cancel := context.WithCancel(t.Context())
+		var writers sync.WaitGroup
+		defer writers.Wait()
+		defer cancel()
+		short := packer.Body{Data: c.GenerateData(shortBytes)}
+		for _, member := range packers {
+			writers.Go(func() {
+				for wait.Sleep(ctx, 100*time.Millisecond) == nil {
+					_, _ = member.Append(ctx, extenttest.SetID, short) // They may get ErrStagingFull.
+				}
+			})
+		}
+		time.Sleep(10 * time.Second)
+		for index := range 3 {
+			body := packer.Body{Data: c.GenerateData(longBytes + index), StartDeadline: time.Now().Add(packer.MaxAdmissionWait)}
+			requests := c.RecordRequests(func() { _, _ = c.Packer.AppendAtMember(ctx, extenttest.SetID, body) }) // So may this one.
+			require.NotEmpty(t, requests[protocol.MethodAppendBody], "no member has admitted body %d", index)
+		}
 	})
 }

@@ -53,7 +53,8 @@ type setPacker struct {
 	unwrittenBytes int64 // in extents, and not yet in stripes
 	sealedCount    int   // of the retired extents that have lost slots and are not closed yet
 	watchTime      time.Time
-	// drainCreditBytes is half of what this packer has synced while a journal is half full, less what it has taken meanwhile.
+	// drainCreditBytes is what long bodies may still take while a journal is half full: half of the synced bytes,
+	// and as much as the shorter bodies have taken. Those bypass the appendWindow, and would otherwise get all the room.
 	drainCreditBytes int64
 	// isWaitingForSpace holds the pending requests back until stripes are synced, or for one MaintenanceInterval.
 	isWaitingForSpace bool

@@ -56,9 +56,11 @@ type stagedSpan struct {
 // stageCoded takes the last waiting request.
 func (e *sharedExtent) stageCoded(request *appendRequest) {
 	request.stagedEnd = e.length
-	e.packer.drainCreditBytes -= int64(len(request.body))
-	if len(request.body) > maxUnreservedBytes { // Such bodies can fill the journals within a memberWatchInterval.
-		e.Set.StartProbe(e.Members[e.fragmentCount%len(e.Members)])
+	if len(request.body) <= maxUnreservedBytes {
+		e.packer.drainCreditBytes += int64(len(request.body))
+	} else {
+		e.packer.drainCreditBytes -= int64(len(request.body))
+		e.Set.StartProbe(e.Members[e.fragmentCount%len(e.Members)]) // Long bodies can fill the journals within a memberWatchInterval.
 	}
 	isPart := len(request.body) > maxUnreservedBytes && len(request.body) == e.previousBodyBytes
 	e.previousBodyBytes = len(request.body)
