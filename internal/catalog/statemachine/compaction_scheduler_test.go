@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -71,4 +72,60 @@ func TestDeferredCompactionDelaysNoOther(t *testing.T) {
 			require.Zero(t, s.db.Metrics().Levels[0].TablesCount)
 		})
 	})
+}
+
+// flushSublevel adds a table that overlaps all earlier ones, and returns the number of sublevels once compactions have had time to run.
+func (s *testStore) flushSublevel(isImport bool) int {
+	if isImport {
+		require.NoError(s.t, s.importEntries(importFence, newEntry("key", 0, nil)))
+	} else {
+		s.applyCurrent(catalog.OpRaiseFormat, []byte{byte(s.GetFormatVersion())})
+	}
+	_, err := s.flushMemTables() // which counts as a full memtable
+	require.NoError(s.t, err)
+	time.Sleep(2 * minCompactionIdleTime)
+	return int(s.db.Metrics().Levels[0].Sublevels)
+}
+
+func newStoreOnLargeFilesystem(t *testing.T) *testStore {
+	s := newStoreAtFormat5(t)
+	require.EqualValues(t, baseLevelBytes, s.options.LBaseMaxBytes)
+	require.NoError(t, s.ReclaimSpace(t.Context()))
+	time.Sleep(maxOptionalCompactionDelay)
+	return s
+}
+
+func TestImportsDeferCompactionsByAFewFlushes(t *testing.T) {
+	for isImport, expectedMax := range map[bool]int{false: 5, true: 10} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newStoreOnLargeFilesystem(t)
+			for range 3 {
+				var sublevelCounts []int
+				for range expectedMax + 1 {
+					sublevelCounts = append(sublevelCounts, s.flushSublevel(isImport))
+				}
+				require.Equal(t, expectedMax, slices.Max(sublevelCounts), "imports: %v; sublevels: %v", isImport, sublevelCounts)
+			}
+		})
+	}
+}
+
+func TestDeferralForImportsEnds(t *testing.T) {
+	for name, end := range map[string]func(s *testStore){
+		"after the last import": func(*testStore) { time.Sleep(maxOptionalCompactionDelay / importDelayDivisor) },
+		"on low space":          func(s *testStore) { s.spaceLevel.Store(uint32(reserve.LevelNormal + 1)) },
+		"for a reclamation":     func(s *testStore) { s.isReclaiming.Store(true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newStoreOnLargeFilesystem(t)
+				for sublevelCount := 1; sublevelCount <= 7; sublevelCount++ {
+					require.Equal(t, sublevelCount, s.flushSublevel(true))
+				}
+				end(s)
+				time.Sleep(2 * grantInterval)
+				require.Zero(t, s.db.Metrics().Levels[0].Sublevels)
+			})
+		})
+	}
 }

@@ -17,16 +17,12 @@ const (
 	reserveBaseBytes = 16 << 20
 	// reserveInodeCount holds the tables of level 0, of which a flush writes up to ten, and the output of
 	// their compaction.
-	reserveInodeCount = 10*maxSublevels + 68
+	reserveInodeCount = 128
 	// reserveFlushBytes holds the compressed tables of two full memtables.
 	reserveFlushBytes = 32 << 20
 
 	// baseLevelBytes wrote the fewest bytes per record: see journal/serving-speed.md.
 	baseLevelBytes = 256 << 20
-	// Each flush adds a sublevel to level 0, and maxSublevels start a compaction that rewrites the whole base level.
-	// More of them write fewer bytes, but every read seeks in each: see journal/table-costs.md.
-	maxSublevels      = 10
-	smallMaxSublevels = 6 // on a filesystem that shrinks the base level
 
 	// A compaction that lacks space is retried after a growing pause, because each attempt writes until it fails.
 	minCompactionPause = 2 * time.Second
@@ -36,9 +32,6 @@ const (
 // fitToFilesystem shrinks the levels on a small filesystem, so that a compaction fits into its reserve.
 func fitToFilesystem(options *pebble.Options, totalBytes int64) {
 	options.LBaseMaxBytes = max(1<<20, min(options.LBaseMaxBytes, totalBytes/16))
-	if options.LBaseMaxBytes < baseLevelBytes {
-		options.L0CompactionThreshold = 2 * smallMaxSublevels
-	}
 	options.TargetFileSizes[0] = max(64<<10, min(options.TargetFileSizes[0], totalBytes/256))
 }
 

@@ -117,6 +117,13 @@ func (p *jobPacer) endJob() {
 	}
 }
 
+// isIdle reports whether no job has run for minIdleTime.
+func (p *jobPacer) isIdle() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.jobCount == 0 && time.Since(p.endTime) >= p.minIdleTime
+}
+
 // getJobsEnded returns a channel that is closed once no job runs, or nil if none runs now.
 func (p *jobPacer) getJobsEnded() <-chan struct{} {
 	p.mutex.Lock()

@@ -76,6 +76,7 @@ func applyImport(a *applyContext, command importCommand) ([]byte, error) {
 		}
 	})
 	a.restoreImportedAliases(entries)
+	a.store.scheduler.recordImport()
 	a.updateWalkReport(func(report *clustermap.WalkReport) {
 		if report.IsReceivedCounted {
 			report.Received.Add(received)
