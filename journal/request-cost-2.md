@@ -140,3 +140,19 @@ four followers instead of two, but three cost as much. `serve steady --rate 1500
 | fec34cc5, which has the fast path | 297, 308, 309 | 38, 50, 44 |
 | 9fd1817b | 348, 336, 328 | 33, 37, 33 |
 | The same without the spare follower | 344, 325, 339 | 91, 41, 45 |
+
+## Against f5cd6ea, with format 6
+
+`poolbench serve get put steady --rate 10000 --pools 1 --connections 512 --duration 5s --versions 100000`, in memory. The four clusters ran at the same time on a busy machine, three times. Server CPU in µs, sorted.
+
+| | GET | PUT | Writes at 10,000 a second |
+|---|---|---|---|
+| f5cd6ea | 143, 151, 156 | 176, 187, 191 | 230, 372, 380 |
+| Format 6 | 191, 191, 200 | 227, 255, 258 | 334, 438, 458 |
+| With profile-guided optimization, from 32 machines in a move | 188, 190, 206 | 229, 257, 258 | 320, 463, 469 |
+| With `MADV_HUGEPAGE` on the heap | 179, 186, 194 | 210, 220, 223 | 310, 395, 415 |
+
+**The gap is about 30% in this shape, and nothing was won back.** In one pair of profiles, `net/http` in place of the fast path was 32 of a GET's 61 additional µs, and 27 of a PUT's 77. The packages that the sixth voter
+runs, Pebble, the state machine and `rpc`, added 25 µs to a PUT. A GET's other large item was a larger memtable at that moment. Admission and the backlog's tracking take about 1%. No other function gained more than 2%.
+
+Huge pages stay off. With the kernel's default `defrag`, a fault in an advised range compacts memory directly, and a storage node's page cache leaves none free. A kernel with `enabled=always` uses them without that stall; we did not measure it.
