@@ -28,13 +28,14 @@ import (
 //     from a new reading and the claims that it has granted, so concurrent writes cannot all pass one check.
 //
 // The arbiter does not see the gateways' own claims until they are applied, and those bound the excess: the
-// shares sum to 1/shareDivisor of the room of a few seconds ago. Nothing is stored, so a failed arbiter costs only its claims.
+// shares sum to 1/shareDivisor of the room of a few seconds ago. Nothing is stored: the successor of a failed arbiter polls the gateways.
 
 const (
 	methodClaim = rpc.MethodBaseUsage + iota
 	methodRelease
 	methodFlushTraffic
 	methodReadReplicaCounters
+	methodListClaims
 )
 
 const (
@@ -43,9 +44,9 @@ const (
 	claimLifetime = 15 * time.Second
 	// settleTimeout is how long a claim that fits only without other claims waits for their outcome.
 	settleTimeout = 2 * time.Second
-	// arbiterTimeout covers that and one more reading, with its calls to replicas and its count of superseded bytes.
+	// arbiterTimeout covers that and one more reading, with its poll, its calls to replicas and its count of superseded bytes.
 	// A node that exceeds it is avoided for arbiterPenalty.
-	arbiterTimeout, arbiterPenalty = settleTimeout + 5*setTimeout, 10 * time.Second
+	arbiterTimeout, arbiterPenalty = settleTimeout + 6*setTimeout, 10 * time.Second
 )
 
 // ErrQuotaExceeded refuses a write.
@@ -65,8 +66,9 @@ type QuotaConfig struct {
 
 // Quotas admits a node's writes to buckets with a quota, and is the arbiter of some buckets. It works only while such writes arrive.
 type Quotas struct {
-	config   QuotaConfig
-	readings wait.SharedCall[struct{}]
+	config    QuotaConfig
+	startTime time.Time
+	readings  wait.SharedCall[struct{}]
 	// These belong to readCounters.
 	lastReadingTime   time.Time
 	lastCountDuration time.Duration
@@ -75,13 +77,15 @@ type Quotas struct {
 	ledgers      map[clustermap.BucketID]*ledger
 	sets         map[clustermap.SetID]*setCounters
 	isRefreshing bool
+	// lastFailureTime is when a call to an arbiter last failed.
+	lastFailureTime time.Time
 
-	arbiterFailures peer.Tracker[clustermap.NodeID]
+	arbiterFailures, pollFailures peer.Tracker[clustermap.NodeID]
 }
 
 // NewQuotas returns Quotas, and registers its handlers.
 func NewQuotas(config QuotaConfig) *Quotas {
-	q := &Quotas{config: config, ledgers: map[clustermap.BucketID]*ledger{}}
+	q := &Quotas{config: config, startTime: time.Now(), ledgers: map[clustermap.BucketID]*ledger{}}
 	rpc.HandleJSON(config.Transport, methodClaim, func(ctx context.Context, _ clustermap.NodeID, request claimRequest) (struct{}, error) {
 		return struct{}{}, q.arbitrate(ctx, request)
 	})
@@ -90,6 +94,7 @@ func NewQuotas(config QuotaConfig) *Quotas {
 		return struct{}{}, nil
 	})
 	rpc.HandleJSON(config.Transport, methodReadReplicaCounters, q.handleReadReplicaCounters)
+	rpc.HandleJSON(config.Transport, methodListClaims, q.handleListClaims)
 	return q
 }
 
@@ -98,6 +103,8 @@ type claimRequest struct {
 	QuotaBytes int64               `json:"quota_bytes"`
 	Bytes      int64               `json:"bytes"`
 	ID         uint64              `json:"id"` // zero only asks whether the stored bytes leave room
+	// FollowsFailure means that another arbiter may have granted claims. It needs format version 6.
+	FollowsFailure bool `json:"follows_failure,omitempty"`
 }
 
 type releaseRequest struct {
@@ -115,13 +122,13 @@ type Claim struct {
 
 // CheckRoom returns ErrQuotaExceeded if bucket, which has a quota, has no room for byteCount more. It spares a client the transfer of its body.
 func (q *Quotas) CheckRoom(ctx context.Context, bucket *clustermap.Bucket, byteCount int64) error {
-	_, err := q.decideRequest(ctx, claimRequest{bucket.ID, bucket.Access.QuotaBytes, byteCount, 0})
+	_, err := q.decideRequest(ctx, claimRequest{bucket.ID, bucket.Access.QuotaBytes, byteCount, 0, false})
 	return err
 }
 
 // ClaimRoom is CheckRoom for a write that is about to be committed. Unless it fails, the caller must call ReleaseRoom.
 func (q *Quotas) ClaimRoom(ctx context.Context, bucket *clustermap.Bucket, byteCount int64) (Claim, error) {
-	return q.decideRequest(ctx, claimRequest{bucket.ID, bucket.Access.QuotaBytes, byteCount, rand.Uint64() | 1})
+	return q.decideRequest(ctx, claimRequest{bucket.ID, bucket.Access.QuotaBytes, byteCount, rand.Uint64() | 1, false})
 }
 
 // ReleaseRoom ends held, without waiting. mayBeApplied is false only if its write has certainly had no effect.
@@ -131,6 +138,9 @@ func (q *Quotas) ReleaseRoom(held Claim, mayBeApplied bool) {
 	case held.arbiter == 0:
 		q.releaseClaim(request)
 	default:
+		q.mutex.Lock()
+		delete(q.getLedger(held.bucket).heldClaims, held.id)
+		q.mutex.Unlock()
 		go func() {
 			ctx, cancel := context.WithTimeout(context.Background(), claimLifetime)
 			defer cancel()
@@ -164,9 +174,11 @@ func (q *Quotas) decideRequest(ctx context.Context, request claimRequest) (Claim
 		if held.arbiter = q.chooseArbiter(request.Bucket); held.arbiter == 0 {
 			break
 		}
+		request.FollowsFailure = q.hasRecentFailure()
 		callContext, cancel := context.WithTimeout(ctx, arbiterTimeout)
 		_, err := rpc.CallJSON[struct{}](callContext, q.config.Transport, held.arbiter, rpc.ClassInteractive, methodClaim, request)
 		if cancel(); err == nil {
+			q.holdClaim(request)
 			return held, nil
 		} else if errors.Is(err, ErrQuotaExceeded) {
 			return Claim{}, err
@@ -177,9 +189,27 @@ func (q *Quotas) decideRequest(ctx context.Context, request claimRequest) (Claim
 			return Claim{}, ctx.Err()
 		}
 		q.arbiterFailures.RecordFailure(held.arbiter, arbiterPenalty)
+		q.mutex.Lock()
+		q.lastFailureTime = time.Now()
+		q.mutex.Unlock()
 	}
-	held.arbiter = 0
+	held.arbiter, request.FollowsFailure = 0, true
 	return held, q.arbitrate(ctx, request)
+}
+
+// hasRecentFailure reports whether this node may have had a claim from another arbiter than its present one.
+func (q *Quotas) hasRecentFailure() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return time.Since(q.lastFailureTime) < arbiterPenalty+claimLifetime && q.config.View.GetMap().GetFormatVersion() >= clustermap.FormatVersion6
+}
+
+func (q *Quotas) holdClaim(request claimRequest) {
+	if request.ID != 0 {
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		q.getLedger(request.Bucket).heldClaims[request.ID] = claim{request.Bytes, time.Now().Add(claimLifetime)}
+	}
 }
 
 // grantLocally grants a request that is within the node's share, or that only asks and has room.
@@ -229,6 +259,11 @@ func (q *Quotas) chooseArbiter(bucket clustermap.BucketID) clustermap.NodeID {
 func (q *Quotas) arbitrate(ctx context.Context, request claimRequest) error {
 	q.mutex.Lock()
 	l := q.getLedger(request.Bucket)
+	if request.FollowsFailure {
+		l.arbiterChangeTime = time.Now()
+	} else if l.arbiterChangeTime.IsZero() {
+		l.arbiterChangeTime = q.startTime
+	}
 	q.mutex.Unlock()
 	for deadline := time.Now().Add(settleTimeout); ; {
 		if err := q.waitForReading(ctx); err != nil {

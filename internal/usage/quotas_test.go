@@ -22,6 +22,7 @@ import (
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
 	"github.com/poolstore/poolstore/internal/settings"
+	"github.com/poolstore/poolstore/internal/usage"
 )
 
 const (
@@ -200,6 +201,46 @@ func TestQuotaHoldsWhicheverNodeIsDown(t *testing.T) {
 			require.False(t, putObject(t, victim, "excess"))
 		}
 	})
+}
+
+func TestClaimOutlastsItsArbiter(t *testing.T) {
+	for name, fail := range map[string]func(*nodetest.Cluster, *nodetest.Server) (undo func()){
+		"crash": func(c *nodetest.Cluster, victim *nodetest.Server) func() {
+			c.CrashServers(victim)
+			return func() { c.StartServers(victim) }
+		},
+		"restart": func(c *nodetest.Cluster, victim *nodetest.Server) func() {
+			c.CrashServers(victim)
+			c.StartServers(victim)
+			c.WaitUntil("it serves", func() bool { return victim.GetServices() != nil })
+			return func() {}
+		},
+		"pause": func(c *nodetest.Cluster, victim *nodetest.Server) func() {
+			c.Pause(victim.Address)
+			return c.Heal
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.RunWithCluster(t, []int{3}, func(t *testing.T, c *nodetest.Cluster) {
+				createLimitedBucket(c, 1)
+				bucket := c.GetAgent().GetSettings().GetBucket("limited")
+				for index, victim := range c.Servers {
+					first, second := c.Servers[(index+1)%3].GetServices().Quotas, c.Servers[(index+2)%3].GetServices().Quotas
+					held, err := first.ClaimRoom(t.Context(), bucket, objectBytes)
+					require.NoError(t, err)
+					undo := fail(c, victim)
+					_, err = second.ClaimRoom(t.Context(), bucket, objectBytes)
+					require.ErrorIs(t, err, usage.ErrQuotaExceeded, victim.Name)
+					first.ReleaseRoom(held, false)
+					held, err = second.ClaimRoom(t.Context(), bucket, objectBytes)
+					require.NoError(t, err, victim.Name)
+					second.ReleaseRoom(held, false)
+					undo()
+					time.Sleep(time.Minute)
+				}
+			})
+		})
+	}
 }
 
 func TestQuotaHoldsThroughADecommission(t *testing.T) {

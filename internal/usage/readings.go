@@ -37,6 +37,11 @@ type ledger struct {
 	// claims has the writes that are being committed. claimedBytes is their sum.
 	claims       map[uint64]claim
 	claimedBytes int64
+	// heldClaims are this node's own that an arbiter has granted.
+	heldClaims map[uint64]claim
+	// foreignBytes is the sum of the other claims that a poll has found before the last reading.
+	foreignBytes      int64
+	arbiterChangeTime time.Time
 	// releasedBytes sums all finished claims that may have been applied. The reading includes the first includedBytes of them.
 	releasedBytes, includedBytes int64
 }
@@ -46,8 +51,10 @@ type claim struct {
 	deadline time.Time
 }
 
-// countPendingBytes returns what the reading may lack of this ledger's claims. It may also include any of it.
-func (l *ledger) countPendingBytes() int64 { return l.claimedBytes + l.releasedBytes - l.includedBytes }
+// countPendingBytes returns what the reading may lack of the known claims. It may also include any of it.
+func (l *ledger) countPendingBytes() int64 {
+	return l.claimedBytes + l.foreignBytes + l.releasedBytes - l.includedBytes
+}
 
 func (l *ledger) addClaim(id uint64, byteCount int64) {
 	l.releaseClaim(id, false)
@@ -79,7 +86,7 @@ type setCounters struct {
 func (q *Quotas) getLedger(bucket clustermap.BucketID) *ledger {
 	found := q.ledgers[bucket]
 	if found == nil {
-		found = &ledger{claims: map[uint64]claim{}}
+		found = &ledger{claims: map[uint64]claim{}, heldClaims: map[uint64]claim{}}
 		q.ledgers[bucket] = found
 	}
 	found.lastUseTime = time.Now()
@@ -102,6 +109,7 @@ func (q *Quotas) readCounters() {
 	time.Sleep(time.Until(q.lastReadingTime.Add(minReadingInterval + time.Duration(len(sets))*time.Millisecond + 2*q.lastCountDuration)))
 	q.lastReadingTime = time.Now()
 	releasedBytes := q.beginReading()
+	foreignBytes := q.sumForeignClaims(q.pollClaims())
 	buckets := slices.Sorted(maps.Keys(releasedBytes))
 	q.callSets(sets, buckets)
 	q.readMissingCounters(buckets)
@@ -116,7 +124,7 @@ func (q *Quotas) readCounters() {
 	for bucket, includedBytes := range releasedBytes {
 		l := q.ledgers[bucket]
 		l.minBytes, l.readBytes, l.readTime, l.includedBytes = sizes[bucket].minBytes, sizes[bucket].maxBytes, q.lastReadingTime, includedBytes
-		l.uncountedSet = uncountedSets[bucket]
+		l.uncountedSet, l.foreignBytes = uncountedSets[bucket], foreignBytes[bucket]
 	}
 	q.isRefreshing = false
 }

@@ -15,7 +15,7 @@ A copy in the settings would be restored with them, but would send every node an
 The second and fourth fix need format version 6.
 
 **Not changed.** A killed node loses the counts since its last report, and the loss of the control log those of up to 5 minutes; avoiding that takes a synchronous write for each GET.
-The writes that are being committed when the deciding node fails can exceed a quota, because its claims are stored nowhere (`TestKnownIssueFailedArbiterForgetsTheWritesThatAreBeingCommitted`).
+The [successor of the deciding node](bug-failed-arbiter-forgets-its-claims.md) has its own entry.
 
 Another model read the change. It found that an empty replica's zero counted as known, which is corrected; a replica that lags can still count too little.
 It also found that a page which a set's restore loses is written again only when it changes, or by the next control leader.

@@ -21,4 +21,4 @@ its versions move during every reading, the scan exceeds 0.3 s, a set does not a
 
 Another model read the change. It found that the old counter of a late source gave too high a lower bound, which is corrected.
 
-**Tests.** `TestQuotaCountsACopiedVersionOnce`, `TestQuotaIsExactThroughoutAMove`, `TestBoundsIncludeTheSizeOfAMovingBucket`.
+**Tests.** `TestQuotaCountsACopiedVersionOnce`, `TestQuotaIsExactThroughoutAMove`, `TestBoundsIncludeTheSizeOfAMovingBucket`. `TestKnownIssueFullBucketGets503WhileAMoveHidesItsSize` is an expected failure.

@@ -177,6 +177,7 @@ func listMessageRows() []messageRow {
 		{directory: "importer", names: "methodGetActivity", bound: scalars},
 		{directory: "throttle", names: "methodGetTotal methodGetShares methodGetPriority methodCheckOverload", bound: "a number for each set"},
 		{directory: "usage", names: "methodClaim methodRelease methodFlushTraffic", bound: scalars},
+		{directory: "usage", names: "methodListClaims", bound: "an ID for each bucket, and for each write that is being committed"},
 		{directory: "usage", names: "methodReadReplicaCounters", bound: "an ID for each bucket"},
 		{directory: "node", names: "methodGetPeerMark", bound: scalars},
 		{directory: "rpc", names: "methodCount", bound: "no message"},
