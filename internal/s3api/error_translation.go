@@ -69,6 +69,7 @@ var translations = []struct {
 	{settings.ErrKeyAbandoned, apiError{status: http.StatusForbidden, code: "InvalidObjectState"}},
 	{settings.ErrKeyPending, errServiceUnavailable.withMessage("")},
 	{usage.ErrQuotaExceeded, apiError{status: http.StatusForbidden, code: "QuotaExceeded"}},
+	{usage.ErrRoomUnknown, errServiceUnavailable.withMessage("")},
 	{iam.ErrMalformed, errMalformedPolicy},
 	{sdkattempt.ErrSuperseded, errServiceUnavailable.withMessage("")},
 	{sdkattempt.ErrOvertaken, errServiceUnavailable.withMessage("")},

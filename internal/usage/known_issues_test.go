@@ -79,6 +79,7 @@ func TestKnownIssueFullBucketGets503WhileAMoveHidesItsSize(t *testing.T) {
 		startDrain("pool-3")
 		response := c.GetGateway().SendS3Request(http.MethodPut, "/limited/excess", make([]byte, objectBytes))
 		if response.Code == http.StatusServiceUnavailable {
+			require.Contains(t, response.Body.String(), "quota is not known yet")
 			violation = errors.New("a write to a full bucket got 503")
 		} else {
 			require.False(t, isAdmitted(t, response))

@@ -52,6 +52,9 @@ const (
 // ErrQuotaExceeded refuses a write.
 var ErrQuotaExceeded = rpc.NewError("usage.quota_exceeded", "the bucket's quota would be exceeded")
 
+// ErrRoomUnknown refuses a write that may fit. It is final, unlike catalog.ErrUnavailable, after which each gateway would decide by itself.
+var ErrRoomUnknown = rpc.NewError("usage.room_unknown", "the room in the bucket's quota is not known yet")
+
 // QuotaConfig configures Quotas.
 type QuotaConfig struct {
 	Transport *rpc.Transport
@@ -180,7 +183,7 @@ func (q *Quotas) decideRequest(ctx context.Context, request claimRequest) (Claim
 		if cancel(); err == nil {
 			q.holdClaim(request)
 			return held, nil
-		} else if errors.Is(err, ErrQuotaExceeded) {
+		} else if errors.Is(err, ErrQuotaExceeded) || errors.Is(err, ErrRoomUnknown) {
 			return Claim{}, err
 		} else if errors.Is(err, catalog.ErrUnavailable) { // This node may have the counters that the arbiter lacks.
 			break
@@ -270,7 +273,7 @@ func (q *Quotas) arbitrate(ctx context.Context, request claimRequest) error {
 			return err
 		}
 		q.mutex.Lock()
-		minBytes, maxBytes, pendingBytes := l.minBytes, l.readBytes, l.countPendingBytes()
+		minBytes, maxBytes, pendingBytes, foreignBytes := l.minBytes, l.readBytes, l.countPendingBytes(), l.foreignBytes
 		roomBytes := request.QuotaBytes - maxBytes
 		isGranted := request.Bytes <= roomBytes && (request.ID == 0 || pendingBytes+request.Bytes <= roomBytes)
 		if set := l.uncountedSet; isGranted && set != 0 {
@@ -288,9 +291,10 @@ func (q *Quotas) arbitrate(ctx context.Context, request claimRequest) error {
 			return nil
 		}
 		maxRoomBytes, isExpired := request.QuotaBytes-minBytes, time.Now().After(deadline)
-		if isExpired && minBytes < maxBytes && request.Bytes <= maxRoomBytes {
-			return fmt.Errorf("%w: a move hides whether the bucket's quota of %d bytes has room for %d: its versions and open uploads have %d to %d",
-				catalog.ErrUnavailable, request.QuotaBytes, request.Bytes, minBytes, maxBytes)
+		// A polled claim may have ended, or be an earlier attempt of this write.
+		if isExpired && (minBytes < maxBytes || foreignBytes > 0) && request.Bytes <= maxRoomBytes {
+			return fmt.Errorf("%w: it is %d bytes, the versions and open uploads have %d to %d, other writes up to %d, and this write has %d",
+				ErrRoomUnknown, request.QuotaBytes, minBytes, maxBytes, pendingBytes, request.Bytes)
 		}
 		if request.Bytes > maxRoomBytes || isExpired {
 			return fmt.Errorf("%w: it is %s (%d bytes), the versions and open uploads have %d, and this write has %d",

@@ -12,6 +12,8 @@ Refusing every write near the quota until the old claims expire would be exact a
 
 **Cost.** In those periods, each reading near a quota sends one call to each member. A member that hangs delays one reading in 10 s by 1 s.
 
+Another model read the change. It found that a polled claim may have ended, so a write that waits 2 s for one gets 503 and not `QuotaExceeded`.
+
 **Open.** A node that is cut off can go on deciding, and nobody learns of its claims. A change of the members moves an arbiter without a poll. An exact answer needs a lease, or claims in a log, for every write near a quota.
 
 **Tests.** `TestClaimOutlastsItsArbiter`; `TestKnownIssueQuotaMissesTheWritesOfAnArbiterThatIsCutOff`, an expected failure.

@@ -16,9 +16,10 @@
 The counters are read before and after the scan. The higher of each pair gives an upper bound, which grants a write, and the lower gives a lower bound, which refuses one.
 So a copy that arrives during the scan lets no write pass the quota. A write between the bounds waits for further readings, and gets 503 after 2 s.
 
-**Cost.** At its quota during a move, a reading calls each set twice. A bucket that is really full gets 503 after up to 4 s, instead of `QuotaExceeded`, while there is no useful lower bound:
+**Cost.** At its quota during a move, a reading calls each set twice. A bucket that is really full gets 503 after 2 s, instead of `QuotaExceeded`, while there is no useful lower bound:
 its versions move during every reading, the scan exceeds 0.3 s, a set does not answer, or a slot has two sources with records of the bucket.
 
 Another model read the change. It found that the old counter of a late source gave too high a lower bound, which is corrected.
+The 503 at first had the error after which a gateway decides by itself, so several could have granted the same room. It now has its own.
 
 **Tests.** `TestQuotaCountsACopiedVersionOnce`, `TestQuotaIsExactThroughoutAMove`, `TestBoundsIncludeTheSizeOfAMovingBucket`. `TestKnownIssueFullBucketGets503WhileAMoveHidesItsSize` is an expected failure.
