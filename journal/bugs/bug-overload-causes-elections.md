@@ -36,7 +36,8 @@ A new control leader of 1,000 nodes makes up to 3,000 TLS handshakes at once, so
 
 **Cost.** Listings no longer take the others' CPU time, so more of them get `SlowDown`: that run answered 960 a second instead of 1,480. Peak PUTs and GETs were the same, 8,600 to 9,700 PUTs a second without the window and 8,600 to 9,800 with it in four alternations. A request costs one atomic addition on each of two nodes, and every 64th or rarer one a byte through a pipe.
 
-**Not covered.** With `GOMAXPROCS=4`, the 48 threads on those four cores also waited 0.5 s for the kernel. Leaders then handed over as starved, as they should.
+**Not covered.** On 1,000 nodes the control leader stayed through two bursts, but [listings](bug-listings-overload-a-large-cluster.md) and [deletes](bug-overload-collects-at-the-slowest-set.md) still deposed leaders of sets.
+With `GOMAXPROCS=4`, the 48 threads on those four cores also waited 0.5 s for the kernel. Leaders then handed over as starved, as they should.
 Bodies that are already streaming pass no window. With 3,000 connections of an archive's sizes and a third of a core for each node, the run queue still took up to 1.5 s. No leader was deposed in three runs, but drives were avoided 4 to 34 times, and a link sometimes tunnelled.
 Charging 16 units for each body over 64 KiB changed nothing measurable in two alternations, and was dropped.
 A write that an overload delays behind its client's later write of the key is still [refused as overtaken](bug-abandoned-write-with-a-hidden-close.md), with `ServiceUnavailable`.

@@ -45,4 +45,4 @@ Another model read the change. It found that a drive's read held its peer's turn
 
 | How it shows | Cause | Intended fix |
 |---|---|---|
-| On 1,000 nodes, a partition caused six control leaders in 35 s, and the first traffic 503s. | Bursts of dials. The [partial](../tunnels.md) [fixes](../cold-clusters.md) never ran on a cluster. | Measure again at that size. |
+| On 1,000 nodes, [listings](bug-listings-overload-a-large-cluster.md) and [writes](bug-overload-collects-at-the-slowest-set.md) above capacity cause 503s. | See those files. A partition there no longer changes the control leader again and again, and failed no request. | See those files. |

@@ -26,6 +26,8 @@ const (
 	// replySpaceTimeout while the gateway's earlier ones wait for the network. The gateway repeats a read after 4 s.
 	longReplyBytes    = 16 << 10
 	replySpaceTimeout = 3 * time.Second
+	// startTimeout bounds the wait for CPU time. Each gateway may keep 32 calls waiting, which 800 gateways make 5 s of work.
+	startTimeout = 2 * time.Second
 )
 
 // keyRequest is a key operation in progress on the owner's leader. Its steps run one
@@ -109,10 +111,23 @@ func (s *Server) handleKeyOperation(from clustermap.NodeID, request []byte, resp
 			q.startRequest()
 		}()
 	case !s.config.StartWindow.TryStart(admission.StartKeyOperation):
-		s.config.StartWindow.Enqueue(admission.StartKeyOperation, q.startRequest)
+		q.enqueueRequest()
 	default:
 		q.startRequest()
 	}
+}
+
+// enqueueRequest waits for the StartWindow. It never refuses the commit of a stored body, which would discard finished work.
+func (q *keyRequest) enqueueRequest() {
+	enqueueTime := time.Now()
+	q.set.server.config.StartWindow.Enqueue(admission.StartKeyOperation, func() {
+		if time.Since(enqueueTime) < startTimeout || len(q.Location) > 0 {
+			q.startRequest()
+			return
+		}
+		q.set.server.refusedRequests.Inc()
+		q.finish(nil, fmt.Errorf("%w: the leader of set %d has a queue of more than %v", catalog.ErrOverloaded, q.set.ID(), startTimeout))
+	})
 }
 
 func (q *keyRequest) startRequest() {

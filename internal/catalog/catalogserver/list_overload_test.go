@@ -160,3 +160,15 @@ func TestKeyOperationsAndScansPassTheStartWindow(t *testing.T) {
 		}
 	})
 }
+
+func TestLeaderRefusesAWriteThatHasWaitedLongForCPUTime(t *testing.T) {
+	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+		f.putVersion("key", "first")
+		leader := f.WaitForLeader(1)
+		leader.RunQueueDelay.Store(int64(3 * time.Second))
+		for leader.StartWindow.TryStart(admission.StartRequest) {
+		}
+		require.ErrorIs(t, discardResult(f.client.PutVersion(t.Context(), newPutRequest("key", "refused"))), catalog.ErrOverloaded)
+		f.requireBody("key", catalog.Selector{}, "first")
+	})
+}

@@ -76,7 +76,9 @@ func (c *Lister) predictSources(clusterMap *clustermap.Map) (sets []clustermap.S
 		if remembered.epoch == clusterMap.Epoch {
 			return remembered.sets
 		}
-		sets = slices.Clip(remembered.sets)
+		// A retired pool may be switched off, and a failed listing does not update the prediction.
+		liveSets := clusterMap.ListLiveSets()
+		sets = slices.DeleteFunc(slices.Clone(remembered.sets), func(set clustermap.SetID) bool { return !slices.Contains(liveSets, set) })
 	}
 	for _, pool := range clusterMap.Pools {
 		if pool.State == clustermap.PoolDraining {

@@ -162,3 +162,14 @@ func TestMarkersAndTombstonesOfAMoveCauseNoRefill(t *testing.T) {
 		assert.Zero(t, testutil.ToFloat64(lister.rounds.WithLabelValues(causeRefill)), "mode %d", mode)
 	}
 }
+
+func TestFirstRoundAsksNoSetOfARetiredPool(t *testing.T) {
+	lister := NewLister(Config{})
+	lister.listedSources.Store(&rememberedSources{epoch: 2, sets: []clustermap.SetID{1, 2}})
+	clusterMap := &clustermap.Map{
+		Epoch: 3,
+		Pools: []clustermap.Pool{{ID: 1, State: clustermap.PoolRetired}, {ID: 2, State: clustermap.PoolActive}},
+		Sets:  []clustermap.Set{{ID: 1, Pool: 1}, {ID: 2, Pool: 2}},
+	}
+	require.Equal(t, roundPlan{2: {roles: roleSource}}, lister.planFirstRound(clusterMap))
+}
