@@ -20,6 +20,11 @@ with many levels also has to finish all of its due compactions within four memta
 
 The slices are measured in time, so they need no figure for the machine's speed, and the simulation, whose clock stands still during a flush, never sleeps.
 
+## Its own gain
+
+On one machine, switched at random every 1.1 s through four moves, unpaced jobs raised the PUTs' median by 11% and their p99 by 12%, with an error of about 4 points.
+[paced-copies](paced-copies.md) has the method, and a move of three minutes. On 32 machines, periods of 9 s showed no difference above the noise.
+
 ## Hazards
 
 | What waits for these writes | Handling |

@@ -89,18 +89,20 @@ func TestSourcesWithUnequalCostsKeepTheirTargetBusyUntilTheEnd(t *testing.T) {
 func TestTargetWithMoreWorkTakesItFaster(t *testing.T) {
 	runWithSets(t, 4, 1, func(t *testing.T, f *fixture) {
 		f.HandOff(clustermap.SlotRange{First: record.PartitionSlots, Last: 8*record.PartitionSlots - 1}, 2)
-		for index, count := range []int{30_000, 15_000} {
+		for index, count := range []int{60_000, 30_000} {
 			slots := record.GetPartition(clustermap.Slot(index * record.PartitionSlots)).Slots()
 			f.fillSlots(slots, count)
 			f.HandOff(slots, clustermap.SetID(3+index))
 		}
 		defer f.startClients(1, 2, 3, 4)()
+		// With more jitter, the round trips of the imports would limit set 1 below the rate of its gate.
+		f.Network.SetConditions(rpctest.Conditions{Delay: time.Millisecond, Jitter: 8 * time.Millisecond})
 		f.startRun()
 		for set := range clustermap.SetID(4) {
 			defer f.startWalk(set + 1)()
 		}
 		waittest.WaitUntil(t, 10*time.Second, 10*time.Millisecond, "set 1 has moved half of its versions", func() error {
-			return waittest.Check(f.getSummary(1).Walk.Moved.Versions >= 15_000)
+			return waittest.Check(f.getSummary(1).Walk.Moved.Versions >= 30_000)
 		})
 		t.Log(f.getSummary(1).Walk.Moved.Versions, f.getSummary(2).Walk.Moved.Versions)
 		require.Greater(t, f.getSummary(1).Walk.Moved.Versions, 2*f.getSummary(2).Walk.Moved.Versions)
