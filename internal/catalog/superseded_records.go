@@ -11,7 +11,8 @@ const (
 	OpListRevisions Opcode = 130 + iota
 	// OpCountSupersededBytes takes a bucket's ID, and replies with SupersededBytes.
 	OpCountSupersededBytes
-	// OpMeasureRecords takes the sorted input of DecodeKeys, and replies with what those records add to BucketUsage.CountBytes.
+	// OpMeasureRecords takes the sorted input of DecodeKeys, and replies with what those records add to BucketUsage.CountBytes,
+	// and then with the index of each key that has a tombstone.
 	OpMeasureRecords
 	// OpFindFirstKeys takes a bucket's ID. It replies with the keys of that bucket's first version and first part in each partition.
 	OpFindFirstKeys
@@ -19,7 +20,8 @@ const (
 
 // SupersededBytes is what a set's sources add to BucketUsage.CountBytes of one bucket, although the set has replaced those records.
 type SupersededBytes struct {
-	// The set has tombstones for DeletedBytes, and counts its own records for CopiedBytes.
+	// The set has tombstones for DeletedBytes, and counts its own records for CopiedBytes. That also has the bytes
+	// of its own records whose tombstones are at a source, as after a stop that has returned their slots.
 	DeletedBytes int64 `json:"DeletedBytes"`
 	CopiedBytes  int64 `json:"CopiedBytes"`
 	// IsPartial means that there may be more: the count has timed out, or a slot has two sources with records of the bucket.

@@ -17,20 +17,35 @@ type byteRange struct{ minBytes, maxBytes int64 }
 
 // counterSample is one set's counter of one bucket.
 type counterSample struct {
-	byteCount          int64
-	changePosition     uint64
-	hasSources, isLate bool
+	byteCount      int64
+	changePosition uint64
+	hasSources     bool
+	// isLate also marks every counter of a reading that overlaps a handoff.
+	isLate bool
+}
+
+// overlapsHandoff reports whether all sets have answered, and a slot had no owner or two. No owner then reports that slot's sources. It needs q.mutex.
+func (q *Quotas) overlapsHandoff() bool {
+	ownedShare := 0.0 // Multiples of 1/clustermap.SlotCount add exactly.
+	for _, counters := range q.sets {
+		if counters.isLate || counters.isCalled {
+			return false
+		}
+		ownedShare += counters.ownedShare
+	}
+	return ownedShare != 1
 }
 
 // sampleCounters ends the calls to the sets, and returns the counters of buckets.
 func (q *Quotas) sampleCounters(buckets []clustermap.BucketID) map[clustermap.BucketID]map[clustermap.SetID]counterSample {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	samples := map[clustermap.BucketID]map[clustermap.SetID]counterSample{}
+	samples, overlapsHandoff := map[clustermap.BucketID]map[clustermap.SetID]counterSample{}, q.overlapsHandoff()
 	for _, bucket := range buckets {
 		samples[bucket] = map[clustermap.SetID]counterSample{}
 		for set, counters := range q.sets {
-			samples[bucket][set] = counterSample{counters.bytes[bucket], counters.changePositions[bucket], counters.hasSources, counters.isLate || counters.isCalled}
+			samples[bucket][set] = counterSample{byteCount: counters.bytes[bucket], changePosition: counters.changePositions[bucket],
+				hasSources: counters.hasSources, isLate: counters.isLate || counters.isCalled || overlapsHandoff}
 		}
 	}
 	return samples

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/poolstore/poolstore/internal/control"
 	"github.com/poolstore/poolstore/internal/drive/drivetest"
 	"github.com/poolstore/poolstore/internal/node/nodetest"
+	"github.com/poolstore/poolstore/internal/usage"
 )
 
 func startDecommission(c *nodetest.Cluster) {
@@ -60,5 +62,33 @@ func TestQuotaIsExactThroughoutAMove(t *testing.T) {
 			time.Sleep(200 * time.Millisecond)
 		}
 		require.Greater(t, round, 10)
+	})
+}
+
+// A stop can return slots to their former owner, which then counts versions whose tombstones are at its new source.
+func TestQuotaIsExactAroundAStop(t *testing.T) {
+	nodetest.RunWithoutReclaimer(t, []int{3, 3}, func(t *testing.T, c *nodetest.Cluster) {
+		const objectCount = 40
+		createLimitedBucket(c, objectCount)
+		for index := range objectCount {
+			require.True(t, putObject(t, c.GetGateway(), index))
+		}
+		c.RequireApplied(control.Request{Kind: control.KindPause})
+		startDecommission(c)
+		for index := range objectCount / 2 {
+			require.True(t, isAdmitted(t, c.GetGateway().SendS3Request(http.MethodDelete, fmt.Sprint("/limited/", index), nil)))
+		}
+		require.Equal(t, http.StatusOK, c.GetGateway().SendS3Request(http.MethodPut, "/limited/large", make([]byte, objectCount/2*objectBytes-objectBytes)).Code)
+		var stop sync.WaitGroup
+		stop.Go(func() { c.ExecuteCommand(control.Request{Kind: control.KindDecommissionStop, Name: "pool-1"}) })
+		defer stop.Wait()
+		bucket, quotas := c.GetAgent().GetSettings().GetBucket("limited"), c.GetGateway().GetServices().Quotas
+		for startTime := time.Now(); time.Since(startTime) < 5*time.Second; time.Sleep(time.Millisecond) {
+			held, err := quotas.ClaimRoom(t.Context(), bucket, objectBytes)
+			require.NoError(t, err, time.Since(startTime))
+			quotas.ReleaseRoom(held, false)
+			_, err = quotas.ClaimRoom(t.Context(), bucket, objectBytes+1)
+			require.ErrorIs(t, err, usage.ErrQuotaExceeded)
+		}
 	})
 }

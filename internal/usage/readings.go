@@ -75,6 +75,7 @@ type setCounters struct {
 	bytes           map[clustermap.BucketID]int64
 	changePositions map[clustermap.BucketID]uint64
 	hasSources      bool
+	ownedShare      float64
 	// isCalled means that a call is in progress. isLate means that the last one has failed or exceeded setTimeout.
 	isCalled, isLate   bool
 	endTime            time.Time // of the last call
@@ -136,7 +137,7 @@ func (q *Quotas) sumCounters(buckets []clustermap.BucketID) (
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	sizes, uncountedSets = map[clustermap.BucketID]byteRange{}, map[clustermap.BucketID]clustermap.SetID{}
-	storedBytes, hasSources := map[clustermap.BucketID]int64{}, false
+	storedBytes, hasSources := map[clustermap.BucketID]int64{}, q.overlapsHandoff()
 	for set, counters := range q.sets {
 		counters.isLate = counters.isLate || counters.isCalled
 		hasSources = hasSources || counters.hasSources
@@ -223,7 +224,7 @@ func (q *Quotas) readSet(set clustermap.SetID, buckets []clustermap.BucketID, co
 	if counters.isCalled, counters.isLate = false, err != nil || time.Since(startTime) > setTimeout; err == nil {
 		// A bucket whose ledger is newer than the call keeps what the replicas have reported.
 		maps.DeleteFunc(counters.bytes, func(bucket clustermap.BucketID, _ int64) bool { return q.ledgers[bucket] == nil })
-		counters.hasSources, counters.readTime = report.HasSources, startTime
+		counters.hasSources, counters.ownedShare, counters.readTime = report.HasSources, report.OwnedShare, startTime
 		for _, bucket := range buckets {
 			counters.storeBytes(bucket, 0)
 		}

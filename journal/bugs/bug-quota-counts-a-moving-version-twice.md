@@ -22,4 +22,8 @@ its versions move during every reading, the scan exceeds 0.3 s, a set does not a
 Another model read the change. It found that the old counter of a late source gave too high a lower bound, which is corrected.
 The 503 at first had the error after which a gateway decides by itself, so several could have granted the same room. It now has its own.
 
-**Tests.** `TestQuotaCountsACopiedVersionOnce`, `TestQuotaIsExactThroughoutAMove`, `TestBoundsIncludeTheSizeOfAMovingBucket`. `TestKnownIssueFullBucketGets503WhileAMoveHidesItsSize` is an expected failure.
+A model testing real processes then still got `QuotaExceeded` just after a stop. Slots return to a set that counts versions whose tombstones are at its new source, and during the handoff no set reports a source.
+The source now names its tombstones, and a reading in which the sets' slots do not add up has no lower bound.
+That model also saw 503 for 25 s while slots had two sources. It lasts until one of them has given up its records, and is open.
+
+**Tests.** `TestQuotaIsExactAroundAStop`, `TestQuotaCountsACopiedVersionOnce`, `TestQuotaIsExactThroughoutAMove`, `TestBoundsIncludeTheSizeOfAMovingBucket`. `TestKnownIssueFullBucketGets503WhileAMoveHidesItsSize` is an expected failure.

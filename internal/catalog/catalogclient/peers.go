@@ -83,11 +83,14 @@ func (c *PeerClient) FindFirstKeys(ctx context.Context, source clustermap.SetID,
 }
 
 // MeasureRecords sends catalog.OpMeasureRecords.
-func (c *PeerClient) MeasureRecords(ctx context.Context, source clustermap.SetID, keys []byte) (int64, error) {
+func (c *PeerClient) MeasureRecords(ctx context.Context, source clustermap.SetID, keys []byte) (byteCount int64, deletedIndexes []int64, err error) {
 	reply, err := c.callSet(ctx, source, rpc.ClassInteractive, catalog.OpMeasureRecords, keys)
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
 	r := codec.NewReader(reply)
-	return r.Size(), r.Finish()
+	for byteCount = r.Size(); r.Len() > 0 && r.Err() == nil; {
+		deletedIndexes = append(deletedIndexes, r.Size())
+	}
+	return byteCount, deletedIndexes, r.Finish()
 }

@@ -28,9 +28,15 @@ type supersededCount struct {
 	set    *Set
 	states catalog.SlotTable
 	result catalog.SupersededBytes
-	// unmeasured has payloads of catalog.OpMeasureRecords, with unmeasuredBytes of keys.
-	unmeasured      map[measuredGroup][]byte
+	// unmeasured has unmeasuredBytes of keys.
+	unmeasured      map[measuredGroup]measuredKeys
 	unmeasuredBytes int
+}
+
+type measuredKeys struct {
+	payload []byte // of catalog.OpMeasureRecords
+	// ownBytes has what the set counts for each key. It is negative with several sources, which may each have its tombstone.
+	ownBytes []int64
 }
 
 type measuredGroup struct {
@@ -42,7 +48,7 @@ type measuredGroup struct {
 // removes records in key order, so that skips the finished part of it, and the copies in flight come first.
 func serveCountSupersededBytes(ctx context.Context, s *Set, bucket clustermap.BucketID) (catalog.SupersededBytes, error) {
 	deadline := time.Now().Add(supersededBytesTimeout)
-	c := &supersededCount{set: s, states: s.GetSlotStates(), unmeasured: map[measuredGroup][]byte{}}
+	c := &supersededCount{set: s, states: s.GetSlotStates(), unmeasured: map[measuredGroup]measuredKeys{}}
 	c.result.IsSource = slices.ContainsFunc(c.states, func(state catalog.SlotState) bool { return state.Status == catalog.SlotSealed })
 	firstKeys, err := c.findFirstKeys(ctx, bucket)
 	if err != nil {
@@ -130,7 +136,13 @@ func (c *supersededCount) collectKeys(prefix []byte, first record.Key) (next rec
 		if state.Status == catalog.SlotOwned && !isNew && (isCounted || value.IsTombstone()) {
 			for _, source := range state.Sources {
 				group := measuredGroup{source.Set, value.IsTombstone()}
-				c.unmeasured[group] = codec.AppendBytes(c.unmeasured[group], key)
+				keys, ownBytes := c.unmeasured[group], int64(0)
+				if isCounted && len(state.Sources) == 1 {
+					ownBytes = value.PlainSize()
+				} else if isCounted {
+					ownBytes = -1
+				}
+				c.unmeasured[group] = measuredKeys{codec.AppendBytes(keys.payload, key), append(keys.ownBytes, ownBytes)}
 				c.unmeasuredBytes += len(key)
 			}
 		}
@@ -144,9 +156,13 @@ func (c *supersededCount) collectKeys(prefix []byte, first record.Key) (next rec
 
 func (c *supersededCount) measureKeys(ctx context.Context) error {
 	for group, keys := range c.unmeasured {
-		byteCount, err := c.set.server.config.Client.MeasureRecords(ctx, group.source, keys)
+		byteCount, deletedIndexes, err := c.set.server.config.Client.MeasureRecords(ctx, group.source, keys.payload)
 		if err != nil {
 			return err
+		}
+		for _, index := range deletedIndexes {
+			c.result.CopiedBytes += max(keys.ownBytes[index], 0)
+			c.result.IsPartial = c.result.IsPartial || keys.ownBytes[index] < 0
 		}
 		if group.isDeleted {
 			c.result.DeletedBytes += byteCount

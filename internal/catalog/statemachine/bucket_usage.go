@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -190,6 +191,9 @@ func serveListBucketUsage(s *Store, request catalog.UsageRequest) (report catalo
 	}
 	err = s.readView(func(view *reader) error {
 		report.HasSources = view.state.Slots.HasSources()
+		if s.GetFormatVersion() >= clustermap.FormatVersion6 {
+			report.OwnedShare = view.state.Slots.ComputeShare(catalog.SlotOwned)
+		}
 		for _, bucket := range request.Buckets {
 			if data := view.get(encodeUsageKey(bucket)); data != nil {
 				report.Buckets = append(report.Buckets, view.decodeBucketUsage(bucket, data))
@@ -206,12 +210,18 @@ func serveMeasureRecords(s *Store, payload []byte) ([]byte, error) {
 		return nil, err
 	}
 	var usage catalog.BucketUsage
+	var deletedIndexes []byte
+	index := 0
 	err = s.GetLocalReader().VisitCountedRecords(keys, func(key record.Key, value record.Value, isCounted bool) {
+		if value.IsTombstone() {
+			index += slices.IndexFunc(keys[index:], func(requested record.Key) bool { return bytes.Equal(requested, key) })
+			deletedIndexes = codec.AppendUvarint(deletedIndexes, index)
+		}
 		if isCounted || key.Kind() == record.KindPart {
 			addRecordUsage(&usage, key.Kind(), value, value.VersionCounts(key.Kind()), 1)
 		}
 	})
-	return codec.AppendUvarint(nil, usage.CountBytes()), err
+	return append(codec.AppendUvarint(nil, usage.CountBytes()), deletedIndexes...), err
 }
 
 func serveFindFirstKeys(s *Store, payload []byte) (reply []byte, err error) {
