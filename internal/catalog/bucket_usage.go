@@ -67,8 +67,9 @@ type SetUsageReport struct {
 	Buckets []BucketUsage `json:"Buckets"`
 	// HasSources means that another set may count the same version, or one that this set has deleted.
 	HasSources bool `json:"HasSources"`
-	// OwnedShare is the set's fraction of all slots. It needs format version 6, and UsageRequest.Buckets.
-	OwnedShare float64 `json:"OwnedShare,omitempty"`
+	// These are the fractions of all slots that the set owns and has sealed. They need format version 6, and UsageRequest.Buckets.
+	OwnedShare  float64 `json:"OwnedShare,omitempty"`
+	SealedShare float64 `json:"SealedShare,omitempty"`
 }
 
 // MaxPropertyBytes bounds a property's name and value together.

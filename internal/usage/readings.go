@@ -72,10 +72,10 @@ func (l *ledger) releaseClaim(id uint64, mayBeApplied bool) {
 
 // setCounters are the last that a set has reported.
 type setCounters struct {
-	bytes           map[clustermap.BucketID]int64
-	changePositions map[clustermap.BucketID]uint64
-	hasSources      bool
-	ownedShare      float64
+	bytes                   map[clustermap.BucketID]int64
+	changePositions         map[clustermap.BucketID]uint64
+	hasSources              bool
+	ownedShare, sealedShare float64
 	// isCalled means that a call is in progress. isLate means that the last one has failed or exceeded setTimeout.
 	isCalled, isLate   bool
 	endTime            time.Time // of the last call
@@ -140,7 +140,8 @@ func (q *Quotas) sumCounters(buckets []clustermap.BucketID) (
 	storedBytes, hasSources := map[clustermap.BucketID]int64{}, q.overlapsHandoff()
 	for set, counters := range q.sets {
 		counters.isLate = counters.isLate || counters.isCalled
-		hasSources = hasSources || counters.hasSources
+		// A source can answer before its last removal, and its owner after the end of the move.
+		hasSources = hasSources || counters.hasSources || counters.sealedShare > 0 && !counters.isLate
 		for _, bucket := range buckets {
 			if storedBytes[bucket] += counters.bytes[bucket]; q.lacksCounters(set, bucket) {
 				uncountedSets[bucket] = max(uncountedSets[bucket], set)
@@ -224,7 +225,8 @@ func (q *Quotas) readSet(set clustermap.SetID, buckets []clustermap.BucketID, co
 	if counters.isCalled, counters.isLate = false, err != nil || time.Since(startTime) > setTimeout; err == nil {
 		// A bucket whose ledger is newer than the call keeps what the replicas have reported.
 		maps.DeleteFunc(counters.bytes, func(bucket clustermap.BucketID, _ int64) bool { return q.ledgers[bucket] == nil })
-		counters.hasSources, counters.ownedShare, counters.readTime = report.HasSources, report.OwnedShare, startTime
+		counters.hasSources, counters.readTime = report.HasSources, startTime
+		counters.ownedShare, counters.sealedShare = report.OwnedShare, report.SealedShare
 		for _, bucket := range buckets {
 			counters.storeBytes(bucket, 0)
 		}

@@ -24,6 +24,7 @@ The 503 at first had the error after which a gateway decides by itself, so sever
 
 A model testing real processes then still got `QuotaExceeded` just after a stop. Slots return to a set that counts versions whose tombstones are at its new source, and during the handoff no set reports a source.
 The source now names its tombstones, and a reading in which the sets' slots do not add up has no lower bound.
+Its script then showed one more, as a run ended. The likely cause is a source that answered before its last removal, and an owner that answered after it. A sealed slot now asks for the second reading too; no test forces that order.
 That model also saw 503 for 25 s while slots had two sources. It lasts until one of them has given up its records, and is open.
 
 **Tests.** `TestQuotaIsExactAroundAStop`, `TestQuotaCountsACopiedVersionOnce`, `TestQuotaIsExactThroughoutAMove`, `TestBoundsIncludeTheSizeOfAMovingBucket`. `TestKnownIssueFullBucketGets503WhileAMoveHidesItsSize` is an expected failure.

@@ -192,7 +192,7 @@ func serveListBucketUsage(s *Store, request catalog.UsageRequest) (report catalo
 	err = s.readView(func(view *reader) error {
 		report.HasSources = view.state.Slots.HasSources()
 		if s.GetFormatVersion() >= clustermap.FormatVersion6 {
-			report.OwnedShare = view.state.Slots.ComputeShare(catalog.SlotOwned)
+			report.OwnedShare, report.SealedShare = view.state.Slots.ComputeShare(catalog.SlotOwned), view.state.Slots.ComputeShare(catalog.SlotSealed)
 		}
 		for _, bucket := range request.Buckets {
 			if data := view.get(encodeUsageKey(bucket)); data != nil {
