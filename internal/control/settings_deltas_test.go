@@ -202,6 +202,7 @@ func TestSetWithTheSameRevisionOfAnotherHistoryConfirmsNoRevocation(t *testing.T
 		require.Equal(t, control.OperationPending, operations[0].State)
 		require.Contains(t, fmt.Sprint(c.WaitForProblem(fault.ControlRolledBack)), "different settings")
 		overrideControlGroup(c)
+		c.ReleaseDeletionHolds() // The set has a change that the override has lost.
 		c.WaitUntilHealthy()
 		requireSetHasOnlyTheRootKey(c)
 	})
