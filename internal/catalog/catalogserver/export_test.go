@@ -39,6 +39,10 @@ func (s *Server) LimitKeyOperationRate(perSecond rate.Limit) {
 	limiter := rate.NewLimiter(perSecond, 1)
 	s.config.Transport.HandleAsync(catalog.MethodKeyOperation,
 		func(from clustermap.NodeID, request []byte, respond func([]byte, error)) {
+			if catalog.Opcode(request[1]) == catalog.OpConfirmWrite { // It does not wait for the StartWindow either.
+				s.handleKeyOperation(from, request, respond)
+				return
+			}
 			time.AfterFunc(limiter.Reserve().Delay(), func() { s.handleKeyOperation(from, request, respond) })
 		})
 }
