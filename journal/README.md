@@ -19,6 +19,7 @@ of writing; [docs/](../docs) describes the current product.
 | [link-pieces](link-pieces.md) | Why a move delays clients on virtual machines; pieces, late timers and slow nodes |
 | [write-cache-drift](write-cache-drift.md) | A hard disk that alternated between reads and cached writes |
 | [loaded-hard-disks](loaded-hard-disks.md) | What limits a decommission on emulated hard disks: streams, both ends of a move, and shared cores |
+| [ends-of-a-move](ends-of-a-move.md) | The start and the long tail of a move of large bodies; 10 streams for a hard disk instead of 15 |
 | [earlier-hard-disk-figures](earlier-hard-disk-figures.md) | Superseded figures of short moves on emulated hard disks |
 | [cache-size](cache-size.md) | The default size of the catalog cache |
 | [change-feed](change-feed.md) | Events and the second site, on one outbox |

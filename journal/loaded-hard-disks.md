@@ -38,7 +38,7 @@ One decommission with disks two times slower, in consecutive periods of 16 s:
 | 16 streams | 94%, 95% | 62, 62 | 66% |
 
 The first period also had smaller batches and more clients on the source. In whole runs with 15 streams, the limit in the queue added nothing: 625 MB/s sustained without it, and 641 with it. It was dropped.
-**Chosen: half as many streams again on hard disks with clients,** which is 15 at 3 Gbit/s and 7 at 10 Gbit/s.
+**Chosen: half as many streams again on hard disks with clients,** which is 15 at 3 Gbit/s and 7 at 10 Gbit/s. [A later alternation](ends-of-a-move.md#hard-disks-15-streams-or-10) undid that.
 
 ## The clients wait for the machine's cores
 

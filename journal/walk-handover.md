@@ -20,5 +20,5 @@ The successor asks the voters for the extents that such streams read. A voter of
 
 - A leader that crashes or shuts down still loses its streams, because their calls end with its connections.
 - Small bodies that are copied ahead, and batches in key order, are still repeated. Those take a few seconds.
-- Both leaders' streams run at once for a while. Each node's copy slots still bound its memory.
+- Both leaders ran their full number of streams for a while, and whole extents waited. [ends-of-a-move](ends-of-a-move.md#links-the-long-tail) changes both.
 - It has not run on many machines.
