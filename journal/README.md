@@ -31,6 +31,8 @@ of writing; [docs/](../docs) describes the current product.
 | [log-admission](log-admission.md) | Admitting a set's background entries by their cost |
 | [cpu-steal](cpu-steal.md) | Leaders and relays leave a host that withholds CPU time |
 | [small-move-latency](small-move-latency.md) | Where clients wait during a move of small versions |
+| [paced-copies](paced-copies.md) | Pacing the copies of small bodies, and keeping the logs supplied |
+| [table-pacing](table-pacing.md) | Pacing the catalog's flushes and compactions |
 | [encryption](encryption.md) | Encryption at rest: keys, wrapped secrets, and its cost |
 | [policies](policies.md) | Policies and sessions |
 | [quotas-and-traffic](quotas-and-traffic.md) | Quotas and traffic |

@@ -73,3 +73,23 @@ Our first emulations had stalls of 5 s between ranges, which were their own: wit
 
 On those 32 machines, with all clients on the target, factors of 1, 2 and 3.5 gave 112,000, 137,000 and 179,000 imports a second, at a PUT p99 of 68, 72 and 90 ms. With no move it was 46 to 54.
 The gate is now twice as high on four processors. Larger machines are not calibrated, so theirs rose by at most a half. Nodes on a loopback address keep about their rate, because one machine has no cores to spare.
+
+## Against 86652148
+
+Three alternating pairs with 57f90562, in memory, all with clean audits. **The host withheld CPU time in every run, and more in the newer build's,** so these ratios show no gain: two of its references were already slow.
+
+```
+poolbench move --versions 1000000 --connections 2048 --rate 50000 --baseline 6s --sample 0.01
+poolbench serve get put --versions 300000 --connections 2048 --duration 3s
+```
+
+| Build | Withheld CPU seconds | Thousand versions a second | GET p99 in ms: no move; moves | Worst ratio | Peak GETs a second; µs each | Peak PUTs; µs |
+|---|---|---|---|---|---|---|
+| 86652148 | 81 | 27 / 79 | 16; 45 / 46 | 3.04 / 3.00 | 115,000; 184 | 101,600; 218 |
+| | 259 | 35 / 87 | 26; 48 / 43 | 1.96 / 1.69 | 105,600; 190 | 90,900; 226 |
+| | 203 | 39 / 80 | 13; 55 / 44 | 4.51 / 3.31 | 104,000; 184 | 81,000; 248 |
+| 57f90562 | 404 | 30 / 65 | 79; 72 / 67 | 0.99 / 0.88 | 91,600; 208 | 78,300; 251 |
+| | 309 | 29 / 69 | 60; 56 / 57 | 0.96 / 0.99 | 99,300; 201 | 82,300; 248 |
+| | 274 | 38 / 77 | 27; 51 / 56 | 2.11 / 2.22 | 95,700; 202 | 99,300; 219 |
+
+A peak GET cost about 10% more CPU time in the newer build, outside the older one's range. These runs do not separate that from the withheld time.
