@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	// spaceInterval is the time between two measurements. A write that uses the reserve causes one at once.
+	// spaceInterval is the time between two measurements. A write that uses the reserve causes one at once,
+	// and so do writes that take a share of the spare bytes.
 	spaceInterval = time.Second
 	// A nearly full replica compacts its database each time that it has lost 1/reclaimDivisor of its
 	// records. That bounds the bytes written at reclaimDivisor times those freed.
@@ -126,6 +127,7 @@ func (s *Set) superviseSpace() {
 		select {
 		case <-ticker.C:
 		case <-s.reserve.Released():
+		case <-s.store.SpaceOutdated():
 		case <-s.ctx.Done():
 			return
 		}

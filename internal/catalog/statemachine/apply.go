@@ -160,6 +160,7 @@ func (a *applyContext) commit(isCheckpoint bool) error {
 	if err := a.batch.commit(); err != nil {
 		return err
 	}
+	a.store.spaceWatch.recordCommit(a.store.pacer.committedBytes.Load())
 	a.store.counters.publish(&a.changes, isCheckpoint)
 	a.store.position.Store(a.position)
 	a.store.positionSkips.Store(&a.state.PositionSkips)
