@@ -79,10 +79,14 @@ func (j *Journal) compactSegment(compacted *segment) error {
 	}
 	defer drive.ReleaseBuffer(content)
 	entries, _, _ := decodeSegment(compacted.name, content) // Recovery has checked the version.
-	entries = slices.DeleteFunc(
-		entries,
-		func(stored entry) bool { return !j.index.isStoredIn(stored.Header, compacted) },
-	)
+	// A piece that was appended again can be in the segment many times, but only its last copy is live.
+	lastPositions := map[Header]int64{}
+	for _, stored := range entries {
+		lastPositions[stored.Header] = stored.position
+	}
+	entries = slices.DeleteFunc(entries, func(stored entry) bool {
+		return stored.position != lastPositions[stored.Header] || !j.index.isStoredIn(stored.Header, compacted)
+	})
 	if len(entries) > 0 {
 		if err := j.commitBatch(entries); err != nil {
 			return err
