@@ -14,6 +14,10 @@ of writing; [docs/](../docs) describes the current product.
 | [budgets](budgets.md) | Budgets for links and capped volumes |
 | [where-the-time-goes](where-the-time-goes.md) | The main job on 80 machines beside its limits: what machines do and wait for |
 | [moves-at-the-limits](moves-at-the-limits.md) | The same with format version 6, up to 300 million versions on 1,000 nodes |
+| [spaced-reads](spaced-reads.md) | Bursts that passed the links' gates |
+| [cheaper-bytes](cheaper-bytes.md) | The CPU time of a moved byte |
+| [work-costs](work-costs.md) | Which nodes do a move's work |
+| [move-garbage](move-garbage.md) | What a moved version allocates |
 | [least-busy-shards](least-busy-shards.md) | Reading any k shards, and a model of 80 machines on one |
 | [redundant-calls](redundant-calls.md) | Hedges and wider quorums do not hide a move from clients on starved machines |
 | [link-pieces](link-pieces.md) | Why a move delays clients on virtual machines; pieces, late timers and slow nodes |
