@@ -148,6 +148,9 @@ func (r *runner) completeMove(ctx context.Context, move target.Move) error {
 		if err == nil && slices.Contains(state.retired, move.Pool) {
 			state.status, err = r.cli.GetMoveStatus(ctx, move)
 		}
+		if err == nil && state.isMoving() && state.move.Pool != move.Pool {
+			return fmt.Errorf("the %s is still running", state.move.GetName())
+		}
 		plannedCount = state.status.TotalVersions
 		if err != nil || state.isMoving() || slices.Contains(state.retired, move.Pool) {
 			return err
